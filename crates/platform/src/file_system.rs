@@ -1,0 +1,77 @@
+//! The file system interface. Every call blocks; use `Environment::run_blocking`.
+//!
+//! Disk assumptions: a power loss keeps what `sync_data` and `sync_directory` confirmed. Of any other
+//! write it keeps an arbitrary subset of sectors, and it may undo any other create, rename or remove.
+
+use std::{
+    io,
+    ops::{Deref, DerefMut},
+    path::Path,
+    sync::Arc,
+};
+
+/// The alignment of offsets, lengths and buffers under [`IoMode::Direct`].
+pub const DIRECT_IO_ALIGNMENT: usize = 4096;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IoMode {
+    Buffered,
+    /// Bypasses the kernel's page cache. Requires an [`AlignedBuffer`].
+    Direct,
+}
+
+pub trait FileSystem: Send + Sync + 'static {
+    /// Creates an empty file for reading and writing, and truncates any file at `path`.
+    fn create_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>>;
+    /// Opens an existing file for reading and writing.
+    fn open_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>>;
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
+    /// Open handles keep working.
+    fn remove_file(&self, path: &Path) -> io::Result<()>;
+    /// Durably creates the directory and its missing ancestors.
+    fn create_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the names of the directory's entries, sorted.
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>>;
+    fn sync_directory(&self, path: &Path) -> io::Result<()>;
+    /// Returns the free space of the volume that holds `path`.
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+}
+
+pub trait File: Send + Sync + 'static {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
+    fn sync_data(&self) -> io::Result<()>;
+    fn get_length(&self) -> io::Result<u64>;
+    fn set_length(&self, length: u64) -> io::Result<()>;
+}
+
+/// A zero-initialized buffer whose address and length are multiples of [`DIRECT_IO_ALIGNMENT`].
+pub struct AlignedBuffer {
+    allocation: Vec<u8>,
+    start: usize,
+}
+
+impl AlignedBuffer {
+    /// Allocates `min_length` bytes, rounded up to the alignment.
+    pub fn new(min_length: usize) -> Self {
+        let length = min_length.next_multiple_of(DIRECT_IO_ALIGNMENT);
+        let mut allocation = vec![0; length + DIRECT_IO_ALIGNMENT];
+        let start = allocation.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
+        allocation.truncate(start + length);
+        Self { allocation, start }
+    }
+}
+
+impl Deref for AlignedBuffer {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.allocation[self.start..]
+    }
+}
+
+impl DerefMut for AlignedBuffer {
+    fn deref_mut(&mut self) -> &mut [u8] {
+        &mut self.allocation[self.start..]
+    }
+}

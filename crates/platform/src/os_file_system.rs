@@ -1,0 +1,99 @@
+use std::{
+    fs, io,
+    os::unix::fs::{FileExt, OpenOptionsExt},
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use crate::{File, FileSystem, IoMode};
+
+/// The operating system's file system. Errors name the path, and files are private to the user.
+pub struct OsFileSystem;
+
+struct OsFile {
+    file: fs::File,
+    path: PathBuf,
+}
+
+fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
+    result.map_err(|error| {
+        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+    })
+}
+
+fn open_os_file(path: &Path, mode: IoMode, create: bool) -> io::Result<Arc<dyn File>> {
+    let mut options = fs::OpenOptions::new();
+    options.read(true).write(true).create(create).truncate(create).mode(0o600);
+    if mode == IoMode::Direct {
+        options.custom_flags(rustix::fs::OFlags::DIRECT.bits() as i32);
+    }
+    let file = add_path(options.open(path), "open", path)?;
+    Ok(Arc::new(OsFile { file, path: path.to_owned() }))
+}
+
+impl FileSystem for OsFileSystem {
+    fn create_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>> {
+        open_os_file(path, mode, true)
+    }
+
+    fn open_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>> {
+        open_os_file(path, mode, false)
+    }
+
+    fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()> {
+        add_path(fs::rename(source, destination), "rename", source)
+    }
+
+    fn remove_file(&self, path: &Path) -> io::Result<()> {
+        add_path(fs::remove_file(path), "remove", path)
+    }
+
+    fn create_directory(&self, path: &Path) -> io::Result<()> {
+        let path = std::path::absolute(path)?;
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        add_path(fs::create_dir_all(&path), "create directory", &path)?;
+        path.ancestors()
+            .skip(1)
+            .take(missing_count)
+            .try_for_each(|parent| self.sync_directory(parent))
+    }
+
+    fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
+        let mut names = add_path(fs::read_dir(path), "list", path)?
+            .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
+            .collect::<io::Result<Vec<_>>>()?;
+        names.sort();
+        Ok(names)
+    }
+
+    fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        add_path(fs::File::open(path).and_then(|directory| directory.sync_all()), "sync", path)
+    }
+
+    fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
+        let statistics = add_path(rustix::fs::statvfs(path).map_err(Into::into), "stat", path)?;
+        Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+}
+
+impl File for OsFile {
+    fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.read_exact_at(buffer, offset), "read", &self.path)
+    }
+
+    fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()> {
+        add_path(self.file.write_all_at(buffer, offset), "write", &self.path)
+    }
+
+    fn sync_data(&self) -> io::Result<()> {
+        add_path(self.file.sync_data(), "sync", &self.path)
+    }
+
+    fn get_length(&self) -> io::Result<u64> {
+        Ok(add_path(self.file.metadata(), "stat", &self.path)?.len())
+    }
+
+    fn set_length(&self, length: u64) -> io::Result<()> {
+        add_path(self.file.set_len(length), "resize", &self.path)
+    }
+}

@@ -1,0 +1,89 @@
+//! The tenant directory: requests to the controller leader.
+//!
+//! The directory maps names to IDs. The controller also appends the matching record to the tenant's
+//! log partition before it responds, and completes an interrupted operation by itself.
+
+use pagefork_types::{TenantId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    define_request,
+    tenant::{Engine, TenantSettings},
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DirectoryEntry {
+    pub id: TenantId,
+    pub name: String,
+    pub engine: Engine,
+    pub created_at: Timestamp,
+    /// Present for a deleted tenant that can still be restored.
+    pub restorable_until: Option<Timestamp>,
+}
+
+/// Makes a retry of a directory change apply once: a random number, or the hash of a client's
+/// `Idempotency-Key` header and request.
+pub type DirectoryRequestKey = u128;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateTenant {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    pub engine: Engine,
+    pub settings: TenantSettings,
+}
+define_request!(110, CreateTenant => DirectoryEntry);
+
+/// Frees the name at once. The tenant stays restorable for its retention period unless `purge`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteTenant {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    pub purge: bool,
+}
+define_request!(111, DeleteTenant => ());
+
+/// Restores the tenant with `tenant_id`, or else the last deleted tenant called `name`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RestoreTenant {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    pub tenant_id: Option<TenantId>,
+    /// Restores it under this name instead.
+    pub new_name: Option<String>,
+}
+define_request!(112, RestoreTenant => DirectoryEntry);
+
+/// A linearizable lookup of a live tenant.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ResolveTenant {
+    pub name: String,
+}
+define_request!(113, ResolveTenant => DirectoryEntry);
+
+/// Lists live or restorable tenants, ordered by name and ID.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListTenants {
+    pub deleted: bool,
+    pub after: Option<(String, TenantId)>,
+    pub limit: u32,
+}
+define_request!(114, ListTenants => Vec<DirectoryEntry>);
+
+/// Returns the names that changed after `known_version`, oldest change first, so that a query node
+/// can mirror the directory and resolve names while the controller is down. Waits for at most the
+/// heartbeat interval if there are none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WatchDirectory {
+    pub known_version: u64,
+}
+define_request!(115, WatchDirectory => DirectoryChanges);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DirectoryChanges {
+    /// The `known_version` of the next request.
+    pub version: u64,
+    /// `None` if no live tenant has the name. Old removals may be omitted: a mirror is a cache, and
+    /// the catalog rejects the ID of a deleted tenant.
+    pub changes: Vec<(String, Option<TenantId>)>,
+}

@@ -1,0 +1,34 @@
+//! The messages that nodes exchange. This crate performs no I/O.
+//!
+//! Method numbers: 100 to 199 controller, 200 to 299 log, 300 to 399 storage, 400 to 499 query,
+//! 500 to 599 replication. A message that only one crate uses is defined in that crate.
+
+pub mod cluster;
+pub mod directory;
+pub mod lookup;
+pub mod record;
+pub mod retention;
+pub mod storage;
+pub mod tenant;
+
+use serde::{Serialize, de::DeserializeOwned};
+
+/// Sent first on every connection. Nodes with different versions refuse each other.
+pub const PROTOCOL_VERSION: u32 = 1;
+
+/// A message that is answered with a `Result<Self::Response>`.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: u16;
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Implements [`Request`]: `define_request!(method, RequestType => ResponseType)`.
+#[macro_export]
+macro_rules! define_request {
+    ($method:literal, $request:ty => $response:ty) => {
+        impl $crate::Request for $request {
+            const METHOD: u16 = $method;
+            type Response = $response;
+        }
+    };
+}

@@ -1,0 +1,156 @@
+//! Linearizable reads of the catalog, and branch locks: requests to the leader of a partition.
+
+use std::time::Duration;
+
+use pagefork_types::{
+    BranchId, Lsn, NodeId, PageNumber, PageRange, SegmentIndex, TenantId, TenantLayout, TimelineId,
+};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{
+    define_request,
+    retention::TimelineLink,
+    tenant::{
+        BranchInfo, DeletedBranchInfo, Engine, Position, Principal, TenantInfo, TimelineAttributes,
+    },
+};
+
+/// A random number that identifies one holder of a branch lock.
+///
+/// The lock is advisory: it orders writers first come, first served, so that a long transaction is
+/// not starved. It lives in the leader's memory. Safety depends only on `Commit::base_lsn`.
+pub type LockOwner = u64;
+
+/// A lock that is not renewed for this long passes to the next waiter.
+pub const LOCK_LEASE_DURATION: Duration = Duration::from_secs(3);
+
+/// Resolves a branch name and position to an immutable snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenSnapshot {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub branch: String,
+    pub position: Position,
+    /// Acquires the branch lock before the head is read. Requires write access and `Position::Head`.
+    pub lock: Option<LockRequest>,
+    /// The `last_lsn` of the newest [`TenantUpdate`] that the client holds, or `Lsn::ZERO`.
+    pub known_lsn: Lsn,
+}
+define_request!(210, OpenSnapshot => SnapshotResponse);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LockRequest {
+    /// A repeated request by the holder succeeds at once.
+    pub owner: LockOwner,
+    /// The longest wait before `LockTimeout`.
+    pub timeout: Duration,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SnapshotResponse {
+    pub snapshot: SnapshotInfo,
+    pub update: TenantUpdate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub engine: Engine,
+    pub layout: TenantLayout,
+    pub branch_id: BranchId,
+    pub timeline: TimelineLink,
+    /// The head LSN, the requested LSN, or the LSN that the timestamp resolved to.
+    pub lsn: Lsn,
+    pub attributes: TimelineAttributes,
+    /// Whether the principal may commit to the branch.
+    pub is_writable: bool,
+}
+
+/// What changed in a tenant after a client's `known_lsn`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct TenantUpdate {
+    pub last_lsn: Lsn,
+    /// Every segment that was created, written or moved after `known_lsn`. A segment that a client
+    /// has never been told about has never been written.
+    pub segments: Vec<SegmentInfo>,
+    /// Recent events after `known_lsn`, oldest first. Any of them may be missing: they only let a
+    /// client keep its cache warm.
+    pub events: Vec<TimelineEvent>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentInfo {
+    pub index: SegmentIndex,
+    /// The LSN of the segment's last `SegmentRecord`.
+    pub last_write_lsn: Lsn,
+    pub replicas: SmallVec<[NodeId; 4]>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TimelineEvent {
+    Created(TimelineLink),
+    /// `pages` and `ranges` together contain every page that changed, and may contain more.
+    Committed {
+        timeline_id: TimelineId,
+        base_lsn: Lsn,
+        lsn: Lsn,
+        pages: SmallVec<[PageNumber; 6]>,
+        ranges: Vec<PageRange>,
+    },
+    /// No branch can read the timeline any more, directly or as an ancestor.
+    Removed(TimelineId),
+}
+
+/// Extends a held lock by [`LOCK_LEASE_DURATION`], or takes it again if it is free after a leader
+/// change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RenewLock {
+    pub tenant_id: TenantId,
+    pub timeline_id: TimelineId,
+    pub owner: LockOwner,
+}
+define_request!(211, RenewLock => ());
+
+/// Releases the lock that `owner` holds in the tenant, or cancels its wait for one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReleaseLock {
+    pub tenant_id: TenantId,
+    pub owner: LockOwner,
+}
+define_request!(212, ReleaseLock => ());
+
+/// Requires `TokenScope::Tenant` or the administrator.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetTenant {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+}
+define_request!(213, GetTenant => (TenantInfo, Vec<SegmentInfo>));
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetBranch {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub name: String,
+}
+define_request!(214, GetBranch => BranchInfo);
+
+/// Lists the live branches that the principal can read, ordered by name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListBranches {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub after: Option<String>,
+    pub limit: u32,
+}
+define_request!(215, ListBranches => Vec<BranchInfo>);
+
+/// Lists restorable timelines, ordered by name and ID. Requires what [`GetTenant`] requires.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListDeletedBranches {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub after: Option<(String, TimelineId)>,
+    pub limit: u32,
+}
+define_request!(216, ListDeletedBranches => Vec<DeletedBranchInfo>);

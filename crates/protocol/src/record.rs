@@ -1,0 +1,152 @@
+//! Log records: every change to a tenant is one record, appended at the leader of its partition.
+
+use pagefork_types::{
+    Lsn, PageBatch, PageRange, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    define_request,
+    lookup::{LockOwner, TenantUpdate},
+    retention::LeaseId,
+    tenant::{
+        BranchInfo, Engine, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate,
+        TimelineAttributes,
+    },
+};
+
+/// The largest `PageBatch` in one record. A larger transaction is staged in chunks.
+pub const MAX_RECORD_PAGE_BYTES: usize = 1024 * 1024;
+
+/// Makes a retry of [`AppendRecord`] apply once. The catalog keeps each outcome until the client
+/// acknowledges it, or has been silent for much longer than any client retries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RequestId {
+    /// Random for each client process and partition.
+    pub client_id: u64,
+    pub sequence_number: u64,
+    /// The client will not retry any request below this sequence number. The catalog discards their
+    /// outcomes, and rejects a delayed duplicate.
+    pub acknowledged_below: u64,
+}
+
+/// A client's `Idempotency-Key` header. The catalog replays the outcome for the same key and
+/// request for ten minutes, and rejects the same key with another request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IdempotencyKey {
+    pub key_hash: u128,
+    pub request_hash: u64,
+}
+
+/// Answered once a majority has synced the record and the catalog has accepted it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendRecord {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    /// `None` only for the records that are marked as idempotent.
+    pub request_id: Option<RequestId>,
+    pub idempotency_key: Option<IdempotencyKey>,
+    pub record: Record,
+    /// The leader releases this branch lock once the catalog has accepted the record.
+    pub release_lock: Option<(TimelineId, LockOwner)>,
+    /// Requests a [`TenantUpdate`] since this LSN.
+    pub known_lsn: Option<Lsn>,
+}
+define_request!(200, AppendRecord => AppendResponse);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AppendResponse {
+    pub outcome: RecordOutcome,
+    pub update: Option<TenantUpdate>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// Creates the tenant with a protected, empty branch `main`. Idempotent; never revives a purged
+    /// tenant. Outcome: `Tenant`.
+    CreateTenant { engine: Engine, layout: TenantLayout, settings: TenantSettings },
+    /// Outcome: `Tenant`.
+    UpdateTenant(TenantSettingsUpdate),
+    /// Idempotent: ignored if the tenant has seen this `directory_version` or a later one. Outcome:
+    /// `TenantDeleted`.
+    DeleteTenant { directory_version: u64, purge: bool },
+    /// Idempotent like `DeleteTenant`. Outcome: `Tenant`.
+    RestoreTenant { directory_version: u64 },
+
+    /// Outcome: `Branch`.
+    Fork(Fork),
+    /// `ttl_seconds`: `Some(None)` removes the TTL, `Some(Some(n))` expires it `n` seconds from now.
+    /// Outcome: `Branch`.
+    UpdateBranch { name: String, ttl_seconds: Option<Option<u64>>, protected: Option<bool> },
+    /// Points `name` at a new timeline forked from `source`. Outcome: `Branch`.
+    ResetBranch { name: String, source: String, position: Position },
+    /// Outcome: `Done`.
+    DeleteBranch { name: String, purge: bool },
+    /// Restores the deleted or replaced timeline `timeline_id`, or else the last one called `name`,
+    /// as a branch called `new_name` or else `name`. Outcome: `Branch`.
+    RestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
+
+    /// Outcome: `Committed`.
+    Commit(Commit),
+    /// Begins a transaction too large for one record. A stage without a new chunk for a minute is
+    /// aborted. Outcome: `StageBegun`.
+    BeginStage { timeline_id: TimelineId },
+    /// Adds page images. The chunks of a stage must not overlap, and may arrive in any order.
+    /// Outcome: `Done`.
+    AddStageChunk { stage_id: StageId, pages: PageBatch },
+    /// Idempotent. Outcome: `Done`.
+    AbortStage { stage_id: StageId },
+
+    /// Creates or renews a lease that keeps `(timeline_id, lsn)` readable for `duration_seconds`; 0
+    /// releases it. Idempotent. Outcome: `Done`.
+    SetLease { lease_id: LeaseId, timeline_id: TimelineId, lsn: Lsn, duration_seconds: u32 },
+    /// Idempotent. Outcome: `Done`.
+    RevokeToken { token_id: TokenId },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fork {
+    /// `None` lets the catalog generate an unused name.
+    pub name: Option<String>,
+    pub parent: String,
+    pub position: Position,
+    /// `None` applies the tenant's `default_ttl_seconds`.
+    pub ttl_seconds: Option<u64>,
+    /// Returns an existing branch with this name and parent, and renews its TTL.
+    pub if_not_exists: bool,
+}
+
+/// One atomic change to a timeline. Discards apply first, then the stage's pages and `pages`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    /// Rejected with `TimelineReplaced` unless this timeline holds a branch name.
+    pub timeline_id: TimelineId,
+    /// Rejected with `HeadMoved` unless this is the timeline's head.
+    pub base_lsn: Lsn,
+    /// A smaller `page_count` than at `base_lsn` discards the pages past it. Every written page must
+    /// be below it.
+    pub attributes: TimelineAttributes,
+    /// Pages that become zeros, masking ancestors too.
+    pub discards: Vec<PageRange>,
+    /// A stage whose chunks become visible at this commit's LSN. They must not overlap `pages`.
+    pub stage_id: Option<StageId>,
+    /// A delta applies to the page at `base_lsn`, or to zeros if this commit discards it.
+    pub pages: PageBatch,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecordOutcome {
+    Done,
+    Tenant(Box<TenantInfo>),
+    /// `restorable_until` is `None` if the tenant was purged.
+    TenantDeleted {
+        restorable_until: Option<Timestamp>,
+    },
+    /// `created` is true only for a fork that made a new branch.
+    Branch {
+        branch: Box<BranchInfo>,
+        created: bool,
+    },
+    Committed(Lsn),
+    StageBegun(StageId),
+}

@@ -1,0 +1,113 @@
+//! Requests to a storage node.
+
+use pagefork_types::{
+    Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantLayout,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{define_request, retention::TimelineLink};
+
+/// The part of a committed log record that concerns one segment.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentRecord {
+    pub segment: SegmentKey,
+    pub layout: TenantLayout,
+    /// The `lsn` of the segment's previous record. `Lsn::ZERO` creates the segment.
+    pub previous_lsn: Lsn,
+    pub lsn: Lsn,
+    pub change: SegmentChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SegmentChange {
+    /// `discards`, clipped to the segment, apply first. `stage_id` is present if the stage has chunks
+    /// in this segment; they take this record's timeline and LSN.
+    Commit {
+        timeline: TimelineLink,
+        discards: Vec<PageRange>,
+        stage_id: Option<StageId>,
+        pages: PageBatch,
+    },
+    /// Page images that stay invisible until a `Commit` names the stage.
+    StageChunk {
+        stage_id: StageId,
+        pages: PageBatch,
+    },
+    AbortStage {
+        stage_id: StageId,
+    },
+}
+
+/// A random number that identifies one run of a storage node's process. When it changes, every claim
+/// that the node made before is void.
+pub type Incarnation = u64;
+
+/// Applies records in order. A record at or below its segment's applied LSN is ignored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestRecords {
+    pub records: Vec<SegmentRecord>,
+}
+define_request!(300, IngestRecords => IngestResponse);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestResponse {
+    pub incarnation: Incarnation,
+    /// The segments for which a record was not applied, because of a gap or for lack of memory, each
+    /// with its applied LSN.
+    pub rejected: Vec<(SegmentKey, Lsn)>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSegmentStatus {
+    pub segments: Vec<SegmentKey>,
+    /// Asks the node to start making these segments durable now, because the log's backlog is large.
+    pub request_flush: bool,
+}
+define_request!(301, GetSegmentStatus => SegmentStatusResponse);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentStatusResponse {
+    pub incarnation: Incarnation,
+    /// In request order. All zeros for a segment that the node lacks.
+    pub statuses: Vec<SegmentStatus>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentStatus {
+    /// The replica is complete up to this LSN.
+    pub applied_lsn: Lsn,
+    /// The replica stays complete up to this LSN through a power loss.
+    pub durable_lsn: Lsn,
+    /// The segment's bytes in layer files, plus its bytes in memory that await a flush.
+    pub physical_bytes: u64,
+}
+
+/// Starts to copy a whole segment from one of `sources`, unless the replica is complete up to
+/// `min_lsn` or a copy is in progress. Responds without waiting for the copy.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepairSegment {
+    pub segment: SegmentKey,
+    pub min_lsn: Lsn,
+    pub sources: Vec<NodeId>,
+}
+define_request!(302, RepairSegment => ());
+
+pub const MAX_PAGES_PER_READ: usize = 256;
+
+/// Reads pages of one segment as of `lsn` on `timeline`.
+///
+/// The response holds one image for each page that is not all zeros by virtue of being unwritten or
+/// discarded. Fails with `Unavailable` if the replica does not reach `wait_lsn` soon, and with
+/// `PositionNotRetained` if garbage collection may have removed a version that the read needs.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPages {
+    pub segment: SegmentKey,
+    pub timeline: TimelineLink,
+    pub lsn: Lsn,
+    /// The replica answers only when it is complete up to this LSN. The sender knows that no visible
+    /// change to these pages lies after it. Never `Lsn::ZERO`.
+    pub wait_lsn: Lsn,
+    /// Ascending, at most [`MAX_PAGES_PER_READ`].
+    pub page_numbers: Vec<PageNumber>,
+}
+define_request!(303, ReadPages => PageBatch);

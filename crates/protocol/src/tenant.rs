@@ -1,0 +1,128 @@
+//! Descriptions of tenants, branches and the callers that act on them.
+
+use pagefork_types::{BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId};
+use serde::{Deserialize, Serialize};
+
+/// The engine that interprets a tenant's pages. Log and storage nodes only store this value.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Engine {
+    #[default]
+    Sqlite,
+}
+
+/// The settings that can change after a tenant is created.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantSettings {
+    pub retention_seconds: u64,
+    /// The TTL of a fork that does not state one.
+    pub default_ttl_seconds: Option<u64>,
+}
+
+impl Default for TenantSettings {
+    fn default() -> Self {
+        Self { retention_seconds: 3 * 24 * 60 * 60, default_ttl_seconds: None }
+    }
+}
+
+/// A change to [`TenantSettings`]. `None` keeps a value.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantSettingsUpdate {
+    pub retention_seconds: Option<u64>,
+    pub default_ttl_seconds: Option<Option<u64>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantInfo {
+    pub id: TenantId,
+    pub engine: Engine,
+    pub layout: TenantLayout,
+    pub settings: TenantSettings,
+    pub created_at: Timestamp,
+    pub last_lsn: Lsn,
+    pub usage: TenantUsage,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantUsage {
+    /// Live branches.
+    pub branch_count: u64,
+    /// The sum of the live branches' sizes at their heads.
+    pub logical_bytes: u64,
+    /// Cumulative.
+    pub fork_count: u64,
+    /// Cumulative.
+    pub commit_count: u64,
+    /// Cumulative encoded bytes of page writes.
+    pub written_bytes: u64,
+}
+
+/// The attributes of a timeline that commits set and forks inherit. The catalog keeps their history.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineAttributes {
+    /// Pages at or past this number read as zeros.
+    pub page_count: u32,
+    /// Opaque to the catalog, and 0 in a new tenant. SQLite stores a value that identifies the
+    /// schema, so that branches with the same schema can share parsed connections.
+    pub engine_tag: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchInfo {
+    pub id: BranchId,
+    pub name: String,
+    pub timeline_id: TimelineId,
+    /// The name of the branch that it was forked or last reset from, as of that time.
+    pub parent: Option<String>,
+    /// `Lsn::ZERO` for a tenant's first timeline.
+    pub fork_lsn: Lsn,
+    /// The LSN of its last commit, or `fork_lsn` before the first.
+    pub head_lsn: Lsn,
+    /// Its size at `head_lsn`.
+    pub logical_bytes: u64,
+    pub created_at: Timestamp,
+    pub expires_at: Option<Timestamp>,
+    pub protected: bool,
+}
+
+/// A deleted branch, or a timeline that a reset replaced, while it can be restored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DeletedBranchInfo {
+    pub branch: BranchInfo,
+    pub was_replaced: bool,
+    pub deleted_at: Timestamp,
+    pub restorable_until: Timestamp,
+}
+
+/// A position on a branch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Position {
+    #[default]
+    Head,
+    Lsn(Lsn),
+    /// Resolves to a position at most one second before this time, and never after it.
+    Timestamp(Timestamp),
+}
+
+/// The authenticated caller. The query node verifies a token's signature, expiry and tenant. The
+/// catalog checks revocation and scope, atomically with the operation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Principal {
+    /// The administrator, or a node acting for the cluster.
+    Admin,
+    Token {
+        id: TokenId,
+        scope: TokenScope,
+    },
+}
+
+/// What a token may do within its tenant. A `BranchId` restricts it to one branch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TokenScope {
+    /// Manage, read and write every branch, and manage tokens.
+    Tenant,
+    Read(Option<BranchId>),
+    Write(Option<BranchId>),
+    /// Fork the parent; read, write, update and delete the forks that this token created.
+    Fork(Option<BranchId>),
+}

@@ -1,0 +1,92 @@
+use serde::{Deserialize, Serialize};
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The error of every operation that can cross a process boundary.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: ErrorCode,
+    pub message: String,
+}
+
+/// Classifies an error by the action that the caller should take.
+///
+/// After any error except `OutcomeUnknown`, the request was not applied.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ErrorCode {
+    InvalidArgument,
+    /// The request exceeds a documented size limit.
+    TooLarge,
+    /// The token is missing, malformed, expired or revoked.
+    Unauthenticated,
+    /// The token is valid, but its scope excludes the operation.
+    PermissionDenied,
+    TenantNotFound,
+    BranchNotFound,
+    AlreadyExists,
+    /// The branch is protected from deletion and reset.
+    Protected,
+    /// The position is no longer retained, or precedes the branch's fork point.
+    PositionNotRetained,
+    /// Another commit moved the head. Restart the transaction on a new snapshot.
+    HeadMoved,
+    /// The branch was reset or deleted while the transaction was open.
+    TimelineReplaced,
+    /// Another writer held the branch's lock for the whole timeout.
+    LockTimeout,
+    /// The tenant is over a quota or has too large a backlog. Retry later.
+    QuotaExceeded,
+    /// Retry at `leader_address`, or at another replica.
+    NotLeader {
+        leader_address: Option<String>,
+    },
+    /// Retry, at another replica if one exists.
+    Unavailable,
+    /// The request may or may not have been applied.
+    OutcomeUnknown,
+    /// Stored or received bytes failed validation.
+    Corrupt,
+    /// A disk has no free space.
+    StorageFull,
+    Internal,
+}
+
+impl Error {
+    pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
+        Self { code, message: message.into() }
+    }
+
+    /// Prefixes the message with `context`, and keeps the code.
+    pub fn add_context(self, context: impl std::fmt::Display) -> Self {
+        Self::new(self.code, format!("{context}: {}", self.message))
+    }
+}
+
+impl From<std::io::Error> for Error {
+    fn from(error: std::io::Error) -> Self {
+        let code = match error.kind() {
+            std::io::ErrorKind::StorageFull => ErrorCode::StorageFull,
+            _ => ErrorCode::Internal,
+        };
+        Self::new(code, error.to_string())
+    }
+}
+
+/// Creates an [`Error`] from an [`ErrorCode`] variant name and a format string.
+#[macro_export]
+macro_rules! error {
+    ($code:ident, $($format:tt)+) => {
+        $crate::Error::new($crate::ErrorCode::$code, format!($($format)+))
+    };
+}
+
+/// Returns an [`Error`] from the enclosing function unless the condition holds.
+#[macro_export]
+macro_rules! ensure {
+    ($condition:expr, $code:ident, $($format:tt)+) => {
+        if !$condition {
+            return Err($crate::error!($code, $($format)+));
+        }
+    };
+}

@@ -1,0 +1,88 @@
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! define_id {
+    ($(#[$attribute:meta])* $name:ident($integer:ty)) => {
+        $(#[$attribute])*
+        #[derive(
+            Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+        )]
+        #[serde(transparent)]
+        pub struct $name(pub $integer);
+
+        impl fmt::Display for $name {
+            fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(formatter)
+            }
+        }
+    };
+}
+
+define_id! {
+    /// Assigned by the controller to one role at one advertised address.
+    NodeId(u32)
+}
+define_id! {
+    /// One Raft group of the log service.
+    PartitionId(u32)
+}
+define_id! {
+    /// Never reused. The upper 32 bits are the tenant's log partition, so routing needs no lookup.
+    TenantId(u64)
+}
+define_id! {
+    /// A position in one tenant's log. Every accepted record takes the next value, starting at 1.
+    Lsn(u64)
+}
+define_id! {
+    /// The LSN of the record that created the timeline. It is therefore never reused, greater than
+    /// the ID of every ancestor, and less than the LSN of every commit on the timeline.
+    TimelineId(u64)
+}
+define_id! {
+    /// The ID of a branch's first timeline. A reset keeps it; a branch that reuses a name does not.
+    BranchId(u64)
+}
+define_id! {
+    /// The LSN of the record that began a staged transaction. It never equals a `TimelineId`.
+    StageId(u64)
+}
+define_id! {
+    /// A random number that identifies a token, for revocation.
+    TokenId(u64)
+}
+define_id! {
+    /// `page_number / pages_per_segment`.
+    SegmentIndex(u32)
+}
+
+impl TenantId {
+    pub fn new(partition_id: PartitionId, sequence_number: u32) -> Self {
+        Self(u64::from(partition_id.0) << 32 | u64::from(sequence_number))
+    }
+
+    pub fn get_partition_id(self) -> PartitionId {
+        PartitionId((self.0 >> 32) as u32)
+    }
+}
+
+impl Lsn {
+    /// Precedes every record.
+    pub const ZERO: Self = Self(0);
+    pub const MAX: Self = Self(u64::MAX);
+}
+
+/// A fixed range of one tenant's page numbers across all its timelines: the unit of placement,
+/// replication and repair.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentKey {
+    pub tenant_id: TenantId,
+    pub index: SegmentIndex,
+}
+
+impl fmt::Display for SegmentKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}", self.tenant_id, self.index)
+    }
+}

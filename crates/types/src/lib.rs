@@ -1,0 +1,23 @@
+//! Identifiers, errors and page encodings shared by every crate. This crate performs no I/O.
+
+pub mod codec;
+mod delta;
+mod error;
+mod ids;
+mod layout;
+mod names;
+mod page_batch;
+mod timestamp;
+
+pub use error::{Error, ErrorCode, Result};
+pub use ids::{
+    BranchId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId, TimelineId,
+    TokenId,
+};
+pub use layout::{PageNumber, PageRange, TenantLayout};
+pub use names::{MAIN_BRANCH, validate_branch_name, validate_tenant_name};
+pub use page_batch::{
+    PageBatch, PageBatchBuilder, PageEncoding, PageWrite, compute_page_checksum,
+    verify_page_checksum,
+};
+pub use timestamp::Timestamp;
