@@ -1,0 +1,173 @@
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::{
+    Request,
+    cluster::{ClusterMap, NodeRole},
+};
+use pagefork_rpc::RpcClient;
+use pagefork_types::{Error, ErrorCode, NodeId, PartitionId, Result, error};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+use tokio::sync::watch;
+
+use crate::leader_route::LeaderRoute;
+
+/// How long a request to a leader is retried, beyond any wait that the request itself asks for.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// A handle to the cluster. Clones share their state.
+#[derive(Clone)]
+pub struct Cluster(Arc<ClusterState>);
+
+struct ClusterState {
+    rpc: RpcClient,
+    join_addresses: Vec<String>,
+    map: watch::Receiver<Arc<ClusterMap>>,
+    controller_route: LeaderRoute,
+    partition_routes: RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>,
+}
+
+impl Cluster {
+    /// Creates a handle that follows `map`. A node uses [`crate::join_cluster`] instead.
+    pub fn new(
+        rpc: RpcClient,
+        join_addresses: Vec<String>,
+        map: watch::Receiver<Arc<ClusterMap>>,
+    ) -> Self {
+        Self(Arc::new(ClusterState {
+            rpc,
+            join_addresses,
+            map,
+            controller_route: LeaderRoute::default(),
+            partition_routes: RwLock::default(),
+        }))
+    }
+
+    pub fn get_rpc_client(&self) -> &RpcClient {
+        &self.0.rpc
+    }
+
+    pub fn get_map(&self) -> Arc<ClusterMap> {
+        self.0.map.borrow().clone()
+    }
+
+    pub fn subscribe_to_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.map.clone()
+    }
+
+    /// Sends `request` to one node, once, as [`RpcClient::send_request`] does.
+    pub fn send_to_node<R: Request>(
+        &self,
+        node_id: NodeId,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Response>> + Send + use<R> {
+        let response = self
+            .get_map()
+            .get_node(node_id)
+            .map(|node| self.0.rpc.send_request(&node.descriptor.address, request))
+            .ok_or_else(|| {
+                error!(Unavailable, "node_id={node_id} is not in this node's cluster map")
+            });
+        async move { response?.await }
+    }
+
+    /// Sends an idempotent change to the controller leader, with retries.
+    pub async fn submit_to_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let list_addresses = || {
+            let map = self.get_map();
+            let members =
+                map.list_nodes(NodeRole::Controller).map(|node| node.descriptor.address.clone());
+            let mut addresses: Vec<_> =
+                members.chain(self.0.join_addresses.iter().cloned()).collect();
+            addresses.sort();
+            addresses.dedup();
+            addresses
+        };
+        let response = self.0.controller_route.call_leader(
+            &self.0.rpc,
+            list_addresses,
+            request,
+            LEADER_TIMEOUT,
+        );
+        response
+            .await
+            .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
+    }
+
+    /// Sends a read to the controller leader, with retries. Never fails with `OutcomeUnknown`.
+    pub async fn query_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
+        self.submit_to_controller(request).await.map_err(convert_read_error)
+    }
+
+    /// Sends an idempotent change to the leader of a log partition, with retries.
+    pub async fn submit_to_partition<R: Request>(
+        &self,
+        partition_id: PartitionId,
+        request: &R,
+    ) -> Result<R::Response> {
+        self.call_partition(partition_id, request, LEADER_TIMEOUT).await
+    }
+
+    /// Sends a read to the leader of a log partition, with retries. Never fails with
+    /// `OutcomeUnknown`.
+    pub async fn query_partition<R: Request>(
+        &self,
+        partition_id: PartitionId,
+        request: &R,
+    ) -> Result<R::Response> {
+        self.wait_on_partition(partition_id, request, Duration::ZERO).await
+    }
+
+    /// Like [`Self::query_partition`], for a request that the leader may delay by `wait_duration`.
+    pub async fn wait_on_partition<R: Request>(
+        &self,
+        partition_id: PartitionId,
+        request: &R,
+        wait_duration: Duration,
+    ) -> Result<R::Response> {
+        let timeout = LEADER_TIMEOUT.saturating_add(wait_duration);
+        self.call_partition(partition_id, request, timeout).await.map_err(convert_read_error)
+    }
+
+    async fn call_partition<R: Request>(
+        &self,
+        partition_id: PartitionId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let list_addresses = || {
+            let map = self.get_map();
+            let replicas = map
+                .get_partition(partition_id)
+                .into_iter()
+                .flat_map(|partition| &partition.replicas);
+            replicas
+                .filter_map(|&node_id| Some(map.get_node(node_id)?.descriptor.address.clone()))
+                .collect()
+        };
+        let route = self.0.partition_routes.read().get(&partition_id).cloned();
+        let route = route.unwrap_or_else(|| {
+            self.0.partition_routes.write().entry(partition_id).or_default().clone()
+        });
+        let response = route.call_leader(&self.0.rpc, list_addresses, request, timeout);
+        response.await.map_err(|error| {
+            name_unreachable_group(error, format_args!("log partition {partition_id}"))
+        })
+    }
+}
+
+fn name_unreachable_group(error: Error, group: std::fmt::Arguments<'_>) -> Error {
+    match error.code {
+        ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => {
+            error.add_context(format_args!("{group} is unavailable"))
+        }
+        _ => error,
+    }
+}
+
+fn convert_read_error(error: Error) -> Error {
+    match error.code {
+        ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
+        _ => error,
+    }
+}

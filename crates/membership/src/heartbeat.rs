@@ -1,0 +1,90 @@
+//! Joins the cluster, and keeps the node's copy of the cluster map current.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pagefork_platform::{Environment, MetadataFormat};
+use pagefork_protocol::cluster::{ClusterMap, HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat};
+use pagefork_rpc::RpcClient;
+use pagefork_types::{ErrorCode, Result};
+use tokio::sync::watch;
+
+use crate::Cluster;
+
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 1 };
+const MAP_FILE_NAME: &str = "cluster-map";
+
+/// Starts the node's heartbeats, and returns once it has a map that contains the node: at once if
+/// `data_directory` holds one from an earlier run. Waits for the controller without a time limit, and
+/// fails if the controller refuses the node.
+pub async fn join_cluster(
+    environment: &Environment,
+    descriptor: NodeDescriptor,
+    join_addresses: Vec<String>,
+    data_directory: &Path,
+) -> Result<Cluster> {
+    let map_path = data_directory.join(MAP_FILE_NAME);
+    let (file_system, path) = (environment.file_system.clone(), map_path.clone());
+    let cached_map: ClusterMap = environment
+        .run_blocking(move || MAP_FORMAT.read_file(&*file_system, &path))
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "ignoring the cached cluster map"))
+        .unwrap_or_default()
+        .unwrap_or_default();
+    let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
+    let cluster =
+        Cluster::new(RpcClient::new(environment.network.clone()), join_addresses, map_receiver);
+    let heartbeat = Heartbeat {
+        environment: environment.clone(),
+        cluster: cluster.clone(),
+        descriptor,
+        map_sender,
+        map_path,
+    };
+
+    while !cluster.get_map().nodes.iter().any(|node| node.descriptor == heartbeat.descriptor) {
+        match heartbeat.send_heartbeat().await {
+            Err(error) if error.code == ErrorCode::Unavailable => {
+                tracing::warn!(%error, "waiting to join the cluster")
+            }
+            result => result?,
+        }
+    }
+    tokio::spawn(async move {
+        loop {
+            if let Err(error) = heartbeat.send_heartbeat().await {
+                tracing::warn!(%error, "heartbeat failed");
+                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            }
+        }
+    });
+    Ok(cluster)
+}
+
+struct Heartbeat {
+    environment: Environment,
+    cluster: Cluster,
+    descriptor: NodeDescriptor,
+    map_sender: watch::Sender<Arc<ClusterMap>>,
+    map_path: PathBuf,
+}
+
+impl Heartbeat {
+    async fn send_heartbeat(&self) -> Result<()> {
+        let known_map_version = self.cluster.get_map().version;
+        let request = SendHeartbeat { descriptor: self.descriptor.clone(), known_map_version };
+        let response = self.cluster.query_controller(&request).await?;
+        if let Some(map) = response.map.filter(|map| map.version > known_map_version).map(Arc::new)
+        {
+            self.map_sender.send_replace(map.clone());
+            let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
+            let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);
+            if let Err(error) = self.environment.run_blocking(write_map).await {
+                tracing::warn!(%error, "cannot cache the cluster map");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,105 @@
+//! Finds the leader of a replicated group by trying its members.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use pagefork_protocol::Request;
+use pagefork_rpc::RpcClient;
+use pagefork_types::{Error, ErrorCode, Result, error};
+use parking_lot::RwLock;
+use tokio::time::{self, Instant};
+
+/// While a request is unanswered, it is also sent to another member this often. That member either
+/// names the same leader, or is the successor of a leader that is paused or cut off.
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Remembers the member that last answered as leader.
+#[derive(Default)]
+pub(crate) struct LeaderRoute {
+    leader_address: RwLock<Option<Arc<str>>>,
+}
+
+impl LeaderRoute {
+    /// Returns the first definite response. `request` may reach several members, several times.
+    pub async fn call_leader<R: Request>(
+        &self,
+        rpc: &RpcClient,
+        list_addresses: impl Fn() -> Vec<String>,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        let deadline = Instant::now() + timeout;
+        let known_leader = self.leader_address.read().clone();
+        let mut next_address = known_leader.clone();
+        let mut attempts = FuturesUnordered::new();
+        let mut pending_addresses = Vec::new();
+        let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
+        let mut may_be_applied = false;
+        let mut last_error = None;
+
+        while Instant::now() < deadline {
+            let address = next_address.take().or_else(|| {
+                let addresses = list_addresses();
+                member_index += 1;
+                Some(addresses.get((member_index - 1) % addresses.len().max(1))?.as_str().into())
+            });
+            if let Some(address) = address.filter(|address| !pending_addresses.contains(address)) {
+                pending_addresses.push(address.clone());
+                attempts.push(rpc.send_request(&address, request).map(|result| (address, result)));
+            }
+
+            let mut wake_time = Instant::now() + PROBE_INTERVAL;
+            loop {
+                let (address, result) = tokio::select! {
+                    biased;
+                    Some(attempt) = attempts.next() => attempt,
+                    () = time::sleep_until(wake_time) => break,
+                };
+                match result {
+                    Err(error) if is_retryable(&error) => {
+                        pending_addresses.retain(|pending_address| *pending_address != address);
+                        may_be_applied |= error.code == ErrorCode::OutcomeUnknown;
+                        if let ErrorCode::NotLeader { leader_address: Some(leader_address) } =
+                            &error.code
+                        {
+                            next_address = Some(leader_address.as_str().into());
+                        }
+                        if !next_address
+                            .as_ref()
+                            .is_some_and(|address| pending_addresses.contains(address))
+                        {
+                            wake_time = Instant::now() + retry_delay;
+                            retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                        } else {
+                            next_address = None;
+                        }
+                        last_error = Some(error);
+                    }
+                    result => {
+                        if known_leader.as_ref() != Some(&address) {
+                            *self.leader_address.write() = Some(address);
+                        }
+                        return result;
+                    }
+                }
+            }
+        }
+
+        let cause =
+            last_error.map_or_else(|| "no member responded".to_owned(), |error| error.message);
+        if may_be_applied || !attempts.is_empty() {
+            Err(error!(OutcomeUnknown, "no leader responded within {timeout:?}: {cause}"))
+        } else {
+            Err(error!(Unavailable, "no leader accepted the request within {timeout:?}: {cause}"))
+        }
+    }
+}
+
+fn is_retryable(error: &Error) -> bool {
+    matches!(
+        error.code,
+        ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::OutcomeUnknown
+    )
+}

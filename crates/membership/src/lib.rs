@@ -1,0 +1,26 @@
+//! A node's view of the cluster: the cached cluster map, and routing of requests to leaders.
+//!
+//! Invariant: a node that has joined once starts and serves without the controller.
+
+mod cluster;
+mod heartbeat;
+mod leader_route;
+
+use std::path::PathBuf;
+
+pub use cluster::Cluster;
+pub use heartbeat::join_cluster;
+use pagefork_platform::Environment;
+
+/// What a log, storage or query node starts from.
+///
+/// Nodes are crash-only: they have no shutdown path, and stop when their runtime is dropped.
+#[derive(Clone)]
+pub struct NodeContext {
+    pub environment: Environment,
+    pub cluster: Cluster,
+    /// The address at which other nodes reach this one.
+    pub address: String,
+    pub data_directory: PathBuf,
+    pub memory_budget_bytes: u64,
+}

@@ -1,0 +1,192 @@
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::BytesMut;
+use pagefork_platform::Network;
+use pagefork_protocol::Request;
+use pagefork_types::{Error, ErrorCode, Result, codec, ensure, error};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use tokio::{sync::oneshot, time};
+
+use crate::frame::{FrameQueue, FrameReader, PING_METHOD, perform_handshake};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection that is silent for this long after a request is pinged, and closed if it stays
+/// silent for as long again.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Belongs to no request, so that the response to a ping is discarded.
+const PING_REQUEST_ID: u64 = 0;
+
+/// Sends requests over one lazily opened connection per address. Clones share the connections; use
+/// a separate client for bulk traffic that must not delay other requests.
+#[derive(Clone)]
+pub struct RpcClient {
+    network: Arc<dyn Network>,
+    connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
+}
+
+#[derive(Default)]
+struct Connection {
+    frames: FrameQueue,
+    requests: Mutex<PendingRequests>,
+    has_received_frame: AtomicBool,
+}
+
+#[derive(Default)]
+struct PendingRequests {
+    senders: FxHashMap<u64, oneshot::Sender<Result<BytesMut>>>,
+    last_request_id: u64,
+    is_closed: bool,
+}
+
+/// Removes a request from its connection when the caller stops waiting.
+struct PendingRequest {
+    connection: Arc<Connection>,
+    request_id: u64,
+    receiver: oneshot::Receiver<Result<BytesMut>>,
+}
+
+impl Drop for PendingRequest {
+    fn drop(&mut self) {
+        if !self.receiver.is_terminated() {
+            self.connection.requests.lock().senders.remove(&self.request_id);
+        }
+    }
+}
+
+impl RpcClient {
+    pub fn new(network: Arc<dyn Network>) -> Self {
+        Self { network, connections: Arc::default() }
+    }
+
+    /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
+    pub async fn call<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response> {
+        time::timeout(timeout, self.send_request(address, request)).await.map_err(|_| {
+            error!(OutcomeUnknown, "node {address} did not respond within {timeout:?}")
+        })?
+    }
+
+    /// Queues `request` before it returns, so requests to one address are dispatched in call order.
+    ///
+    /// Fails with `Unavailable` if the request was not sent, and with `OutcomeUnknown` if the
+    /// connection was lost afterwards.
+    pub fn send_request<R: Request>(
+        &self,
+        address: &str,
+        request: &R,
+    ) -> impl Future<Output = Result<R::Response>> + Send + use<R> {
+        let pending_request = self.queue_request(address, request);
+        async move {
+            let payload = (&mut pending_request?.receiver)
+                .await
+                .map_err(|_| error!(OutcomeUnknown, "the connection's task was cancelled"))??;
+            codec::decode::<Result<R::Response>>(&payload)
+                .map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.message))?
+        }
+    }
+
+    fn queue_request<R: Request>(&self, address: &str, request: &R) -> Result<PendingRequest> {
+        let connection = self.get_connection(address);
+        ensure!(
+            !connection.frames.is_full(),
+            Unavailable,
+            "the send queue to node {address} is full"
+        );
+        let (sender, receiver) = oneshot::channel();
+        let mut requests = connection.requests.lock();
+        ensure!(!requests.is_closed, Unavailable, "the connection to node {address} is closed");
+        requests.last_request_id += 1;
+        let request_id = requests.last_request_id;
+        requests.senders.insert(request_id, sender);
+        drop(requests);
+        let pending_request = PendingRequest { connection, request_id, receiver };
+        pending_request.connection.frames.push_frame(request_id, R::METHOD, request)?;
+        Ok(pending_request)
+    }
+
+    fn get_connection(&self, address: &str) -> Arc<Connection> {
+        if let Some(connection) = self.connections.read().get(address) {
+            return connection.clone();
+        }
+        let mut connections = self.connections.write();
+        let connection = connections.entry(address.to_owned()).or_insert_with(|| {
+            let connection = Arc::<Connection>::default();
+            tokio::spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
+            connection
+        });
+        connection.clone()
+    }
+
+    async fn run_connection(self, address: String, connection: Arc<Connection>) {
+        let connect = async { perform_handshake(self.network.connect(&address).await?).await };
+        let error = match time::timeout(CONNECT_TIMEOUT, connect).await {
+            Err(_) => {
+                error!(Unavailable, "cannot connect to node {address} within {CONNECT_TIMEOUT:?}")
+            }
+            Ok(Err(cause)) => error!(Unavailable, "cannot connect to node {address}: {cause}"),
+            Ok(Ok((reader, writer))) => {
+                let result = tokio::try_join!(
+                    biased;
+                    connection.frames.write_frames(writer),
+                    connection.read_responses(reader),
+                    connection.detect_silence(),
+                );
+                let cause = result.expect_err("the loops end only with an error");
+                error!(OutcomeUnknown, "lost the connection to node {address}: {cause}")
+            }
+        };
+        tracing::debug!(%error);
+        self.connections.write().remove(&address);
+        let mut requests = connection.requests.lock();
+        requests.is_closed = true;
+        for (_, sender) in requests.senders.drain() {
+            let _ = sender.send(Err(error.clone()));
+        }
+    }
+}
+
+impl Connection {
+    async fn read_responses(&self, mut reader: FrameReader) -> Result<()> {
+        loop {
+            let frame = reader.read_frame().await?;
+            self.has_received_frame.store(true, Ordering::Relaxed);
+            let sender = self.requests.lock().senders.remove(&frame.request_id);
+            if let Some(sender) = sender {
+                let _ = sender.send(Ok(frame.payload));
+            }
+        }
+    }
+
+    /// Fails when the peer stops responding, which TCP alone reports only after minutes.
+    async fn detect_silence(&self) -> Result<()> {
+        let (mut previous_request_id, mut is_ping_pending) = (0, false);
+        loop {
+            time::sleep(SILENCE_TIMEOUT).await;
+            let is_silent = !self.has_received_frame.swap(false, Ordering::Relaxed);
+            ensure!(
+                !(is_silent && is_ping_pending),
+                Unavailable,
+                "no response to a ping within {SILENCE_TIMEOUT:?}"
+            );
+            let requests = self.requests.lock();
+            is_ping_pending = is_silent
+                && (requests.last_request_id > previous_request_id || !requests.senders.is_empty());
+            previous_request_id = requests.last_request_id;
+            drop(requests);
+            if is_ping_pending {
+                self.frames.push_frame(PING_REQUEST_ID, PING_METHOD, &())?;
+            }
+        }
+    }
+}

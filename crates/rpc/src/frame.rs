@@ -1,0 +1,135 @@
+//! The wire format.
+//!
+//! Each side first sends `"PAGEFORK", protocol_version: u32`. Frames follow, little-endian:
+//! `length: u32, request_id: u64, method: u16, payload`, where `length` counts the bytes after it.
+//! A response repeats its request's ID and method, and its payload is a `Result<Response>`.
+
+use bytes::{Buf, BytesMut};
+use futures_util::StreamExt;
+use pagefork_platform::Stream;
+use pagefork_protocol::PROTOCOL_VERSION;
+use pagefork_types::{Result, codec, ensure, error};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    sync::Notify,
+};
+use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+
+/// The largest request or response.
+pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
+/// The method of an empty request that shows whether the peer is alive.
+pub(crate) const PING_METHOD: u16 = 0;
+
+const MAGIC: &[u8; 8] = b"PAGEFORK";
+const LENGTH_BYTES: usize = 4;
+const HEADER_BYTES: usize = 10;
+const INITIAL_READ_BUFFER_BYTES: usize = 32 * 1024;
+/// A write buffer that grew past this size is freed after use.
+const MAX_IDLE_WRITE_BUFFER_BYTES: usize = 4 * 1024 * 1024;
+
+pub(crate) struct Frame {
+    pub request_id: u64,
+    pub method: u16,
+    pub payload: BytesMut,
+}
+
+pub(crate) struct FrameReader(FramedRead<ReadHalf<Box<dyn Stream>>, LengthDelimitedCodec>);
+
+/// Exchanges protocol versions, and splits the stream into its two directions.
+pub(crate) async fn perform_handshake(
+    mut stream: Box<dyn Stream>,
+) -> Result<(FrameReader, WriteHalf<Box<dyn Stream>>)> {
+    stream.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes()].concat()).await?;
+    stream.flush().await?;
+    let mut magic = [0; MAGIC.len()];
+    stream.read_exact(&mut magic).await?;
+    ensure!(magic == *MAGIC, InvalidArgument, "the peer does not speak the Pagefork node protocol");
+    let version = stream.read_u32_le().await?;
+    ensure!(
+        version == PROTOCOL_VERSION,
+        InvalidArgument,
+        "the peer has protocol version {version}, expected {PROTOCOL_VERSION}"
+    );
+    let (read_half, write_half) = tokio::io::split(stream);
+    let codec = LengthDelimitedCodec::builder()
+        .little_endian()
+        .max_frame_length(MAX_FRAME_BYTES)
+        .new_codec();
+    let reader = FramedRead::with_capacity(read_half, codec, INITIAL_READ_BUFFER_BYTES);
+    Ok((FrameReader(reader), write_half))
+}
+
+impl FrameReader {
+    pub async fn read_frame(&mut self) -> Result<Frame> {
+        let mut payload =
+            self.0.next().await.ok_or_else(|| error!(Unavailable, "connection closed"))??;
+        ensure!(
+            payload.len() >= HEADER_BYTES,
+            Corrupt,
+            "frame has {} bytes, expected at least {HEADER_BYTES}",
+            payload.len()
+        );
+        Ok(Frame { request_id: payload.get_u64_le(), method: payload.get_u16_le(), payload })
+    }
+}
+
+/// The frames that wait to be written to one connection.
+#[derive(Default)]
+pub(crate) struct FrameQueue {
+    buffer: Mutex<Vec<u8>>,
+    frame_added: Notify,
+    buffer_taken: Notify,
+}
+
+impl FrameQueue {
+    pub fn push_frame(&self, request_id: u64, method: u16, payload: &impl Serialize) -> Result<()> {
+        let mut buffer = self.buffer.lock();
+        let start = buffer.len();
+        buffer.extend_from_slice(&[0; LENGTH_BYTES]);
+        buffer.extend_from_slice(&request_id.to_le_bytes());
+        buffer.extend_from_slice(&method.to_le_bytes());
+        codec::encode_into(payload, &mut buffer);
+        let length = buffer.len() - start - LENGTH_BYTES;
+        if length > MAX_FRAME_BYTES {
+            buffer.truncate(start);
+            return Err(error!(
+                TooLarge,
+                "message of method={method} has {length} bytes, limit {MAX_FRAME_BYTES}"
+            ));
+        }
+        buffer[start..][..LENGTH_BYTES].copy_from_slice(&(length as u32).to_le_bytes());
+        drop(buffer);
+        if start == 0 {
+            self.frame_added.notify_one();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the peer has stopped reading for so long that no more frames should be added.
+    pub fn is_full(&self) -> bool {
+        self.buffer.lock().len() >= MAX_FRAME_BYTES
+    }
+
+    /// Only one task may wait at a time.
+    pub async fn wait_for_space(&self) {
+        while self.is_full() {
+            self.buffer_taken.notified().await;
+        }
+    }
+
+    /// Writes frames until the connection fails.
+    pub async fn write_frames(&self, mut writer: WriteHalf<Box<dyn Stream>>) -> Result<()> {
+        let mut frames = Vec::new();
+        loop {
+            self.frame_added.notified().await;
+            std::mem::swap(&mut frames, &mut self.buffer.lock());
+            self.buffer_taken.notify_one();
+            writer.write_all(&frames).await?;
+            writer.flush().await?;
+            frames.clear();
+            frames.shrink_to(MAX_IDLE_WRITE_BUFFER_BYTES);
+        }
+    }
+}

@@ -1,0 +1,14 @@
+//! Requests and responses between nodes, multiplexed over one connection per peer.
+//!
+//! The frames that accumulate while a write is in progress leave in one system call, so callers send
+//! one request per operation and need no batching of their own.
+
+mod client;
+mod frame;
+mod server;
+mod tls;
+
+pub use client::RpcClient;
+pub use frame::MAX_FRAME_BYTES;
+pub use server::Router;
+pub use tls::{JoinSecret, TlsNetwork};

@@ -1,0 +1,124 @@
+use std::{sync::Arc, time::Duration};
+
+use futures_util::{FutureExt, future::BoxFuture};
+use pagefork_platform::{Listener, Stream};
+use pagefork_protocol::Request;
+use pagefork_types::{Error, Result, codec, error};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use tokio::{sync::Semaphore, time};
+
+use crate::frame::{Frame, FrameQueue, FrameReader, PING_METHOD, perform_handshake};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A connection is not read while this many of its requests are in progress.
+const MAX_CONCURRENT_REQUESTS: usize = 65_536;
+
+type Handler = Box<dyn Fn(&[u8], Responder) -> BoxFuture<'static, ()> + Send + Sync>;
+
+/// Dispatches requests to handlers by method.
+#[derive(Default)]
+pub struct Router {
+    handlers: FxHashMap<u16, Handler>,
+}
+
+struct Responder {
+    frames: Arc<FrameQueue>,
+    request_id: u64,
+    method: u16,
+}
+
+impl Responder {
+    fn send_response<T: Serialize>(&self, response: &Result<T>) {
+        if let Err(error) = self.frames.push_frame(self.request_id, self.method, response) {
+            self.send_error(error);
+        }
+    }
+
+    fn send_error(&self, error: Error) {
+        self.send_response::<()>(&Err(error));
+    }
+}
+
+impl Router {
+    /// Registers `handler` for requests of type `R`. It receives a clone of `state`.
+    ///
+    /// A handler runs on its connection's task until it first waits, so the requests of a connection
+    /// start in order, and long computation before that point delays the others. It then runs to
+    /// completion in a task of its own, even if the caller disconnects.
+    pub fn add_route<R, S, F>(
+        &mut self,
+        state: S,
+        handler: impl Fn(S, R) -> F + Send + Sync + 'static,
+    ) where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        let handler: Handler = Box::new(move |payload, responder| {
+            let response = codec::decode(payload).map(|request| handler(state.clone(), request));
+            Box::pin(async move {
+                match response {
+                    Ok(response) => responder.send_response(&response.await),
+                    Err(error) => responder.send_error(error),
+                }
+            })
+        });
+        let previous_handler = self.handlers.insert(R::METHOD, handler);
+        assert!(previous_handler.is_none(), "method={} has two handlers", R::METHOD);
+    }
+
+    /// Serves connections until the returned future is dropped.
+    pub async fn serve(self, listener: Box<dyn Listener>) {
+        let router = Arc::new(self);
+        let mut connections = tokio::task::JoinSet::new();
+        loop {
+            match listener.accept().await {
+                Ok(stream) => {
+                    connections.spawn(router.clone().serve_connection(stream));
+                    while connections.try_join_next().is_some() {}
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    async fn serve_connection(self: Arc<Self>, stream: Box<dyn Stream>) {
+        let (reader, writer) =
+            match time::timeout(HANDSHAKE_TIMEOUT, perform_handshake(stream)).await {
+                Ok(Ok(halves)) => halves,
+                Ok(Err(error)) => return tracing::info!(%error, "refused a connection"),
+                Err(_) => return tracing::info!("refused a connection without a handshake"),
+            };
+        let frames = Arc::<FrameQueue>::default();
+        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer));
+        tracing::debug!(?result, "closed a connection");
+    }
+
+    async fn read_requests(&self, mut reader: FrameReader, frames: &Arc<FrameQueue>) -> Result<()> {
+        let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        loop {
+            frames.wait_for_space().await;
+            let Frame { request_id, method, payload } = reader.read_frame().await?;
+            let responder = Responder { frames: frames.clone(), request_id, method };
+            match self.handlers.get(&method) {
+                Some(handler) => {
+                    let mut response = handler(&payload, responder);
+                    if response.as_mut().now_or_never().is_none() {
+                        let permit = semaphore.clone().acquire_owned().await;
+                        tokio::spawn(response.map(|()| drop(permit)));
+                    }
+                }
+                None if method == PING_METHOD => responder.send_response(&Ok(())),
+                None => responder.send_error(error!(
+                    InvalidArgument,
+                    "this node's role does not serve method={method}"
+                )),
+            }
+        }
+    }
+}

@@ -1,0 +1,99 @@
+use std::{sync::Arc, time::Duration};
+
+use futures_util::future::try_join_all;
+use pagefork_platform::{Network, TcpNetwork};
+use pagefork_protocol::{PROTOCOL_VERSION, define_request};
+use pagefork_rpc::{JoinSecret, Router, RpcClient, TlsNetwork};
+use pagefork_types::{ErrorCode, Result, codec};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+const TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Serialize, Deserialize)]
+struct Echo(String);
+define_request!(1, Echo => String);
+
+#[derive(Serialize, Deserialize)]
+struct NeverRespond;
+define_request!(2, NeverRespond => ());
+
+fn create_network(secret_character: &str) -> Arc<dyn Network> {
+    let secret = JoinSecret::parse(&secret_character.repeat(32)).unwrap();
+    Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &secret).unwrap())
+}
+
+async fn start_server() -> (String, tokio::task::JoinHandle<()>) {
+    let listener = create_network("a").listen("127.0.0.1:0").await.unwrap();
+    let mut router = Router::default();
+    router.add_route((), |(), Echo(text)| async move {
+        tokio::task::yield_now().await;
+        Ok(text)
+    });
+    router.add_route((), |(), NeverRespond| std::future::pending());
+    (listener.get_address().unwrap(), tokio::spawn(router.serve(listener)))
+}
+
+async fn assert_server_responds(address: &str) {
+    let response =
+        RpcClient::new(create_network("a")).call(address, &Echo("ok".into()), TIMEOUT).await;
+    assert_eq!(response.unwrap(), "ok");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn match_concurrent_responses_to_requests() {
+    let (address, _server) = start_server().await;
+    let client = RpcClient::new(create_network("a"));
+    let texts: Vec<_> = (0..1000).map(|index| format!("{index},").repeat(index * 7)).collect();
+    let requests = texts.iter().map(|text| client.send_request(&address, &Echo(text.clone())));
+    assert_eq!(try_join_all(requests).await.unwrap(), texts);
+}
+
+#[tokio::test]
+async fn refuse_peer_without_the_join_secret() {
+    let (address, _server) = start_server().await;
+    for network in [create_network("b"), Arc::new(TcpNetwork)] {
+        let error =
+            RpcClient::new(network).call(&address, &Echo("x".into()), TIMEOUT).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+    }
+    assert_server_responds(&address).await;
+}
+
+#[tokio::test]
+async fn distinguish_unsent_request_from_lost_response() {
+    let (address, server) = start_server().await;
+    let client = RpcClient::new(create_network("a"));
+    let lost_response = client.send_request(&address, &NeverRespond);
+    client.call(&address, &Echo("x".into()), TIMEOUT).await.unwrap();
+    server.abort();
+    assert_eq!(lost_response.await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+    let error = client.call(&address, &NeverRespond, TIMEOUT).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+}
+
+#[tokio::test]
+async fn survive_malformed_frames() {
+    let (address, _server) = start_server().await;
+    let handshake = [&b"PAGEFORK"[..], &PROTOCOL_VERSION.to_le_bytes()].concat();
+    let send_bytes = async |bytes: &[u8]| {
+        let mut stream = create_network("a").connect(&address).await.unwrap();
+        stream.write_all(&[&handshake, bytes].concat()).await.unwrap();
+        stream.flush().await.unwrap();
+        stream.read_exact(&mut [0; 12]).await.unwrap();
+        stream
+    };
+    // An oversized frame and one shorter than the header close the connection.
+    for bytes in [&u32::MAX.to_le_bytes()[..], &[1, 0, 0, 0, 9]] {
+        assert!(send_bytes(bytes).await.read_u8().await.is_err());
+    }
+    // An undecodable payload and an unknown method get an error response.
+    for (method, expected_code) in [(1, ErrorCode::Corrupt), (99, ErrorCode::InvalidArgument)] {
+        let mut stream = send_bytes(&[11, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, method, 0, 0xff]).await;
+        let mut frame = vec![0; stream.read_u32_le().await.unwrap() as usize];
+        stream.read_exact(&mut frame).await.unwrap();
+        let response: Result<String> = codec::decode(&frame[10..]).unwrap();
+        assert_eq!(response.unwrap_err().code, expected_code);
+    }
+    assert_server_responds(&address).await;
+}
