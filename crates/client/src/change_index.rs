@@ -1,0 +1,210 @@
+//! Maps a read position to the oldest position at which the page is known to have the same content.
+//!
+//! Reads that resolve to the same position share a cache entry. That is how an entry stays valid
+//! across commits, and how a fork starts with its parent's pages.
+
+use std::collections::BTreeSet;
+
+use pagefork_protocol::{lookup::TimelineEvent, retention::TimelineLink};
+use pagefork_types::{Lsn, PageNumber, PageRange, TimelineId};
+use rustc_hash::FxHashMap;
+
+/// Bounds the cost of a lookup. Beyond this depth, a page is cached at an intermediate ancestor.
+const MAX_ANCESTOR_VISITS: usize = 64;
+/// Range changes are searched linearly, so a timeline with more of them starts a new interval.
+const MAX_RANGE_CHANGES: usize = 64;
+const TIMELINE_SIZE_BYTES: usize = 320;
+const PAGE_CHANGE_SIZE_BYTES: usize = 32;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(crate) struct PagePosition {
+    pub timeline_id: TimelineId,
+    pub lsn: Lsn,
+    pub page_number: PageNumber,
+}
+
+/// The changes of one tenant that this node has been told about. Any timeline may be forgotten.
+#[derive(Default)]
+pub(crate) struct ChangeIndex {
+    timelines: FxHashMap<TimelineId, TimelineChanges>,
+    size_bytes: usize,
+}
+
+/// Every change to one timeline in `(start_lsn, end_lsn]`.
+#[derive(Default)]
+struct TimelineChanges {
+    start_lsn: Lsn,
+    end_lsn: Lsn,
+    /// Present if `start_lsn` is the fork point.
+    parent_id: Option<TimelineId>,
+    pages: BTreeSet<(PageNumber, Lsn)>,
+    /// In LSN order.
+    ranges: Vec<(PageRange, Lsn)>,
+}
+
+impl TimelineChanges {
+    fn new(start_lsn: Lsn, parent_id: Option<TimelineId>) -> Self {
+        Self { start_lsn, end_lsn: start_lsn, parent_id, ..Self::default() }
+    }
+
+    fn find_last_change(&self, page_number: PageNumber, max_lsn: Lsn) -> Option<Lsn> {
+        let page_change =
+            self.pages.range((page_number, Lsn::ZERO)..=(page_number, max_lsn)).next_back();
+        let range_change = self
+            .ranges
+            .iter()
+            .rfind(|(range, lsn)| *lsn <= max_lsn && range.contains(&page_number));
+        page_change.map(|&(_, lsn)| lsn).max(range_change.map(|&(_, lsn)| lsn))
+    }
+
+    fn get_size_bytes(&self) -> usize {
+        TIMELINE_SIZE_BYTES + (self.pages.len() + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
+    }
+}
+
+impl ChangeIndex {
+    pub fn get_size_bytes(&self) -> usize {
+        self.size_bytes
+    }
+
+    /// Events may be missing or repeated. Calls `evict_page` for the pages of a removed timeline.
+    pub fn apply_event(&mut self, event: TimelineEvent, evict_page: impl FnMut(PagePosition)) {
+        let (timeline_id, changes) = match event {
+            TimelineEvent::Created(link) => {
+                let changes = self.remove_timeline(link.id);
+                (
+                    link.id,
+                    changes.unwrap_or_else(|| TimelineChanges::new(link.fork_lsn, link.parent_id)),
+                )
+            }
+            TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages, ranges } => {
+                if self.timelines.get(&timeline_id).is_some_and(|changes| changes.end_lsn >= lsn) {
+                    return;
+                }
+                let mut changes = self
+                    .remove_timeline(timeline_id)
+                    .filter(|changes| {
+                        changes.end_lsn == base_lsn && changes.ranges.len() < MAX_RANGE_CHANGES
+                    })
+                    .unwrap_or_else(|| TimelineChanges::new(base_lsn, None));
+                changes.end_lsn = lsn;
+                changes.pages.extend(pages.into_iter().map(|page_number| (page_number, lsn)));
+                changes.ranges.extend(ranges.into_iter().map(|range| (range, lsn)));
+                (timeline_id, changes)
+            }
+            TimelineEvent::Removed(timeline_id) => {
+                let pages =
+                    self.remove_timeline(timeline_id).into_iter().flat_map(|changes| changes.pages);
+                return pages
+                    .map(|(page_number, lsn)| PagePosition { timeline_id, lsn, page_number })
+                    .for_each(evict_page);
+            }
+        };
+        self.size_bytes += changes.get_size_bytes();
+        self.timelines.insert(timeline_id, changes);
+    }
+
+    fn remove_timeline(&mut self, timeline_id: TimelineId) -> Option<TimelineChanges> {
+        let changes = self.timelines.remove(&timeline_id)?;
+        self.size_bytes -= changes.get_size_bytes();
+        Some(changes)
+    }
+
+    pub fn resolve_position(
+        &self,
+        timeline: &TimelineLink,
+        mut lsn: Lsn,
+        page_number: PageNumber,
+    ) -> PagePosition {
+        let mut timeline_id =
+            timeline.parent_id.filter(|_| lsn == timeline.fork_lsn).unwrap_or(timeline.id);
+        for _ in 0..MAX_ANCESTOR_VISITS {
+            let changes = self.timelines.get(&timeline_id);
+            let Some(changes) =
+                changes.filter(|changes| (changes.start_lsn..=changes.end_lsn).contains(&lsn))
+            else {
+                break;
+            };
+            if let Some(change_lsn) = changes.find_last_change(page_number, lsn) {
+                lsn = change_lsn;
+                break;
+            }
+            lsn = changes.start_lsn;
+            let Some(parent_id) = changes.parent_id else { break };
+            timeline_id = parent_id;
+        }
+        PagePosition { timeline_id, lsn, page_number }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::{collection::vec, prelude::*, sample::Index};
+
+    use super::*;
+
+    const PAGE_COUNT: usize = 6;
+    const ROOT: TimelineLink =
+        TimelineLink { id: TimelineId(1), parent_id: None, fork_lsn: Lsn::ZERO };
+
+    /// A timeline's link, and for each of its positions the LSN that last wrote each page.
+    struct ModelTimeline {
+        link: TimelineLink,
+        states: Vec<(Lsn, [Lsn; PAGE_COUNT])>,
+    }
+
+    impl ModelTimeline {
+        fn read_page(&self, lsn: Lsn, page_number: PageNumber) -> Lsn {
+            self.states.iter().rfind(|(state_lsn, _)| *state_lsn <= lsn).unwrap().1
+                [page_number as usize]
+        }
+    }
+
+    proptest! {
+        /// With any events missing or repeated, a resolved position has the content of the requested
+        /// one. With none missing, it is the write that produced that content.
+        #[test]
+        fn resolve_to_position_with_equal_content(
+            operations in vec((any::<(Index, Index)>(), 0..4, 0..PAGE_COUNT as u32, 0..8usize), 1..60),
+            has_missing_events: bool,
+        ) {
+            let mut timelines = vec![ModelTimeline { link: ROOT, states: vec![Default::default()] }];
+            let mut events = vec![TimelineEvent::Created(ROOT)];
+            let mut index = ChangeIndex::default();
+            index.apply_event(events[0].clone(), |_| ());
+
+            for (lsn, ((timeline_index, other_index), kind, page_number, delivery)) in (2..).map(Lsn).zip(operations) {
+                let timeline = timeline_index.get_mut(&mut timelines);
+                if kind == 0 {
+                    let state = *other_index.get(&timeline.states);
+                    let link = TimelineLink { id: TimelineId(lsn.0), parent_id: Some(timeline.link.id), fork_lsn: state.0 };
+                    timelines.push(ModelTimeline { link, states: vec![state] });
+                    events.push(TimelineEvent::Created(link));
+                } else {
+                    let (base_lsn, mut state) = *timeline.states.last().unwrap();
+                    let range = page_number..if kind == 1 { PAGE_COUNT as u32 } else { page_number + 1 };
+                    state[range.start as usize..range.end as usize].fill(lsn);
+                    timeline.states.push((lsn, state));
+                    let (pages, ranges) =
+                        if kind == 1 { (Default::default(), vec![range]) } else { (range.collect(), vec![]) };
+                    events.push(TimelineEvent::Committed { timeline_id: timeline.link.id, base_lsn, lsn, pages, ranges });
+                }
+                if !(has_missing_events && delivery == 0) {
+                    index.apply_event(events.last().unwrap().clone(), |_| ());
+                }
+                index.apply_event(other_index.get(&events).clone(), |_| ());
+            }
+
+            for timeline in &timelines {
+                for (lsn, state) in &timeline.states {
+                    for (page_number, expected_lsn) in (0..).zip(*state) {
+                        let position = index.resolve_position(&timeline.link, *lsn, page_number);
+                        let owner = timelines.iter().find(|other| other.link.id == position.timeline_id).unwrap();
+                        prop_assert_eq!(owner.read_page(position.lsn, page_number), expected_lsn);
+                        prop_assert!(has_missing_events || position.lsn == expected_lsn);
+                    }
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,156 @@
+use std::{sync::Arc, time::Duration};
+
+use pagefork_membership::Cluster;
+use pagefork_platform::Environment;
+use pagefork_protocol::{
+    lookup::{LockRequest, OpenSnapshot},
+    record::{AppendRecord, AppendResponse, IdempotencyKey, Record, RecordOutcome},
+    tenant::{Position, Principal},
+};
+use pagefork_types::{PartitionId, Result, TenantId};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    BranchLock, Snapshot,
+    metrics::ClientMetrics,
+    page_cache::{PageCache, create_page_cache},
+    renewal::Renewals,
+    request_ids::RequestIds,
+    snapshot::SnapshotState,
+    storage_reader::StorageReader,
+    tenant_view::TenantViews,
+};
+
+/// The share of the cache budget that the change indexes may use.
+const CHANGE_INDEX_BUDGET_DIVISOR: u64 = 4;
+
+/// A branch, and the caller that accesses it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct BranchAddress {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub name: String,
+}
+
+/// One per process. Clones share the cache and the connections.
+#[derive(Clone)]
+pub struct Client(pub(crate) Arc<ClientState>);
+
+pub(crate) struct ClientState {
+    pub environment: Environment,
+    pub cluster: Cluster,
+    pub runtime: tokio::runtime::Handle,
+    pub cache: PageCache,
+    pub views: TenantViews,
+    pub storage_reader: StorageReader,
+    pub renewals: Arc<Renewals>,
+    request_ids: Mutex<FxHashMap<PartitionId, Arc<RequestIds>>>,
+}
+
+impl Client {
+    /// `cache_bytes` bounds the cached pages and their indexes. Requires a Tokio runtime.
+    pub fn new(
+        environment: Environment,
+        cluster: Cluster,
+        cache_bytes: u64,
+        registry: &mut Registry,
+    ) -> Self {
+        let renewals = Arc::<Renewals>::default();
+        tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
+        let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
+        Self(Arc::new(ClientState {
+            environment,
+            storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),
+            cluster,
+            runtime: tokio::runtime::Handle::current(),
+            cache: create_page_cache(cache_bytes - index_bytes),
+            views: TenantViews::new(index_bytes as usize),
+            renewals,
+            request_ids: Mutex::default(),
+        }))
+    }
+
+    /// Opens a snapshot. At `Position::Head` it contains every commit acknowledged before the call.
+    pub async fn open_snapshot(
+        &self,
+        branch: &BranchAddress,
+        position: Position,
+    ) -> Result<Snapshot> {
+        self.request_snapshot(branch, position, None).await
+    }
+
+    /// Waits up to `timeout` for the branch's write lock, then opens a snapshot of the head. Fails
+    /// with `LockTimeout`.
+    pub async fn lock_branch(
+        &self,
+        branch: &BranchAddress,
+        timeout: Duration,
+    ) -> Result<(Snapshot, BranchLock)> {
+        let lock = BranchLock::new(self.clone(), branch.tenant_id);
+        let request = LockRequest { owner: lock.0.owner, timeout };
+        let snapshot = self.request_snapshot(branch, Position::Head, Some(request)).await?;
+        lock.0.timeline_id.get_or_init(|| snapshot.get_info().timeline.id);
+        self.0.renewals.add_lock(&lock.0);
+        Ok((snapshot, lock))
+    }
+
+    async fn request_snapshot(
+        &self,
+        branch: &BranchAddress,
+        position: Position,
+        lock: Option<LockRequest>,
+    ) -> Result<Snapshot> {
+        let BranchAddress { tenant_id, principal, name } = branch.clone();
+        let view = self.0.views.get_view(tenant_id);
+        let known_lsn = view.read().known_lsn;
+        let request =
+            OpenSnapshot { tenant_id, principal, branch: name, position, lock, known_lsn };
+        let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
+        let response = self
+            .0
+            .cluster
+            .wait_on_partition(tenant_id.get_partition_id(), &request, wait_duration)
+            .await?;
+        self.0.views.apply_update(tenant_id, &view, response.update, &self.0.cache);
+        Ok(Snapshot::new(SnapshotState {
+            client: self.clone(),
+            tenant_id,
+            view,
+            info: response.snapshot,
+        }))
+    }
+
+    /// Appends a record exactly once, unless the error is `OutcomeUnknown`. Commits use
+    /// [`crate::CommitBuilder`].
+    pub async fn append_record(
+        &self,
+        tenant_id: TenantId,
+        principal: Principal,
+        record: Record,
+        idempotency_key: Option<IdempotencyKey>,
+    ) -> Result<RecordOutcome> {
+        let request = AppendRecord {
+            tenant_id,
+            principal,
+            request_id: None,
+            idempotency_key,
+            record,
+            release_lock: None,
+            known_lsn: None,
+        };
+        Ok(self.send_append(request).await?.outcome)
+    }
+
+    /// Assigns the request its ID and sends it.
+    pub(crate) async fn send_append(&self, mut request: AppendRecord) -> Result<AppendResponse> {
+        let partition_id = request.tenant_id.get_partition_id();
+        let create_ids = || Arc::new(RequestIds::new(self.0.environment.random.generate_u64()));
+        let request_ids =
+            self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone();
+        let guard = request_ids.begin_request();
+        request.request_id = Some(guard.request_id);
+        self.0.cluster.submit_to_partition(partition_id, &request).await
+    }
+}

@@ -1,0 +1,233 @@
+//! Encodes a transaction's pages and commits them, in one record or staged in chunks.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefork_protocol::{
+    lookup::SnapshotInfo,
+    record::{AppendRecord, Commit, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
+    tenant::{Principal, TimelineAttributes},
+};
+use pagefork_types::{
+    Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
+    TenantId, TenantLayout, ensure, error,
+};
+use tokio::{
+    task::JoinSet,
+    time::{self, Instant},
+};
+
+use crate::{BranchLock, Client, Snapshot, change_index::PagePosition, snapshot::SnapshotState};
+
+/// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
+const FULL_BATCH_BYTES: usize = MAX_RECORD_PAGE_BYTES - 2 * TenantLayout::MAX_PAGE_SIZE as usize;
+const MAX_CHUNKS_IN_FLIGHT: usize = 4;
+/// The first pages of a commit enter the cache; those of a bulk load would only evict others.
+const MAX_CACHED_PAGES: usize = 2048;
+/// How long a record is retried while the log refuses it because of the tenant's backlog.
+const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
+const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(20);
+
+/// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
+///
+/// Dropping it abandons the change.
+pub struct CommitBuilder {
+    base: Snapshot,
+    principal: Principal,
+    discards: Vec<PageRange>,
+    min_page_number: PageNumber,
+    /// The pages of the commit record itself, which may be deltas.
+    inline_pages: PageBatchBuilder,
+    cached_pages: Vec<(PageNumber, Bytes)>,
+    /// Once `inline_pages` is full, the remaining pages are staged as images.
+    chunk_pages: PageBatchBuilder,
+    stage_id: Option<StageId>,
+    chunks_in_flight: JoinSet<Result<RecordOutcome>>,
+}
+
+impl CommitBuilder {
+    /// `discards` become zeros before any page is written.
+    pub fn new(base: Snapshot, principal: Principal, discards: Vec<PageRange>) -> Self {
+        Self {
+            base,
+            principal,
+            discards,
+            min_page_number: 0,
+            inline_pages: PageBatchBuilder::default(),
+            cached_pages: Vec::new(),
+            chunk_pages: PageBatchBuilder::default(),
+            stage_id: None,
+            chunks_in_flight: JoinSet::new(),
+        }
+    }
+
+    /// Writes a page. Page numbers must ascend. After an error, drop the builder.
+    pub async fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> Result<()> {
+        let (tenant_id, page_size) =
+            (self.base.get_tenant_id(), self.base.get_info().layout.page_size);
+        ensure!(
+            page.len() == page_size as usize
+                && (self.min_page_number..PageNumber::MAX).contains(&page_number),
+            InvalidArgument,
+            "page_number={page_number} with {} bytes: expected page_number>={} and {page_size} bytes",
+            page.len(),
+            self.min_page_number
+        );
+        self.min_page_number = page_number + 1;
+
+        if self.inline_pages.get_size_bytes() >= FULL_BATCH_BYTES {
+            self.chunk_pages.add_page(tenant_id, page_number, &page, None);
+            if self.chunk_pages.get_size_bytes() >= FULL_BATCH_BYTES {
+                self.send_chunk().await?;
+            }
+            return Ok(());
+        }
+        let has_base = page_number < self.base.get_info().attributes.page_count
+            && !self.discards.iter().any(|range| range.contains(&page_number));
+        let base_page = has_base.then(|| self.base.get_cached_page(page_number)).flatten();
+        if base_page.as_ref() != Some(&page) {
+            self.inline_pages.add_page(tenant_id, page_number, &page, base_page.as_deref());
+            if self.cached_pages.len() < MAX_CACHED_PAGES {
+                self.cached_pages.push((page_number, page));
+            }
+        }
+        Ok(())
+    }
+
+    /// Commits, releases `lock`, and returns a snapshot at the commit's LSN.
+    ///
+    /// Fails with `HeadMoved` or `TimelineReplaced` if the base is no longer the branch's head.
+    pub async fn commit(
+        mut self,
+        attributes: TimelineAttributes,
+        lock: Option<BranchLock>,
+    ) -> Result<Snapshot> {
+        if self.chunk_pages.get_size_bytes() > 0 {
+            self.send_chunk().await?;
+        }
+        self.wait_for_chunks(0).await?;
+
+        let base = self.base.clone();
+        let SnapshotState { client, tenant_id, view, info } = &*base.0;
+        let (tenant_id, timeline_id) = (*tenant_id, info.timeline.id);
+        let commit = Commit {
+            timeline_id,
+            base_lsn: info.lsn,
+            attributes,
+            discards: std::mem::take(&mut self.discards),
+            stage_id: self.stage_id,
+            pages: self.inline_pages.take_batch(),
+        };
+        let response = retry_under_backpressure(|| {
+            client.send_append(AppendRecord {
+                tenant_id,
+                principal: self.principal,
+                request_id: None,
+                idempotency_key: None,
+                record: Record::Commit(commit.clone()),
+                release_lock: lock.as_ref().map(|lock| (timeline_id, lock.0.owner)),
+                known_lsn: Some(view.read().known_lsn),
+            })
+        })
+        .await?;
+        self.stage_id = None;
+        lock.inspect(BranchLock::mark_released);
+
+        let (RecordOutcome::Committed(lsn), Some(update)) = (response.outcome, response.update)
+        else {
+            return Err(error!(
+                OutcomeUnknown,
+                "the response to a commit has no LSN or no tenant update"
+            ));
+        };
+        for (page_number, page) in self.cached_pages.drain(..) {
+            client
+                .0
+                .cache
+                .insert((tenant_id, PagePosition { timeline_id, lsn, page_number }), page);
+        }
+        client.0.views.apply_update(tenant_id, view, update, &client.0.cache);
+        let info = SnapshotInfo { lsn, attributes, ..*info };
+        Ok(Snapshot::new(SnapshotState {
+            client: client.clone(),
+            tenant_id,
+            view: view.clone(),
+            info,
+        }))
+    }
+
+    async fn send_chunk(&mut self) -> Result<()> {
+        let SnapshotState { client, tenant_id, info, .. } = &*self.base.0;
+        let (client, tenant_id, principal) = (client.clone(), *tenant_id, self.principal);
+        let stage_id = match self.stage_id {
+            Some(stage_id) => stage_id,
+            None => {
+                let record = Record::BeginStage { timeline_id: info.timeline.id };
+                match append_stage_record(client.clone(), tenant_id, principal, record).await? {
+                    RecordOutcome::StageBegun(stage_id) => *self.stage_id.insert(stage_id),
+                    outcome => return Err(error!(Internal, "BeginStage returned {outcome:?}")),
+                }
+            }
+        };
+        self.wait_for_chunks(MAX_CHUNKS_IN_FLIGHT - 1).await?;
+        let pages: PageBatch = self.chunk_pages.take_batch();
+        let record = Record::AddStageChunk { stage_id, pages };
+        self.chunks_in_flight.spawn(append_stage_record(client, tenant_id, principal, record));
+        Ok(())
+    }
+
+    async fn wait_for_chunks(&mut self, max_remaining_count: usize) -> Result<()> {
+        while self.chunks_in_flight.len() > max_remaining_count
+            && let Some(result) = self.chunks_in_flight.join_next().await
+        {
+            result.map_err(|cause| {
+                error!(Internal, "the task that staged a chunk failed: {cause}")
+            })??;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for CommitBuilder {
+    fn drop(&mut self) {
+        if let Some(stage_id) = self.stage_id {
+            let SnapshotState { client, tenant_id, .. } = &*self.base.0;
+            // If the request fails, the catalog aborts the idle stage.
+            let record = Record::AbortStage { stage_id };
+            client.0.runtime.spawn(append_stage_record(
+                client.clone(),
+                *tenant_id,
+                self.principal,
+                record,
+            ));
+        }
+    }
+}
+
+async fn append_stage_record(
+    client: Client,
+    tenant_id: TenantId,
+    principal: Principal,
+    record: Record,
+) -> Result<RecordOutcome> {
+    let append = || client.append_record(tenant_id, principal, record.clone(), None);
+    retry_under_backpressure(append).await.map_err(|error| match error.code {
+        // Nothing is visible without the commit record, which will not be sent.
+        ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
+        _ => error,
+    })
+}
+
+async fn retry_under_backpressure<T, F: Future<Output = Result<T>>>(
+    append: impl Fn() -> F,
+) -> Result<T> {
+    let deadline = Instant::now() + BACKPRESSURE_TIMEOUT;
+    loop {
+        match append().await {
+            Err(error) if error.code == ErrorCode::QuotaExceeded && Instant::now() < deadline => {
+                time::sleep(BACKPRESSURE_RETRY_DELAY).await;
+            }
+            result => return result,
+        }
+    }
+}

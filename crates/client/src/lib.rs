@@ -1,0 +1,21 @@
+//! The page store as an engine sees it: snapshots, cached page reads, branch locks and commits.
+//!
+//! Invariant: a cache key names an immutable position, so the cache is never invalidated, and a
+//! missed change notification costs a cache miss but never a stale page.
+
+mod change_index;
+mod client;
+mod commit;
+mod lock;
+mod metrics;
+mod page_cache;
+mod renewal;
+mod request_ids;
+mod snapshot;
+mod storage_reader;
+mod tenant_view;
+
+pub use client::{BranchAddress, Client};
+pub use commit::CommitBuilder;
+pub use lock::BranchLock;
+pub use snapshot::Snapshot;

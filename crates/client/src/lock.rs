@@ -1,0 +1,53 @@
+use std::sync::{
+    Arc, OnceLock,
+    atomic::{AtomicBool, Ordering},
+};
+
+use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
+use pagefork_types::{TenantId, TimelineId};
+
+use crate::Client;
+
+/// The advisory write lock of a branch. It is renewed until it is dropped or used for a commit.
+pub struct BranchLock(pub(crate) Arc<LockState>);
+
+pub(crate) struct LockState {
+    pub client: Client,
+    pub tenant_id: TenantId,
+    pub owner: LockOwner,
+    /// Set when the lock is granted.
+    pub timeline_id: OnceLock<TimelineId>,
+    pub is_released: AtomicBool,
+}
+
+impl BranchLock {
+    /// Creates a lock that is not granted yet. Dropping it cancels the request for it.
+    pub(crate) fn new(client: Client, tenant_id: TenantId) -> Self {
+        let owner = client.0.environment.random.generate_u64();
+        Self(Arc::new(LockState {
+            client,
+            tenant_id,
+            owner,
+            timeline_id: OnceLock::new(),
+            is_released: false.into(),
+        }))
+    }
+
+    /// Records that the leader no longer holds the lock, so that no release request is sent.
+    pub(crate) fn mark_released(&self) {
+        self.0.is_released.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for LockState {
+    fn drop(&mut self) {
+        if !*self.is_released.get_mut() {
+            let request = ReleaseLock { tenant_id: self.tenant_id, owner: self.owner };
+            let cluster = self.client.0.cluster.clone();
+            // If the request fails, the lock's lease expires.
+            self.client.0.runtime.spawn(async move {
+                cluster.submit_to_partition(request.tenant_id.get_partition_id(), &request).await
+            });
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! Keeps long-lived locks and snapshots valid. Those that end within one sweep, which is nearly all
+//! of them, cost no task, timer or request.
+
+use std::{
+    sync::{Arc, Weak, atomic::Ordering},
+    time::Duration,
+};
+
+use pagefork_protocol::{
+    lookup::{LOCK_LEASE_DURATION, RenewLock},
+    record::Record,
+    tenant::Principal,
+};
+use pagefork_types::ErrorCode;
+use parking_lot::Mutex;
+use tokio::time;
+
+use crate::{lock::LockState, snapshot::SnapshotState};
+
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// With one sweep, well below `RETENTION_GRACE_PERIOD`.
+const LEASE_DELAY: Duration = Duration::from_secs(2);
+const LEASE_DURATION_SECONDS: u32 = 30;
+const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub(crate) struct Renewals {
+    new_snapshots: Mutex<Vec<Weak<SnapshotState>>>,
+    new_locks: Mutex<Vec<Weak<LockState>>>,
+}
+
+impl Renewals {
+    pub fn add_snapshot(&self, snapshot: &Arc<SnapshotState>) {
+        self.new_snapshots.lock().push(Arc::downgrade(snapshot));
+    }
+
+    pub fn add_lock(&self, lock: &Arc<LockState>) {
+        self.new_locks.lock().push(Arc::downgrade(lock));
+    }
+
+    pub async fn run_sweeps(renewals: Weak<Self>) {
+        while let Some(renewals) = renewals.upgrade() {
+            let snapshots = std::mem::take(&mut *renewals.new_snapshots.lock());
+            for snapshot in snapshots.into_iter().filter(|snapshot| snapshot.strong_count() > 0) {
+                tokio::spawn(renew_lease(snapshot));
+            }
+            let locks = std::mem::take(&mut *renewals.new_locks.lock());
+            for lock in locks.into_iter().filter(|lock| lock.strong_count() > 0) {
+                tokio::spawn(renew_lock(lock));
+            }
+            time::sleep(SWEEP_INTERVAL).await;
+        }
+    }
+}
+
+async fn renew_lock(lock: Weak<LockState>) {
+    loop {
+        time::sleep(LOCK_LEASE_DURATION / 4).await;
+        // Holding the lock during the request orders its release after the renewal.
+        let Some(lock) = lock.upgrade().filter(|lock| !lock.is_released.load(Ordering::Relaxed))
+        else {
+            return;
+        };
+        let timeline_id = *lock.timeline_id.get().expect("only granted locks are renewed");
+        let request = RenewLock { tenant_id: lock.tenant_id, timeline_id, owner: lock.owner };
+        let partition_id = lock.tenant_id.get_partition_id();
+        if let Err(error) = lock.client.0.cluster.submit_to_partition(partition_id, &request).await
+        {
+            tracing::debug!(%error, "cannot renew a branch lock");
+        }
+    }
+}
+
+async fn renew_lease(snapshot: Weak<SnapshotState>) {
+    time::sleep(LEASE_DELAY).await;
+    let Some((client, tenant_id, info)) =
+        snapshot.upgrade().map(|state| (state.client.clone(), state.tenant_id, state.info))
+    else {
+        return;
+    };
+    let lease_id = client.0.environment.random.generate_u64();
+    loop {
+        let is_open = snapshot.strong_count() > 0;
+        let duration_seconds = if is_open { LEASE_DURATION_SECONDS } else { 0 };
+        let record = Record::SetLease {
+            lease_id,
+            timeline_id: info.timeline.id,
+            lsn: info.lsn,
+            duration_seconds,
+        };
+        let result = client.append_record(tenant_id, Principal::Admin, record, None).await;
+        if !is_open || result.is_err_and(|error| error.code == ErrorCode::PositionNotRetained) {
+            return;
+        }
+        time::sleep(LEASE_RENEWAL_INTERVAL).await;
+    }
+}

@@ -1,0 +1,133 @@
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::future::try_join_all;
+use pagefork_protocol::{
+    lookup::SnapshotInfo,
+    storage::{MAX_PAGES_PER_READ, ReadPages},
+};
+use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
+
+use crate::{
+    Client, page_cache::PageKey, storage_reader::get_zero_page, tenant_view::SharedTenantView,
+};
+
+/// An immutable view of a timeline at one LSN.
+///
+/// The position stays readable while a clone exists, unless its branch is purged: a snapshot that
+/// lives for more than a few seconds takes a lease. Drop it when its transaction ends.
+#[derive(Clone)]
+pub struct Snapshot(pub(crate) Arc<SnapshotState>);
+
+pub(crate) struct SnapshotState {
+    pub client: Client,
+    pub tenant_id: TenantId,
+    /// Complete at least up to `info.lsn`.
+    pub view: SharedTenantView,
+    pub info: SnapshotInfo,
+}
+
+impl Snapshot {
+    pub(crate) fn new(state: SnapshotState) -> Self {
+        let state = Arc::new(state);
+        state.client.0.renewals.add_snapshot(&state);
+        Self(state)
+    }
+
+    pub fn get_tenant_id(&self) -> TenantId {
+        self.0.tenant_id
+    }
+
+    pub fn get_info(&self) -> &SnapshotInfo {
+        &self.0.info
+    }
+
+    /// Returns the page if that needs no request to a storage node.
+    pub fn get_cached_page(&self, page_number: PageNumber) -> Option<Bytes> {
+        self.look_up_page(page_number).ok()
+    }
+
+    pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
+        Ok(self.read_pages([page_number]).await?.remove(0))
+    }
+
+    /// Returns the pages in the order of `page_numbers`, and adds them to the cache. The missing
+    /// pages are read concurrently, in the fewest requests if `page_numbers` ascends.
+    pub async fn read_pages(
+        &self,
+        page_numbers: impl IntoIterator<Item = PageNumber>,
+    ) -> Result<Vec<Bytes>> {
+        let layout = self.0.info.layout;
+        let (mut pages, mut missing_indexes, mut missing_keys) =
+            (Vec::new(), Vec::new(), Vec::new());
+        for page_number in page_numbers {
+            let page = self.look_up_page(page_number).unwrap_or_else(|key| {
+                missing_indexes.push(pages.len());
+                missing_keys.push(key);
+                Bytes::new()
+            });
+            pages.push(page);
+        }
+        let reads: Vec<_> = missing_keys
+            .chunk_by(|(_, left), (_, right)| {
+                left.page_number < right.page_number
+                    && layout.get_segment_index(left.page_number)
+                        == layout.get_segment_index(right.page_number)
+            })
+            .flat_map(|keys| keys.chunks(MAX_PAGES_PER_READ))
+            .map(|keys| {
+                let last_change_lsn =
+                    keys.iter().map(|(_, position)| position.lsn).max().unwrap_or_default();
+                let page_numbers = keys.iter().map(|(_, position)| position.page_number).collect();
+                self.read_from_storage(page_numbers, last_change_lsn)
+            })
+            .collect();
+        let read_pages = try_join_all(reads).await?.into_iter().flatten();
+        for ((index, key), page) in missing_indexes.into_iter().zip(missing_keys).zip(read_pages) {
+            self.0.client.0.cache.insert(key, page.clone());
+            pages[index] = page;
+        }
+        Ok(pages)
+    }
+
+    /// Reads the page from a storage node, bypassing the cache. Only a page in a segment that has
+    /// never been written needs no request.
+    pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
+        Ok(self.read_from_storage(vec![page_number], self.0.info.lsn).await?.remove(0))
+    }
+
+    /// Returns the page, or on a miss its cache key.
+    fn look_up_page(&self, page_number: PageNumber) -> Result<Bytes, PageKey> {
+        let SnapshotState { client, tenant_id, view, info } = &*self.0;
+        if page_number >= info.attributes.page_count {
+            return Ok(get_zero_page(info.layout));
+        }
+        let key = (
+            *tenant_id,
+            view.read().changes.resolve_position(&info.timeline, info.lsn, page_number),
+        );
+        client.0.cache.get(&key).ok_or(key)
+    }
+
+    /// Reads pages of one segment, none of which changed after `last_change_lsn`.
+    async fn read_from_storage(
+        &self,
+        page_numbers: Vec<PageNumber>,
+        last_change_lsn: Lsn,
+    ) -> Result<Vec<Bytes>> {
+        let SnapshotState { client, tenant_id, view, info } = &*self.0;
+        let index = info.layout.get_segment_index(page_numbers[0]);
+        let segment = view.read().segments.get(&index).cloned();
+        let Some(mut segment) = segment.filter(|_| last_change_lsn > Lsn::ZERO) else {
+            return Ok(vec![get_zero_page(info.layout); page_numbers.len()]);
+        };
+        let request = ReadPages {
+            segment: SegmentKey { tenant_id: *tenant_id, index },
+            timeline: info.timeline,
+            lsn: info.lsn,
+            wait_lsn: last_change_lsn.min(segment.last_write_lsn),
+            page_numbers,
+        };
+        client.0.storage_reader.read_pages(&request, info.layout, &mut segment.replicas).await
+    }
+}

@@ -1,0 +1,109 @@
+//! What this node knows about each tenant: segment placement and recent changes.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
+use pagefork_protocol::lookup::{SegmentInfo, TenantUpdate, TimelineEvent};
+use pagefork_types::{Lsn, SegmentIndex, TenantId};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+
+use crate::{change_index::ChangeIndex, page_cache::PageCache};
+
+pub(crate) type SharedTenantView = Arc<RwLock<TenantView>>;
+
+#[derive(Default)]
+pub(crate) struct TenantView {
+    /// `segments` is complete up to this LSN.
+    pub known_lsn: Lsn,
+    pub segments: FxHashMap<SegmentIndex, SegmentInfo>,
+    pub changes: ChangeIndex,
+}
+
+pub(crate) struct TenantViews {
+    views: RwLock<FxHashMap<TenantId, SharedTenantView>>,
+    index_bytes: AtomicUsize,
+    max_index_bytes: usize,
+    eviction_lock: Mutex<()>,
+}
+
+impl TenantViews {
+    pub fn new(max_index_bytes: usize) -> Self {
+        Self {
+            views: RwLock::default(),
+            index_bytes: AtomicUsize::new(0),
+            max_index_bytes,
+            eviction_lock: Mutex::new(()),
+        }
+    }
+
+    pub fn get_view(&self, tenant_id: TenantId) -> SharedTenantView {
+        let view = self.views.read().get(&tenant_id).cloned();
+        view.unwrap_or_else(|| self.views.write().entry(tenant_id).or_default().clone())
+    }
+
+    /// `update` must answer a request that carried a `known_lsn` of this `view`.
+    pub fn apply_update(
+        &self,
+        tenant_id: TenantId,
+        view: &SharedTenantView,
+        update: TenantUpdate,
+        cache: &PageCache,
+    ) {
+        if update.last_lsn <= view.read().known_lsn {
+            return;
+        }
+        let mut evicted_pages = Vec::new();
+        self.modify_view(view, |view| {
+            if update.last_lsn <= view.known_lsn {
+                return;
+            }
+            view.segments
+                .extend(update.segments.into_iter().map(|segment| (segment.index, segment)));
+            for event in update.events {
+                // A repeated event could revive a removed timeline.
+                let is_repeated = match &event {
+                    TimelineEvent::Created(link) => link.id.0 <= view.known_lsn.0,
+                    TimelineEvent::Committed { lsn, .. } => *lsn <= view.known_lsn,
+                    TimelineEvent::Removed(_) => false,
+                };
+                if !is_repeated {
+                    view.changes.apply_event(event, |position| evicted_pages.push(position));
+                }
+            }
+            view.known_lsn = update.last_lsn;
+        });
+        for position in evicted_pages {
+            cache.remove(&(tenant_id, position));
+        }
+        if self.index_bytes.load(Ordering::Relaxed) > self.max_index_bytes {
+            self.evict_largest_indexes();
+        }
+    }
+
+    fn modify_view<T>(
+        &self,
+        view: &SharedTenantView,
+        modify: impl FnOnce(&mut TenantView) -> T,
+    ) -> T {
+        let mut view = view.write();
+        let previous_bytes = view.changes.get_size_bytes();
+        let output = modify(&mut view);
+        let added_bytes = view.changes.get_size_bytes().wrapping_sub(previous_bytes);
+        self.index_bytes.fetch_add(added_bytes, Ordering::Relaxed);
+        output
+    }
+
+    fn evict_largest_indexes(&self) {
+        let Some(_guard) = self.eviction_lock.try_lock() else { return };
+        let mut views: Vec<_> = self.views.read().values().cloned().collect();
+        views.sort_by_cached_key(|view| view.read().changes.get_size_bytes());
+        while self.index_bytes.load(Ordering::Relaxed) > self.max_index_bytes / 4 * 3
+            && let Some(view) = views.pop()
+        {
+            self.modify_view(&view, |view| std::mem::take(&mut view.changes));
+        }
+    }
+}
