@@ -1,0 +1,1 @@
+//! Runs a local cluster, one process per node.

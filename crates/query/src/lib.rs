@@ -1,0 +1,1 @@
+//! The query node and its REST API.

@@ -1,0 +1,1 @@
+//! Raft groups on a shared write-ahead log.

@@ -1,0 +1,1 @@
+//! A simulated clock, network and disk, with fault injection.

@@ -1,0 +1,1 @@
+//! Runs the real nodes in a seeded simulation.

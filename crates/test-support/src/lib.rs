@@ -1,0 +1,1 @@
+//! Support code for tests on real clusters.
