@@ -1,0 +1,57 @@
+//! The values that enter and leave a statement.
+
+use std::borrow::Cow;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Value<'a> {
+    Null,
+    Integer(i64),
+    /// May be infinite. SQLite stores NaN as NULL.
+    Real(f64),
+    /// In a result row, bytes that are not UTF-8 are replaced with U+FFFD.
+    Text(Cow<'a, str>),
+    Blob(Cow<'a, [u8]>),
+}
+
+impl Value<'_> {
+    pub fn into_owned(self) -> Value<'static> {
+        match self {
+            Self::Null => Value::Null,
+            Self::Integer(integer) => Value::Integer(integer),
+            Self::Real(real) => Value::Real(real),
+            Self::Text(text) => Value::Text(text.into_owned().into()),
+            Self::Blob(blob) => Value::Blob(blob.into_owned().into()),
+        }
+    }
+}
+
+/// Every parameter needs an argument, and every argument a parameter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Arguments<'a> {
+    pub positional: &'a [Value<'a>],
+    /// A name may omit its `:`, `@` or `$` prefix. It takes precedence over a positional argument.
+    pub named: &'a [(Cow<'a, str>, Value<'a>)],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    pub declared_type: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExecutionSummary {
+    /// The rows that this statement inserted, updated or deleted; 0 for any other statement.
+    pub affected_row_count: u64,
+    /// The session's `last_insert_rowid()` if the statement is an INSERT, UPDATE or DELETE.
+    pub last_insert_rowid: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StatementDescription {
+    /// With their prefixes; `None` for `?` and for an unused index.
+    pub parameter_names: Vec<Option<String>>,
+    pub columns: Vec<Column>,
+    pub is_explain: bool,
+    pub is_read_only: bool,
+}
