@@ -1,1 +1,15 @@
-//! Tokens and authentication.
+//! Tokens, authentication, and the public form of errors.
+//!
+//! Invariants:
+//! - The tenant ID of a request with a tenant token comes from the token, never from its URL.
+//! - A token of another tenant gets the same error as a tenant that does not exist.
+//! - This crate checks signature, expiry and tenant. The catalog checks scope and revocation.
+
+mod authenticator;
+mod directory_mirror;
+mod public_error;
+mod token;
+
+pub use authenticator::{Access, Authenticator, parse_bearer_token};
+pub use public_error::{get_http_status, get_public_code};
+pub use token::{TenantGrant, TokenSigner};
