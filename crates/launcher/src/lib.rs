@@ -1,1 +1,27 @@
-//! Runs a local cluster, one process per node.
+//! Runs a cluster on this machine, one `pagefork node` process per node.
+//!
+//! Invariants:
+//! - A node that the launcher started never outlives the launcher's process.
+//! - A node's `command` is self-contained: it needs nothing from the environment, contains no secret,
+//!   and also works without the launcher and on an emptied data directory.
+//! - A node keeps its address for the life of the data directory, because the address is its identity.
+//!
+//! The data directory holds `cluster.json`, `topology.json`, `join-secret`, `admin-token`, one
+//! subdirectory per node (such as `log-2`), and the nodes' output in `logs/`.
+
+mod cluster;
+mod config;
+mod credentials;
+mod description;
+mod files;
+mod ports;
+mod process;
+mod topology;
+
+pub use cluster::{LocalCluster, NodeExit};
+pub use config::{LocalClusterConfig, RoleConfig};
+pub use credentials::{Credentials, read_join_secret};
+pub use description::{ClusterDescription, NodeDescription};
+pub use files::DirectoryLock;
+pub use pagefork_protocol::cluster::NodeRole;
+pub use process::ResourceUsage;
