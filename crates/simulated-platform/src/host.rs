@@ -1,0 +1,169 @@
+//! A simulated machine: one disk, one wall clock and at most one process at a time.
+
+use std::{ops::RangeInclusive, sync::Arc, time::Duration};
+
+use pagefork_platform::{BlockingExecutor, Clock, Environment, RandomSource};
+use pagefork_types::Timestamp;
+use parking_lot::Mutex;
+use rand::{RngExt, SeedableRng};
+use tokio::{runtime::Handle, task::JoinHandle};
+
+use crate::{SeededRandom, SimulatedDisk, Simulation, network::ProcessNetwork};
+
+/// The identity of one process. The disk defines its lifetime, so that a crash can happen in the
+/// middle of a blocking job.
+#[derive(Clone)]
+pub(crate) struct Process {
+    pub host_name: Arc<str>,
+    pub disk: SimulatedDisk,
+    process_id: u64,
+}
+
+impl Process {
+    pub fn is_alive(&self) -> bool {
+        self.disk.get_process_id() == self.process_id
+    }
+}
+
+/// Clones refer to the same host.
+#[derive(Clone)]
+pub struct Host {
+    pub(crate) name: Arc<str>,
+    simulation: Simulation,
+    disk: SimulatedDisk,
+    state: Arc<Mutex<HostState>>,
+}
+
+struct HostState {
+    random: SeededRandom,
+    process: Option<(Process, Handle)>,
+    is_paused: bool,
+    clock_offset_micros: i64,
+    job_delay_range: RangeInclusive<Duration>,
+}
+
+impl Host {
+    pub(crate) fn new(simulation: Simulation, name: &str, seed: u64) -> Self {
+        let mut random = SeededRandom::seed_from_u64(seed);
+        let disk = SimulatedDisk::new(random.random());
+        let state = HostState {
+            random,
+            process: None,
+            is_paused: false,
+            clock_offset_micros: 0,
+            job_delay_range: Duration::ZERO..=Duration::from_millis(2),
+        };
+        Self { name: name.into(), simulation, disk, state: Arc::new(Mutex::new(state)) }
+    }
+
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    /// Crashing the disk's process, losing power, wiping and restoring all crash the host's process.
+    pub fn get_disk(&self) -> &SimulatedDisk {
+        &self.disk
+    }
+
+    /// Crashes any running process, starts one without tasks, and returns its environment.
+    pub fn start_process(&self) -> Environment {
+        self.crash_process();
+        let process_id = self.disk.get_process_id();
+        let process = Process { host_name: self.name.clone(), disk: self.disk.clone(), process_id };
+        let handle = self.simulation.add_process(self.clone(), process.clone());
+        let mut state = self.state.lock();
+        state.process = Some((process.clone(), handle.clone()));
+        state.is_paused = false;
+        Environment {
+            clock: Arc::new(self.clone()),
+            random: Arc::new(self.clone()),
+            network: Arc::new(ProcessNetwork { network: self.simulation.network.clone(), process }),
+            file_system: self.disk.get_file_system(),
+            blocking_executor: Arc::new(InlineExecutor { host: self.clone(), handle }),
+        }
+    }
+
+    /// Spawns `task` in the latest process. Tasks that it spawns belong to that process too.
+    pub fn spawn_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> JoinHandle<T> {
+        let process = self.state.lock().process.clone();
+        process.expect("start_process precedes spawn_task").1.spawn(task)
+    }
+
+    /// Like [`Self::spawn_task`], and waits for the result. Panics if the process crashes first.
+    pub async fn run_task<T: Send + 'static>(
+        &self,
+        task: impl Future<Output = T> + Send + 'static,
+    ) -> T {
+        let result = self.spawn_task(task).await;
+        result.unwrap_or_else(|error| panic!("a task on host {} failed: {error}", self.name))
+    }
+
+    /// Returns whether a process was started and has not crashed. It may be paused.
+    pub fn is_running(&self) -> bool {
+        self.state.lock().process.as_ref().is_some_and(|(process, _)| process.is_alive())
+    }
+
+    /// Drops all tasks and resets all connections. Unsynced writes survive, as after `SIGKILL`.
+    pub fn crash_process(&self) {
+        self.disk.crash_process();
+    }
+
+    /// Stops running tasks, as `SIGSTOP` does. Time passes and the network buffers incoming data.
+    pub fn pause_process(&self) {
+        self.state.lock().is_paused = true;
+    }
+
+    pub fn resume_process(&self) {
+        self.state.lock().is_paused = false;
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.state.lock().is_paused
+    }
+
+    /// Sets the wall clock's offset from the true time. `tokio::time` is not affected.
+    pub fn set_clock_offset(&self, offset_micros: i64) {
+        self.state.lock().clock_offset_micros = offset_micros;
+    }
+
+    /// Sets how long a blocking job waits before it runs. The default is 0 to 2 ms.
+    pub fn set_job_delay(&self, delay_range: RangeInclusive<Duration>) {
+        self.state.lock().job_delay_range = delay_range;
+    }
+}
+
+impl Clock for Host {
+    fn get_time(&self) -> Timestamp {
+        let offset_micros = self.state.lock().clock_offset_micros;
+        Timestamp(self.simulation.get_time().0.saturating_add_signed(offset_micros))
+    }
+}
+
+impl RandomSource for Host {
+    fn generate_u64(&self) -> u64 {
+        self.state.lock().random.random()
+    }
+}
+
+/// Runs each job on the simulation's thread after a random delay, so jobs finish in any order.
+struct InlineExecutor {
+    host: Host,
+    handle: Handle,
+}
+
+impl BlockingExecutor for InlineExecutor {
+    fn spawn_job(&self, job: Box<dyn FnOnce() + Send>) {
+        let delay = {
+            let state = &mut *self.host.state.lock();
+            state.random.random_range(state.job_delay_range.clone())
+        };
+        self.handle.spawn(async move {
+            // Timers round up to a millisecond; rounding down first keeps a zero delay possible.
+            tokio::time::sleep(Duration::from_millis(delay.as_millis() as u64)).await;
+            job();
+        });
+    }
+}

@@ -1,0 +1,378 @@
+//! Byte streams between simulated hosts, with TCP's guarantees.
+//!
+//! Invariants: a stream delivers a prefix of what was written, in order. A blocked link holds its
+//! segments until it is unblocked, as retransmission would. A crashed process sends nothing more,
+//! and its peers see a reset.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    hash::{Hash, Hasher},
+    io::{self, ErrorKind},
+    ops::RangeInclusive,
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, Waker},
+    time::Duration,
+};
+
+use async_trait::async_trait;
+use bytes::{Buf, Bytes};
+use pagefork_platform::{Listener, Network, Stream};
+use parking_lot::Mutex;
+use rand::RngExt;
+use rustc_hash::FxHasher;
+use tokio::{
+    io::{AsyncRead, AsyncWrite, ReadBuf},
+    sync::mpsc,
+};
+
+use crate::{SeededRandom, host::Process};
+
+const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+
+pub(crate) type SharedNetwork = Arc<Mutex<NetworkState>>;
+
+pub(crate) struct NetworkState {
+    random: SeededRandom,
+    time: Duration,
+    pub delay_range: RangeInclusive<Duration>,
+    /// Pairs of source and destination host names.
+    pub blocked_links: BTreeSet<(Arc<str>, Arc<str>)>,
+    listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
+    /// The two ends of a connection have the keys `2n` and `2n + 1`.
+    endpoints: BTreeMap<u64, Endpoint>,
+    next_endpoint_id: u64,
+    endpoints_with_segments: BTreeSet<u64>,
+    pub trace_hasher: FxHasher,
+}
+
+enum Segment {
+    /// Opens the connection to this address.
+    Connect(String),
+    Accept,
+    Data(Bytes),
+    End,
+    Reset,
+}
+
+struct Endpoint {
+    host_name: Arc<str>,
+    peer_host_name: Arc<str>,
+    /// `None` until the listener has received the connection.
+    process: Option<Process>,
+    /// Segments on their way to this endpoint, with their arrival times.
+    incoming_segments: VecDeque<(Duration, Segment)>,
+    received_data: VecDeque<Bytes>,
+    waker: Option<Waker>,
+    is_established: bool,
+    is_at_end: bool,
+    is_reset: bool,
+}
+
+impl Endpoint {
+    fn new(host_name: &Arc<str>, peer_host_name: &Arc<str>, process: Option<Process>) -> Self {
+        Self {
+            host_name: host_name.clone(),
+            peer_host_name: peer_host_name.clone(),
+            process,
+            incoming_segments: VecDeque::new(),
+            received_data: VecDeque::new(),
+            waker: None,
+            is_established: false,
+            is_at_end: false,
+            is_reset: false,
+        }
+    }
+
+    fn receive_segment(&mut self, segment: Segment) {
+        match segment {
+            Segment::Connect(_) | Segment::Accept => self.is_established = true,
+            Segment::Data(_) | Segment::End if self.is_reset => {}
+            Segment::Data(bytes) => self.received_data.push_back(bytes),
+            Segment::End => self.is_at_end = true,
+            Segment::Reset => self.is_reset = true,
+        }
+        if let Some(waker) = self.waker.take() {
+            waker.wake();
+        }
+    }
+}
+
+impl NetworkState {
+    pub fn new(random: SeededRandom) -> Self {
+        Self {
+            random,
+            time: Duration::ZERO,
+            delay_range: Duration::ZERO..=Duration::from_millis(2),
+            blocked_links: BTreeSet::new(),
+            listeners: BTreeMap::new(),
+            endpoints: BTreeMap::new(),
+            next_endpoint_id: 0,
+            endpoints_with_segments: BTreeSet::new(),
+            trace_hasher: FxHasher::default(),
+        }
+    }
+
+    fn send_segment(&mut self, destination_id: u64, segment: Segment) {
+        if let Some(endpoint) = self.endpoints.get_mut(&destination_id) {
+            let arrival_time = self.time + self.random.random_range(self.delay_range.clone());
+            endpoint.incoming_segments.push_back((arrival_time, segment));
+            self.endpoints_with_segments.insert(destination_id);
+        }
+    }
+
+    fn close_endpoint(&mut self, endpoint_id: u64, last_segment: Segment) {
+        if self.endpoints.remove(&endpoint_id).is_some() {
+            self.endpoints_with_segments.remove(&endpoint_id);
+            self.send_segment(endpoint_id ^ 1, last_segment);
+        }
+    }
+
+    fn find_endpoints(&self, predicate: impl Fn(&Endpoint) -> bool) -> Vec<u64> {
+        self.endpoints.iter().filter(|entry| predicate(entry.1)).map(|entry| *entry.0).collect()
+    }
+
+    pub fn close_endpoints_of_crashed_processes(&mut self) {
+        let has_crashed =
+            |endpoint: &Endpoint| endpoint.process.as_ref().is_some_and(|owner| !owner.is_alive());
+        for endpoint_id in self.find_endpoints(has_crashed) {
+            self.close_endpoint(endpoint_id, Segment::Reset);
+        }
+    }
+
+    /// Resets both ends of the host's connections at once, and discards the segments in transit.
+    pub fn reset_connections(&mut self, host_name: &Arc<str>) {
+        let is_affected = |endpoint: &Endpoint| {
+            endpoint.process.is_some()
+                && [&endpoint.host_name, &endpoint.peer_host_name].contains(&host_name)
+        };
+        for endpoint_id in self.find_endpoints(is_affected) {
+            let endpoint = self.endpoints.get_mut(&endpoint_id).expect("the endpoint was found");
+            endpoint.receive_segment(Segment::Reset);
+        }
+    }
+
+    /// Returns the arrival time of the endpoint's next segment, unless its link is blocked.
+    fn get_arrival_time(&self, endpoint_id: u64) -> Option<Duration> {
+        let endpoint = self.endpoints.get(&endpoint_id)?;
+        let (arrival_time, _) = endpoint.incoming_segments.front()?;
+        let is_blocked = !self.blocked_links.is_empty()
+            && (self.blocked_links)
+                .contains(&(endpoint.peer_host_name.clone(), endpoint.host_name.clone()));
+        (!is_blocked).then_some(*arrival_time)
+    }
+
+    /// Delivers the segments that arrive by `time`. Returns whether any was delivered or is in transit.
+    pub fn deliver_segments(network: &SharedNetwork, time: Duration) -> bool {
+        let mut state = network.lock();
+        state.time = time;
+        let mut is_active = false;
+        let mut accepted_sockets = Vec::new();
+        for endpoint_id in state.endpoints_with_segments.clone() {
+            while let Some(arrival_time) = state.get_arrival_time(endpoint_id) {
+                is_active = true;
+                if arrival_time > time {
+                    break;
+                }
+                accepted_sockets.extend(state.deliver_segment(network, endpoint_id));
+            }
+        }
+        // A failed send drops its socket, which locks the network.
+        drop(state);
+        for (sender, socket) in accepted_sockets {
+            let _ = sender.send(socket);
+        }
+        is_active
+    }
+
+    fn deliver_segment(
+        &mut self,
+        network: &SharedNetwork,
+        endpoint_id: u64,
+    ) -> Option<(mpsc::UnboundedSender<Socket>, Socket)> {
+        let endpoint = self.endpoints.get_mut(&endpoint_id)?;
+        let (_, segment) = endpoint.incoming_segments.pop_front()?;
+        if endpoint.incoming_segments.is_empty() {
+            self.endpoints_with_segments.remove(&endpoint_id);
+        }
+        let Segment::Connect(address) = &segment else {
+            endpoint.receive_segment(segment);
+            return None;
+        };
+        let listener = self.listeners.get(address).filter(|listener| is_listening(listener));
+        let Some((process, sender)) = listener.cloned() else {
+            self.close_endpoint(endpoint_id, Segment::Reset);
+            return None;
+        };
+        endpoint.process = Some(process.clone());
+        endpoint.receive_segment(segment);
+        self.send_segment(endpoint_id ^ 1, Segment::Accept);
+        Some((sender, Socket { network: network.clone(), process, endpoint_id }))
+    }
+}
+
+fn is_listening((process, sender): &(Process, mpsc::UnboundedSender<Socket>)) -> bool {
+    process.is_alive() && !sender.is_closed()
+}
+
+fn parse_address(address: &str) -> io::Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    parts.ok_or_else(|| {
+        io::Error::new(ErrorKind::InvalidInput, format!("address {address} is not host:port"))
+    })
+}
+
+/// The network interface of one process.
+pub(crate) struct ProcessNetwork {
+    pub network: SharedNetwork,
+    pub process: Process,
+}
+
+#[async_trait]
+impl Network for ProcessNetwork {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let (local_name, remote_name) = (&self.process.host_name, parse_address(address)?.0.into());
+        let socket = {
+            let mut state = self.network.lock();
+            let endpoint_id = state.next_endpoint_id;
+            state.next_endpoint_id += 2;
+            let process = self.process.clone();
+            state.endpoints.extend([
+                (endpoint_id, Endpoint::new(local_name, &remote_name, Some(process.clone()))),
+                (endpoint_id ^ 1, Endpoint::new(&remote_name, local_name, None)),
+            ]);
+            state.send_segment(endpoint_id ^ 1, Segment::Connect(address.to_owned()));
+            Socket { network: self.network.clone(), process, endpoint_id }
+        };
+        let poll_connection = |context: &mut Context| {
+            socket.poll_endpoint(context, |endpoint| endpoint.is_established.then_some(()))
+        };
+        std::future::poll_fn(poll_connection).await.map_err(|_| ErrorKind::ConnectionRefused)?;
+        Ok(Box::new(socket))
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let (host_name, port) = parse_address(address)?;
+        if *host_name != *self.process.host_name || !self.process.is_alive() {
+            return Err(ErrorKind::AddrNotAvailable.into());
+        }
+        let mut state = self.network.lock();
+        let address = if port == 0 { FIRST_EPHEMERAL_PORT..=u16::MAX } else { port..=port }
+            .map(|port| format!("{host_name}:{port}"))
+            .find(|address| !state.listeners.get(address).is_some_and(is_listening))
+            .ok_or(ErrorKind::AddrInUse)?;
+        let (sender, receiver) = mpsc::unbounded_channel();
+        let previous_listener =
+            state.listeners.insert(address.clone(), (self.process.clone(), sender));
+        drop(state);
+        drop(previous_listener);
+        Ok(Box::new(SimulatedListener { address, receiver: receiver.into() }))
+    }
+}
+
+struct SimulatedListener {
+    address: String,
+    receiver: tokio::sync::Mutex<mpsc::UnboundedReceiver<Socket>>,
+}
+
+#[async_trait]
+impl Listener for SimulatedListener {
+    async fn accept(&self) -> io::Result<Box<dyn Stream>> {
+        Ok(Box::new(self.receiver.lock().await.recv().await.ok_or(ErrorKind::NotConnected)?))
+    }
+
+    fn get_address(&self) -> io::Result<String> {
+        Ok(self.address.clone())
+    }
+}
+
+struct Socket {
+    network: SharedNetwork,
+    process: Process,
+    endpoint_id: u64,
+}
+
+impl Socket {
+    /// Waits until `get_result` returns a value or the connection is reset.
+    fn poll_endpoint<T>(
+        &self,
+        context: &mut Context,
+        get_result: impl FnOnce(&mut Endpoint) -> Option<T>,
+    ) -> Poll<io::Result<T>> {
+        if let Some(endpoint) = self.network.lock().endpoints.get_mut(&self.endpoint_id) {
+            if let Some(result) = get_result(endpoint) {
+                return Poll::Ready(Ok(result));
+            }
+            if !endpoint.is_reset {
+                endpoint.waker = Some(context.waker().clone());
+                return Poll::Pending;
+            }
+        }
+        Poll::Ready(Err(ErrorKind::ConnectionReset.into()))
+    }
+
+    fn send_segment(&self, segment: Segment) -> io::Result<()> {
+        let state = &mut *self.network.lock();
+        let is_open = state.endpoints.get(&self.endpoint_id).is_some_and(|local| !local.is_reset);
+        if !is_open || !self.process.is_alive() {
+            return Err(ErrorKind::BrokenPipe.into());
+        }
+        if let Segment::Data(bytes) = &segment {
+            (state.time, self.endpoint_id, bytes).hash(&mut state.trace_hasher);
+            tracing::trace!(self.endpoint_id, trace_hash = state.trace_hasher.finish(), ?bytes);
+        }
+        state.send_segment(self.endpoint_id ^ 1, segment);
+        Ok(())
+    }
+}
+
+impl Drop for Socket {
+    fn drop(&mut self) {
+        // The scheduler closes the sockets of a crashed process, in a deterministic order.
+        if self.process.is_alive() {
+            self.network.lock().close_endpoint(self.endpoint_id, Segment::End);
+        }
+    }
+}
+
+impl AsyncRead for Socket {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context,
+        buffer: &mut ReadBuf,
+    ) -> Poll<io::Result<()>> {
+        self.poll_endpoint(context, |endpoint| {
+            let Some(bytes) = endpoint.received_data.front_mut() else {
+                return endpoint.is_at_end.then_some(());
+            };
+            let length = bytes.len().min(buffer.remaining());
+            buffer.put_slice(&bytes[..length]);
+            bytes.advance(length);
+            endpoint.received_data.pop_front_if(|bytes| bytes.is_empty());
+            Some(())
+        })
+    }
+}
+
+impl AsyncWrite for Socket {
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        if bytes.is_empty() {
+            return Poll::Ready(Ok(0));
+        }
+        // An occasional short write lets a fault fall in the middle of a message.
+        let length = {
+            let random = &mut self.network.lock().random;
+            if random.random_bool(0.1) { random.random_range(1..=bytes.len()) } else { bytes.len() }
+        };
+        let segment = Segment::Data(Bytes::copy_from_slice(&bytes[..length]));
+        Poll::Ready(self.send_segment(segment).map(|()| length))
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
+        Poll::Ready(self.send_segment(Segment::End))
+    }
+}
