@@ -1,1 +1,32 @@
-//! The deterministic state machine of a log partition.
+//! The catalog: the replicated state machine of one log partition.
+//!
+//! Invariants:
+//! - It is deterministic and performs no I/O. Time enters only with the entries.
+//! - A rejected record changes nothing.
+//! - A clone costs O(1) and is isolated from later changes, so a snapshot never stalls the log.
+//! - A [`RetentionSnapshot`](pagefork_protocol::retention::RetentionSnapshot) contains every position
+//!   that any later record or lookup accepts.
+
+mod access;
+mod branches;
+mod catalog;
+mod command;
+mod commits;
+mod deadlines;
+mod lookups;
+mod placement;
+mod retention;
+mod segments;
+mod sessions;
+mod stages;
+mod tenant;
+mod time_index;
+mod timelines;
+
+pub use catalog::Catalog;
+pub use command::{Command, Effects, PartitionSettings, RecordCommand, StorageNode};
+pub use segments::Segment;
+pub use tenant::Tenant;
+
+/// The version of the serialized [`Catalog`] and [`Command`].
+pub const FORMAT_VERSION: u32 = 1;

@@ -43,14 +43,13 @@ pub struct DeleteTenant {
 }
 define_request!(111, DeleteTenant => ());
 
-/// Restores the tenant with `tenant_id`, or else the last deleted tenant called `name`.
+/// Restores the tenant with `tenant_id`, or else the last deleted tenant called `name`. A tenant
+/// keeps its name for life, because tokens and directory mirrors pair the name with the ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RestoreTenant {
     pub request_key: DirectoryRequestKey,
     pub name: String,
     pub tenant_id: Option<TenantId>,
-    /// Restores it under this name instead.
-    pub new_name: Option<String>,
 }
 define_request!(112, RestoreTenant => DirectoryEntry);
 

@@ -104,6 +104,16 @@ pub enum Record {
     RevokeToken { token_id: TokenId },
 }
 
+impl Record {
+    /// Returns the page writes of a commit or a staged chunk.
+    pub fn get_pages(&self) -> Option<&PageBatch> {
+        match self {
+            Self::Commit(Commit { pages, .. }) | Self::AddStageChunk { pages, .. } => Some(pages),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fork {
     /// `None` lets the catalog generate an unused name.

@@ -18,6 +18,21 @@ pub struct SegmentRecord {
     pub change: SegmentChange,
 }
 
+impl SegmentRecord {
+    /// Returns the approximate memory that the record occupies.
+    pub fn get_size_bytes(&self) -> usize {
+        const OVERHEAD_BYTES: usize = 256;
+        OVERHEAD_BYTES
+            + match &self.change {
+                SegmentChange::Commit { pages, discards, .. } => {
+                    pages.as_bytes().len() + discards.len() * 8
+                }
+                SegmentChange::StageChunk { pages, .. } => pages.as_bytes().len(),
+                SegmentChange::AbortStage { .. } => 0,
+            }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum SegmentChange {
     /// `discards`, clipped to the segment, apply first. `stage_id` is present if the stage has chunks

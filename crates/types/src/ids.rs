@@ -32,7 +32,7 @@ define_id! {
     TenantId(u64)
 }
 define_id! {
-    /// A position in one tenant's log. Every accepted record takes the next value, starting at 1.
+    /// A position in one tenant's log. Each fork, commit or staged chunk takes a new value, from 1.
     Lsn(u64)
 }
 define_id! {

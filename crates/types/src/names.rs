@@ -24,10 +24,11 @@ pub fn validate_tenant_name(name: &str) -> Result<()> {
 /// Accepts every Git branch name up to the length limit.
 pub fn validate_branch_name(name: &str) -> Result<()> {
     validate_length("branch", name, MAX_BRANCH_NAME_BYTES)?;
+    // A branch's URL writes '/' as '~', which Git forbids too.
     ensure!(
-        !name.bytes().any(|byte| byte.is_ascii_control() || byte == b' '),
+        !name.bytes().any(|byte| byte.is_ascii_control() || b" ~".contains(&byte)),
         InvalidArgument,
-        "branch name {name:?} must not contain spaces or control characters"
+        "branch name {name:?} must not contain spaces, '~' or control characters"
     );
     // URL parsers remove dot segments, which would redirect a request to another branch.
     ensure!(
@@ -62,7 +63,9 @@ mod tests {
 
     #[test]
     fn reject_malformed_names() {
-        for name in ["", ".", "..", "a/../b", "/a", "a/", "a b", "a\n", "a\0", &"x".repeat(256)] {
+        for name in
+            ["", ".", "..", "a/../b", "/a", "a/", "a b", "a~b", "a\n", "a\0", &"x".repeat(256)]
+        {
             assert!(validate_branch_name(name).is_err(), "branch name {name:?}");
             assert!(validate_tenant_name(name).is_err(), "tenant name {name:?}");
         }

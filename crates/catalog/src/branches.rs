@@ -1,0 +1,271 @@
+//! The records that fork, update, reset, delete and restore branches.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::{
+    record::{Fork, RecordOutcome},
+    tenant::{Position, Principal},
+};
+use pagefork_types::{
+    BranchId, MAIN_BRANCH, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
+};
+
+use crate::{
+    Tenant,
+    access::{Permission, has_permission, require_permission, require_tenant_scope},
+    tenant::{ApplyContext, validate_duration},
+    timelines::{Branch, BranchState, ForkPoint},
+};
+
+fn create_unprotected_state(ttl_seconds: Option<u64>, now: Timestamp) -> Result<BranchState> {
+    let Some(ttl_seconds) = ttl_seconds else { return Ok(BranchState::Permanent) };
+    validate_duration("ttl_seconds", ttl_seconds, 1)?;
+    Ok(BranchState::Expiring {
+        ttl_seconds: ttl_seconds as u32,
+        expires_at: now + Duration::from_secs(ttl_seconds),
+    })
+}
+
+fn check_is_unprotected(branch: &Branch) -> Result<()> {
+    ensure!(
+        !matches!(branch.state, BranchState::Protected),
+        Protected,
+        "branch {:?} is protected; set protected=false first",
+        branch.name
+    );
+    Ok(())
+}
+
+impl Tenant {
+    pub(crate) fn create_main_branch(&mut self, context: &mut ApplyContext) {
+        let timeline_id = self.create_timeline(ForkPoint::default(), context);
+        let branch = Branch {
+            id: BranchId(timeline_id.0),
+            name: MAIN_BRANCH.into(),
+            parent_name: None,
+            creator: None,
+            created_at: context.now,
+            state: BranchState::Protected,
+        };
+        self.attach_branch(timeline_id, branch);
+    }
+
+    pub(crate) fn fork_branch(
+        &mut self,
+        principal: Principal,
+        fork: Fork,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
+        let state = create_unprotected_state(
+            fork.ttl_seconds.or(self.settings.default_ttl_seconds),
+            context.now,
+        )?;
+        let (parent_timeline, parent) =
+            self.find_branch(principal, &fork.parent, Permission::Fork)?;
+        let name: Arc<str> =
+            fork.name.as_deref().map_or_else(|| self.generate_branch_name().into(), Arc::from);
+        if let Some(&timeline_id) = self.live_branches.get(&name) {
+            return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
+        }
+
+        let fork_point = self.resolve_position(parent_timeline, fork.position, context.now)?;
+        let parent_name = Some(parent.name.clone());
+        let timeline_id = self.create_timeline(fork_point, context);
+        let creator = if let Principal::Token { id, .. } = principal { Some(id) } else { None };
+        let branch = Branch {
+            id: BranchId(timeline_id.0),
+            name,
+            parent_name,
+            creator,
+            created_at: context.now,
+            state,
+        };
+        self.attach_branch(timeline_id, branch);
+        self.usage.fork_count += 1;
+        Ok(self.create_branch_outcome(timeline_id, true))
+    }
+
+    fn generate_branch_name(&self) -> String {
+        let mut name = format!("branch-{}", self.last_lsn.0 + 1);
+        for suffix in 2.. {
+            if !self.live_branches.contains_key(name.as_str()) {
+                break;
+            }
+            name = format!("branch-{}-{suffix}", self.last_lsn.0 + 1);
+        }
+        name
+    }
+
+    /// A branch without a TTL does not get one, because that would delete data meant to stay.
+    fn renew_existing_fork(
+        &mut self,
+        principal: Principal,
+        timeline_id: TimelineId,
+        fork: &Fork,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        let (_, branch) = self.get_named_timeline(timeline_id);
+        let name = &branch.name;
+        ensure!(
+            fork.if_not_exists && has_permission(principal, branch, Permission::Delete),
+            AlreadyExists,
+            "branch {name:?} already exists"
+        );
+        ensure!(
+            branch.parent_name.as_deref() == Some(&fork.parent),
+            AlreadyExists,
+            "branch {name:?} already exists, and its parent is not {:?}",
+            fork.parent
+        );
+        if let BranchState::Expiring { ttl_seconds, .. } = branch.state {
+            self.set_branch_state(
+                timeline_id,
+                create_unprotected_state(fork.ttl_seconds.or(Some(ttl_seconds.into())), now)?,
+            );
+        }
+        Ok(self.create_branch_outcome(timeline_id, false))
+    }
+
+    /// Protection and a TTL exclude each other: protecting a branch removes its TTL.
+    pub(crate) fn update_branch(
+        &mut self,
+        principal: Principal,
+        name: &str,
+        ttl_seconds: Option<Option<u64>>,
+        protected: Option<bool>,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
+        if protected.is_some() {
+            require_permission(principal, branch, Permission::Manage)?;
+        }
+        let was_protected = matches!(branch.state, BranchState::Protected);
+        let state = match (protected.unwrap_or(was_protected), ttl_seconds) {
+            (true, Some(Some(_))) => {
+                return Err(error!(
+                    Protected,
+                    "protected branch {name:?} cannot have a TTL; set protected=false too"
+                ));
+            }
+            (true, _) => BranchState::Protected,
+            (false, None) if !was_protected => branch.state,
+            (false, ttl_seconds) => create_unprotected_state(ttl_seconds.flatten(), now)?,
+        };
+        let timeline_id = timeline.link.id;
+        self.set_branch_state(timeline_id, state);
+        Ok(self.create_branch_outcome(timeline_id, false))
+    }
+
+    pub(crate) fn reset_branch(
+        &mut self,
+        principal: Principal,
+        name: &str,
+        source: &str,
+        position: Position,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let (timeline, branch) = self.find_branch(principal, name, Permission::Manage)?;
+        check_is_unprotected(branch)?;
+        let (source_timeline, source_branch) =
+            self.find_branch(principal, source, Permission::Fork)?;
+        let fork_point = self.resolve_position(source_timeline, position, context.now)?;
+
+        let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
+        if source != name {
+            branch.parent_name = Some(source_branch.name.clone());
+        }
+        let mut restorable_until = context.now + self.get_retention_period();
+        if let BranchState::Expiring { expires_at, .. } = branch.state {
+            restorable_until = restorable_until.min(expires_at);
+        }
+        let timeline_id = self.create_timeline(fork_point, context);
+        self.retire_branch(replaced_timeline_id, true, restorable_until, context);
+        self.attach_branch(timeline_id, branch);
+        Ok(self.create_branch_outcome(timeline_id, false))
+    }
+
+    pub(crate) fn delete_branch(
+        &mut self,
+        principal: Principal,
+        name: &str,
+        purge: bool,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
+        check_is_unprotected(branch)?;
+        let is_restorable = !purge && matches!(branch.state, BranchState::Permanent);
+        let restorable_period =
+            if is_restorable { self.get_retention_period() } else { Duration::ZERO };
+        self.retire_branch(timeline.link.id, false, context.now + restorable_period, context);
+        Ok(RecordOutcome::Done)
+    }
+
+    /// Frees the branch's name, and keeps the branch restorable until `until`.
+    fn retire_branch(
+        &mut self,
+        timeline_id: TimelineId,
+        was_replaced: bool,
+        until: Timestamp,
+        context: &mut ApplyContext,
+    ) {
+        if until > context.now {
+            self.set_branch_state(
+                timeline_id,
+                BranchState::Restorable { was_replaced, deleted_at: context.now, until },
+            );
+        } else {
+            self.purge_branch(timeline_id, context);
+        }
+    }
+
+    pub(crate) fn restore_branch(
+        &mut self,
+        principal: Principal,
+        name: &str,
+        timeline_id: Option<TimelineId>,
+        new_name: Option<String>,
+    ) -> Result<RecordOutcome> {
+        require_tenant_scope(principal)?;
+        let new_name = new_name.as_deref().unwrap_or(name);
+        validate_branch_name(new_name)?;
+        let (first_id, last_id) =
+            timeline_id.map_or((TimelineId(0), TimelineId(u64::MAX)), |id| (id, id));
+        let (_, timeline_id, was_replaced) = (self.restorable_branches)
+            .range((Arc::from(name), first_id)..=(Arc::from(name), last_id))
+            .filter_map(|&(_, timeline_id)| match self.get_named_timeline(timeline_id).1.state {
+                BranchState::Restorable { was_replaced, deleted_at, .. } => {
+                    Some((deleted_at, timeline_id, was_replaced))
+                }
+                _ => None,
+            })
+            .max()
+            .ok_or_else(|| {
+                error!(BranchNotFound, "no deleted or replaced branch {name:?} can be restored")
+            })?;
+        ensure!(
+            !self.live_branches.contains_key(new_name),
+            AlreadyExists,
+            "branch {new_name:?} already exists; restore it under another name"
+        );
+
+        let lsn = self.allocate_lsn();
+        let mut branch = self.detach_branch(timeline_id);
+        (branch.name, branch.state) = (new_name.into(), BranchState::Permanent);
+        if was_replaced {
+            // The reset passed the branch's identity, and with it its tokens, to another timeline.
+            branch.id = BranchId(lsn.0);
+        }
+        self.attach_branch(timeline_id, branch);
+        Ok(self.create_branch_outcome(timeline_id, false))
+    }
+
+    fn set_branch_state(&mut self, timeline_id: TimelineId, state: BranchState) {
+        let branch = self.detach_branch(timeline_id);
+        self.attach_branch(timeline_id, Branch { state, ..branch });
+    }
+
+    fn create_branch_outcome(&self, timeline_id: TimelineId, created: bool) -> RecordOutcome {
+        RecordOutcome::Branch { branch: self.describe_branch(timeline_id).into(), created }
+    }
+}

@@ -1,0 +1,212 @@
+//! The state that a partition's tenants share, and the application of commands to it.
+
+use std::sync::Arc;
+
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{
+    record::{Record, RecordOutcome},
+    tenant::Principal,
+};
+use pagefork_types::{ErrorCode, Result, SegmentKey, TenantId, Timestamp, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Command, Effects, PartitionSettings, RecordCommand, Segment, Tenant,
+    access::require_admin,
+    sessions::ClientSessions,
+    tenant::{ApplyContext, Lifecycle},
+};
+
+/// Bounds the time that one entry takes when many branches expire together.
+const MAX_DEADLINES_PER_ENTRY: usize = 1024;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    time: Timestamp,
+    settings: Arc<PartitionSettings>,
+    tenants: OrdMap<TenantId, Arc<Tenant>>,
+    /// The evidence on which storage nodes delete a tenant's segments.
+    purged_tenants: OrdSet<TenantId>,
+    /// Each tenant's earliest deadline.
+    deadlines: OrdSet<(Timestamp, TenantId)>,
+    sessions: ClientSessions,
+    backlog_bytes: u64,
+    /// The number of tenants that have a backlog.
+    backlog_tenant_count: u64,
+}
+
+impl Catalog {
+    /// Starts an entry: moves the time forward, never back, and applies the deadlines that passed.
+    pub fn advance_time(&mut self, time: Timestamp, effects: &mut Effects) {
+        self.time = self.time.max(time);
+        for _ in 0..MAX_DEADLINES_PER_ENTRY {
+            let Some(&(_, tenant_id)) =
+                self.deadlines.get_min().filter(|(deadline, _)| *deadline <= self.time)
+            else {
+                break;
+            };
+            self.modify_tenant(tenant_id, effects, Tenant::apply_next_deadline);
+        }
+    }
+
+    pub fn apply_command(
+        &mut self,
+        command: Command,
+        effects: &mut Effects,
+    ) -> Result<RecordOutcome> {
+        match command {
+            Command::Record(command) => return self.apply_record_once(command, effects),
+            Command::AdvanceTime => {}
+            Command::Configure(settings) => self.settings = settings.into(),
+            Command::TrimBacklog(points) => {
+                for (segment, lsn) in points {
+                    self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
+                        tenant.trim_backlog(segment.index, lsn)
+                    });
+                }
+            }
+        }
+        Ok(RecordOutcome::Done)
+    }
+
+    fn apply_record_once(
+        &mut self,
+        command: RecordCommand,
+        effects: &mut Effects,
+    ) -> Result<RecordOutcome> {
+        let Some(request_id) = command.request_id else {
+            return self.apply_record(command, effects);
+        };
+        if let Some(outcome) = self.sessions.get_outcome(&request_id) {
+            return outcome;
+        }
+        let outcome = self.apply_record(command, effects);
+        // A client retries after `Unavailable` with the same request ID, and that retry may succeed.
+        if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+            self.sessions.add_outcome(&request_id, outcome.clone(), self.time);
+        }
+        outcome
+    }
+
+    fn apply_record(
+        &mut self,
+        command: RecordCommand,
+        effects: &mut Effects,
+    ) -> Result<RecordOutcome> {
+        let tenant_id = command.tenant_id;
+        match &command.record {
+            Record::CreateTenant { engine, layout, settings }
+                if !self.tenants.contains_key(&tenant_id) && !self.is_purged(tenant_id) =>
+            {
+                require_admin(command.principal)?;
+                let mut context =
+                    ApplyContext { now: self.time, settings: &self.settings, effects };
+                let tenant =
+                    Tenant::new(tenant_id, *engine, *layout, settings.clone(), &mut context)?;
+                self.tenants.insert(tenant_id, tenant.into());
+            }
+            // This also fences a delayed CreateTenant for a tenant whose creation was abandoned.
+            Record::DeleteTenant { .. } if !self.tenants.contains_key(&tenant_id) => {
+                require_admin(command.principal)?;
+                self.purged_tenants.insert(tenant_id);
+                return Ok(RecordOutcome::TenantDeleted { restorable_until: None });
+            }
+            record => ensure!(
+                record.get_pages().is_none() || self.get_backlog_share(tenant_id) < 1.0,
+                QuotaExceeded,
+                "storage nodes have not caught up with the tenant's earlier writes; retry later"
+            ),
+        }
+        self.modify_tenant(tenant_id, effects, |tenant, context| {
+            tenant.apply_record(command, context)
+        })
+        .unwrap_or_else(|| Err(error!(TenantNotFound, "the tenant does not exist")))
+    }
+
+    /// Runs `modify` on a tenant, if it exists, and updates the indexes that span tenants.
+    fn modify_tenant<T>(
+        &mut self,
+        tenant_id: TenantId,
+        effects: &mut Effects,
+        modify: impl FnOnce(&mut Tenant, &mut ApplyContext) -> T,
+    ) -> Option<T> {
+        let tenant = Arc::make_mut(self.tenants.get_mut(&tenant_id)?);
+        let (old_deadline, old_backlog_bytes) =
+            (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
+        let output =
+            modify(tenant, &mut ApplyContext { now: self.time, settings: &self.settings, effects });
+        let (mut new_deadline, mut new_backlog_bytes) =
+            (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
+        if tenant.lifecycle == Lifecycle::Purged {
+            (new_deadline, new_backlog_bytes) = (None, 0);
+            self.tenants.remove(&tenant_id);
+            self.purged_tenants.insert(tenant_id);
+            effects.purged_tenants.push(tenant_id);
+        }
+        if new_deadline != old_deadline {
+            if let Some(time) = old_deadline {
+                self.deadlines.remove(&(time, tenant_id));
+            }
+            self.deadlines.extend(new_deadline.map(|time| (time, tenant_id)));
+        }
+        self.backlog_bytes = self.backlog_bytes + new_backlog_bytes - old_backlog_bytes;
+        self.backlog_tenant_count = self.backlog_tenant_count + u64::from(new_backlog_bytes > 0)
+            - u64::from(old_backlog_bytes > 0);
+        Some(output)
+    }
+
+    /// Returns how much of its allowed backlog the tenant uses. Its writes are refused from 1.0 on.
+    ///
+    /// One tenant may fill three quarters of the partition's backlog. Once the partition's is full,
+    /// only tenants below an equal share may still write.
+    pub fn get_backlog_share(&self, tenant_id: TenantId) -> f64 {
+        let Some(tenant) = self.tenants.get(&tenant_id) else { return 0.0 };
+        let max_bytes = self.settings.max_backlog_bytes.max(1) as f64;
+        let tenant_share = tenant.segments.backlog_bytes as f64 / max_bytes;
+        let partition_share = self.backlog_bytes as f64 / max_bytes;
+        (tenant_share / 0.75)
+            .max(partition_share.min(tenant_share * self.backlog_tenant_count as f64))
+    }
+
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.backlog_bytes
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.get_min().map(|&(time, _)| time)
+    }
+
+    pub fn get_settings(&self) -> &PartitionSettings {
+        &self.settings
+    }
+
+    pub fn is_purged(&self, tenant_id: TenantId) -> bool {
+        self.purged_tenants.contains(&tenant_id)
+    }
+
+    /// Returns a live or restorable tenant.
+    pub fn get_tenant(&self, tenant_id: TenantId) -> Option<&Arc<Tenant>> {
+        self.tenants.get(&tenant_id)
+    }
+
+    /// Returns a live tenant on behalf of `principal`.
+    pub fn find_tenant(&self, tenant_id: TenantId, principal: Principal) -> Result<&Arc<Tenant>> {
+        let tenant = self
+            .get_tenant(tenant_id)
+            .ok_or_else(|| error!(TenantNotFound, "the tenant does not exist"))?;
+        tenant.check_admission(principal)?;
+        Ok(tenant)
+    }
+
+    pub fn get_segment(&self, key: SegmentKey) -> Option<&Segment> {
+        self.tenants.get(&key.tenant_id)?.segments.by_index.get(&key.index)
+    }
+
+    pub fn list_segments(&self) -> impl Iterator<Item = (SegmentKey, &Segment)> {
+        self.tenants.values().flat_map(|tenant| tenant.list_segments())
+    }
+}

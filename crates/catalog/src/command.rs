@@ -1,0 +1,75 @@
+//! The inputs and outputs of the state machine.
+
+use std::sync::Arc;
+
+use pagefork_protocol::{
+    lookup::TimelineEvent,
+    record::{IdempotencyKey, Record, RequestId},
+    storage::SegmentRecord,
+    tenant::Principal,
+};
+use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+const COMMAND_OVERHEAD_BYTES: usize = 96;
+const TRIM_POINT_BYTES: usize = 16;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    Record(RecordCommand),
+    /// Does nothing. Its entry advances the time, so that deadlines pass in an idle partition.
+    AdvanceTime,
+    Configure(PartitionSettings),
+    /// Drops each segment's backlog up to the LSN, which storage nodes hold durably.
+    TrimBacklog(Vec<(SegmentKey, Lsn)>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecordCommand {
+    pub tenant_id: TenantId,
+    pub principal: Principal,
+    pub request_id: Option<RequestId>,
+    pub idempotency_key: Option<IdempotencyKey>,
+    pub record: Record,
+}
+
+impl Command {
+    /// Returns the approximate encoded size.
+    pub fn get_size_bytes(&self) -> usize {
+        COMMAND_OVERHEAD_BYTES
+            + match self {
+                Self::Record(command) => {
+                    command.record.get_pages().map_or(0, |pages| pages.as_bytes().len())
+                }
+                Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
+                Self::AdvanceTime | Self::Configure(_) => 0,
+            }
+    }
+}
+
+/// What the catalog needs to know about the cluster. The leader installs it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionSettings {
+    pub storage_nodes: Vec<StorageNode>,
+    pub storage_replica_count: u32,
+    /// The memory for records that storage nodes have not made durable yet.
+    pub max_backlog_bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageNode {
+    pub id: NodeId,
+    pub failure_domain: String,
+    pub is_healthy: bool,
+}
+
+/// What applied commands produced, for the leader to pass on.
+#[derive(Default)]
+pub struct Effects {
+    /// Each with the LSN at which it happened.
+    pub events: Vec<(TenantId, Lsn, TimelineEvent)>,
+    /// Records that entered a backlog, each with the segment's replicas.
+    pub segment_records: Vec<(Arc<SegmentRecord>, SmallVec<[NodeId; 4]>)>,
+    pub purged_tenants: Vec<TenantId>,
+}

@@ -1,0 +1,137 @@
+//! The commit record: its validation, and its division among segments.
+
+use std::collections::BTreeMap;
+
+use pagefork_protocol::{
+    lookup::TimelineEvent,
+    record::{Commit, RecordOutcome},
+    storage::SegmentChange,
+    tenant::Principal,
+};
+use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
+use smallvec::SmallVec;
+
+use crate::{Tenant, tenant::ApplyContext};
+
+const MAX_DISCARD_COUNT: usize = 4096;
+/// The event of a commit with more pages reports one range that covers them.
+const MAX_EVENT_PAGE_COUNT: usize = 1024;
+
+#[derive(Default)]
+struct SegmentPart {
+    discards: Vec<PageRange>,
+    stage_id: Option<StageId>,
+    pages: PageBatch,
+}
+
+impl Tenant {
+    pub(crate) fn apply_commit(
+        &mut self,
+        principal: Principal,
+        commit: Commit,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let Commit { timeline_id, base_lsn, attributes, mut discards, stage_id, pages } = commit;
+        let timeline = self.find_writable_timeline(principal, timeline_id)?;
+        let (link, head_lsn, base_attributes) =
+            (timeline.link, timeline.head_lsn, timeline.head_attributes);
+        ensure!(
+            base_lsn == head_lsn,
+            HeadMoved,
+            "the commit was built on base_lsn={base_lsn}, but head_lsn={head_lsn}"
+        );
+        ensure!(
+            discards.len() <= MAX_DISCARD_COUNT,
+            TooLarge,
+            "the commit has {} discards, limit {MAX_DISCARD_COUNT}",
+            discards.len()
+        );
+        context.settings.check_placement_is_possible()?;
+        pages.validate(self.layout.page_size)?;
+        let mut page_numbers: SmallVec<_> = pages.iter().map(|write| write.page_number).collect();
+        let stage = stage_id.map(|stage_id| self.find_stage(stage_id)).transpose()?;
+        if let Some(stage) = stage {
+            ensure!(
+                stage.timeline_id == timeline_id,
+                InvalidArgument,
+                "the stage belongs to another timeline"
+            );
+            page_numbers.iter().try_for_each(|&page_number| {
+                stage.check_no_overlap(page_number..page_number + 1)
+            })?;
+        }
+        let staged_pages = stage.and_then(|stage| stage.get_page_range());
+        let end_page_number = page_numbers
+            .last()
+            .map(|last| last + 1)
+            .max(staged_pages.as_ref().map(|range| range.end));
+        ensure!(
+            end_page_number <= Some(attributes.page_count),
+            InvalidArgument,
+            "the commit writes a page at or past its page_count={}",
+            attributes.page_count
+        );
+
+        // Pages past the base's page_count are zeros already, and need no tombstone.
+        discards.push(attributes.page_count..base_attributes.page_count);
+        discards.retain_mut(|range| {
+            range.end = range.end.min(base_attributes.page_count);
+            range.start < range.end
+        });
+        let mut parts = self.divide_among_segments(&pages, &discards);
+        if let Some(stage) = stage_id.and_then(|stage_id| self.remove_stage(stage_id)) {
+            stage
+                .segment_indexes
+                .into_iter()
+                .for_each(|index| parts.entry(index).or_default().stage_id = stage_id);
+        }
+
+        let lsn = self.allocate_lsn();
+        for (index, SegmentPart { discards, stage_id, pages }) in parts {
+            self.append_segment_record(
+                index,
+                SegmentChange::Commit { timeline: link, discards, stage_id, pages },
+                context,
+            );
+        }
+        self.advance_head(timeline_id, lsn, attributes, context.now);
+        self.usage.commit_count += 1;
+        self.usage.written_bytes += pages.as_bytes().len() as u64;
+        self.usage.logical_bytes += self.get_logical_bytes(attributes);
+        self.usage.logical_bytes -= self.get_logical_bytes(base_attributes);
+
+        let mut ranges = discards;
+        ranges.extend(staged_pages);
+        if page_numbers.len() > MAX_EVENT_PAGE_COUNT {
+            ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
+            page_numbers = SmallVec::new();
+        }
+        let event =
+            TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
+        context.effects.events.push((self.id, lsn, event));
+        Ok(RecordOutcome::Committed(lsn))
+    }
+
+    /// A discard reaches only existing segments: no other segment has a version to mask.
+    fn divide_among_segments(
+        &self,
+        pages: &PageBatch,
+        discards: &[PageRange],
+    ) -> BTreeMap<SegmentIndex, SegmentPart> {
+        let mut parts: BTreeMap<_, SegmentPart> = BTreeMap::new();
+        for (index, pages) in pages.split_by_segment(self.layout) {
+            parts.entry(index).or_default().pages = pages;
+        }
+        for range in discards {
+            let indexes = self.layout.get_segment_index(range.start)
+                ..=self.layout.get_segment_index(range.end - 1);
+            for (&index, _) in self.segments.by_index.range(indexes) {
+                let segment_pages = self.layout.get_segment_pages(index);
+                let clipped_range =
+                    range.start.max(segment_pages.start)..range.end.min(segment_pages.end);
+                parts.entry(index).or_default().discards.push(clipped_range);
+            }
+        }
+        parts
+    }
+}

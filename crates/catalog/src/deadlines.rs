@@ -1,0 +1,39 @@
+//! Changes that happen when the catalog's time passes a deadline.
+
+use pagefork_protocol::retention::LeaseId;
+use pagefork_types::{StageId, TimelineId, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Tenant,
+    tenant::{ApplyContext, Lifecycle},
+};
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Deadline {
+    /// A TTL or the period for restoring the branch ends.
+    PurgeBranch(TimelineId),
+    PurgeTenant,
+    AbortStage(StageId),
+    ReleaseLease(LeaseId),
+    AdvanceRetention,
+    ForgetIdempotencyKey(u64),
+}
+
+impl Tenant {
+    pub(crate) fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.get_min().map(|&(time, _)| time)
+    }
+
+    pub(crate) fn apply_next_deadline(&mut self, context: &mut ApplyContext) {
+        let (_, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
+        match deadline {
+            Deadline::PurgeBranch(timeline_id) => self.purge_branch(timeline_id, context),
+            Deadline::PurgeTenant => self.lifecycle = Lifecycle::Purged,
+            Deadline::AbortStage(stage_id) => self.abort_stage(stage_id, context),
+            Deadline::ReleaseLease(lease_id) => self.release_lease(lease_id),
+            Deadline::AdvanceRetention => self.advance_retention(context.now),
+            Deadline::ForgetIdempotencyKey(key) => drop(self.idempotent_outcomes.remove(&key)),
+        }
+    }
+}

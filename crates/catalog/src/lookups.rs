@@ -1,0 +1,118 @@
+//! Reads of one tenant. `Catalog::find_tenant` has checked that the principal is admitted.
+
+use std::{ops::Bound, sync::Arc};
+
+use pagefork_protocol::{
+    lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo},
+    retention::TimelineLink,
+    tenant::{BranchInfo, DeletedBranchInfo, Position, Principal, TenantInfo},
+};
+use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure};
+
+use crate::{
+    Tenant,
+    access::{Permission, has_permission, require_tenant_scope},
+    timelines::BranchState,
+};
+
+const MAX_LIST_LENGTH: u32 = 100_000;
+
+impl Tenant {
+    pub fn get_last_lsn(&self) -> Lsn {
+        self.last_lsn
+    }
+
+    pub fn open_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
+        let is_head = request.position == Position::Head;
+        ensure!(
+            is_head || request.lock.is_none(),
+            InvalidArgument,
+            "only a branch's head can be written"
+        );
+        let permission = if request.lock.is_some() { Permission::Write } else { Permission::Read };
+        let (timeline, branch) =
+            self.find_branch(request.principal, &request.branch, permission)?;
+        let position = self.resolve_position(timeline, request.position, now)?;
+        Ok(SnapshotInfo {
+            engine: self.engine,
+            layout: self.layout,
+            branch_id: branch.id,
+            timeline: timeline.link,
+            lsn: position.lsn,
+            attributes: position.attributes,
+            is_writable: is_head && has_permission(request.principal, branch, Permission::Write),
+        })
+    }
+
+    pub fn describe_tenant(&self, principal: Principal) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
+        require_tenant_scope(principal)?;
+        Ok((self.get_info(), self.list_segments_changed_after(Lsn::ZERO)))
+    }
+
+    pub fn get_branch(&self, principal: Principal, name: &str) -> Result<BranchInfo> {
+        Ok(self.describe_branch(self.find_branch(principal, name, Permission::Describe)?.0.link.id))
+    }
+
+    /// For a narrowly scoped token, this visits every branch.
+    pub fn list_branches(
+        &self,
+        principal: Principal,
+        after: Option<&str>,
+        limit: u32,
+    ) -> Vec<BranchInfo> {
+        (self.live_branches)
+            .range::<_, str>((after.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+            .filter(|&(_, &timeline_id)| {
+                has_permission(
+                    principal,
+                    self.get_named_timeline(timeline_id).1,
+                    Permission::Describe,
+                )
+            })
+            .take(limit.min(MAX_LIST_LENGTH) as usize)
+            .map(|(_, &timeline_id)| self.describe_branch(timeline_id))
+            .collect()
+    }
+
+    pub fn list_deleted_branches(
+        &self,
+        principal: Principal,
+        after: Option<(String, TimelineId)>,
+        limit: u32,
+    ) -> Result<Vec<DeletedBranchInfo>> {
+        require_tenant_scope(principal)?;
+        let start = after.map_or(Bound::Unbounded, |(name, timeline_id)| {
+            Bound::Excluded((Arc::from(name), timeline_id))
+        });
+        let branches = self.restorable_branches.range((start, Bound::Unbounded)).filter_map(
+            |&(_, timeline_id)| {
+                let BranchState::Restorable { was_replaced, deleted_at, until } =
+                    self.get_named_timeline(timeline_id).1.state
+                else {
+                    return None;
+                };
+                Some(DeletedBranchInfo {
+                    branch: self.describe_branch(timeline_id),
+                    was_replaced,
+                    deleted_at,
+                    restorable_until: until,
+                })
+            },
+        );
+        Ok(branches.take(limit.min(MAX_LIST_LENGTH) as usize).collect())
+    }
+
+    /// Returns the links from `timeline_id` up to the root.
+    pub fn list_ancestry(&self, timeline_id: TimelineId) -> Result<Vec<TimelineLink>> {
+        let get_link = |timeline_id| self.timelines.get(&timeline_id).map(|timeline| timeline.link);
+        let links: Vec<_> =
+            std::iter::successors(get_link(timeline_id), |link| get_link(link.parent_id?))
+                .collect();
+        ensure!(
+            !links.is_empty(),
+            PositionNotRetained,
+            "timeline_id={timeline_id} has been removed"
+        );
+        Ok(links)
+    }
+}

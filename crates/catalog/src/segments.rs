@@ -1,0 +1,98 @@
+//! A tenant's segments: their replicas, and the backlog of records that storage nodes have not made
+//! durable yet.
+
+use std::{ops::Bound, sync::Arc};
+
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{
+    lookup::SegmentInfo,
+    storage::{SegmentChange, SegmentRecord},
+};
+use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{Tenant, tenant::ApplyContext};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Segments {
+    pub by_index: OrdMap<SegmentIndex, Segment>,
+    by_last_write: OrdSet<(Lsn, SegmentIndex)>,
+    pub backlog_bytes: u64,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Segment {
+    pub replicas: SmallVec<[NodeId; 4]>,
+    pub last_write_lsn: Lsn,
+    /// Records up to this LSN have left the backlog. A replica that lacks one copies the segment from
+    /// a peer.
+    pub trimmed_lsn: Lsn,
+    backlog: OrdMap<Lsn, Arc<SegmentRecord>>,
+}
+
+impl Segment {
+    /// Returns the records of the backlog after `lsn`, in order.
+    pub fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<SegmentRecord>> {
+        self.backlog.range((Bound::Excluded(lsn), Bound::Unbounded)).map(|(_, record)| record)
+    }
+}
+
+impl Tenant {
+    pub fn list_segments(&self) -> impl Iterator<Item = (SegmentKey, &Segment)> {
+        self.segments
+            .by_index
+            .iter()
+            .map(|(&index, segment)| (SegmentKey { tenant_id: self.id, index }, segment))
+    }
+
+    pub fn list_segments_changed_after(&self, lsn: Lsn) -> Vec<SegmentInfo> {
+        let bounds = (Bound::Excluded((lsn, SegmentIndex(u32::MAX))), Bound::Unbounded);
+        let describe_segment = |&(last_write_lsn, index): &(Lsn, SegmentIndex)| SegmentInfo {
+            index,
+            last_write_lsn,
+            replicas: self.segments.by_index[&index].replicas.clone(),
+        };
+        self.segments.by_last_write.range(bounds).map(describe_segment).collect()
+    }
+
+    /// Adds a record at the tenant's last LSN to a segment, which is placed if it is new.
+    pub(crate) fn append_segment_record(
+        &mut self,
+        index: SegmentIndex,
+        change: SegmentChange,
+        context: &mut ApplyContext,
+    ) {
+        let (key, lsn) = (SegmentKey { tenant_id: self.id, index }, self.last_lsn);
+        let segment = self.segments.by_index.entry(index).or_insert_with(|| Segment {
+            replicas: context.settings.place_segment(key),
+            last_write_lsn: Lsn::ZERO,
+            trimmed_lsn: Lsn::ZERO,
+            backlog: OrdMap::new(),
+        });
+        let previous_lsn = std::mem::replace(&mut segment.last_write_lsn, lsn);
+        let record = Arc::new(SegmentRecord {
+            segment: key,
+            layout: self.layout,
+            previous_lsn,
+            lsn,
+            change,
+        });
+        segment.backlog.insert(lsn, record.clone());
+        self.segments.by_last_write.remove(&(previous_lsn, index));
+        self.segments.by_last_write.insert((lsn, index));
+        self.segments.backlog_bytes += record.get_size_bytes() as u64;
+        context.effects.segment_records.push((record, segment.replicas.clone()));
+    }
+
+    pub(crate) fn trim_backlog(&mut self, index: SegmentIndex, durable_lsn: Lsn) {
+        let Some(segment) = self.segments.by_index.get_mut(&index) else { return };
+        while let Some(&(lsn, ref record)) = segment.backlog.get_min()
+            && lsn <= durable_lsn
+        {
+            self.segments.backlog_bytes -= record.get_size_bytes() as u64;
+            segment.backlog.remove(&lsn);
+            segment.trimmed_lsn = lsn;
+        }
+    }
+}

@@ -1,0 +1,129 @@
+//! Transactions too large for one record. Their chunks go to storage nodes at once, and the catalog
+//! keeps only the page ranges and segments that the commit or abort record must reach.
+
+use std::time::Duration;
+
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{record::RecordOutcome, storage::SegmentChange, tenant::Principal};
+use pagefork_types::{
+    PageBatch, PageNumber, PageRange, Result, SegmentIndex, StageId, TimelineId, Timestamp, ensure,
+    error,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{Tenant, deadlines::Deadline, tenant::ApplyContext};
+
+const STAGE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Stage {
+    pub timeline_id: TimelineId,
+    pub segment_indexes: OrdSet<SegmentIndex>,
+    /// The start and end of each chunk's page range.
+    chunk_ranges: OrdMap<PageNumber, PageNumber>,
+    expires_at: Timestamp,
+}
+
+impl Stage {
+    /// Returns the range that covers every chunk.
+    pub fn get_page_range(&self) -> Option<PageRange> {
+        Some(self.chunk_ranges.get_min()?.0..self.chunk_ranges.get_max()?.1)
+    }
+
+    pub fn check_no_overlap(&self, range: PageRange) -> Result<()> {
+        let previous_chunk = self.chunk_ranges.get_prev(&(range.end - 1));
+        ensure!(
+            previous_chunk.is_none_or(|(_, &end)| end <= range.start),
+            InvalidArgument,
+            "pages {range:?} overlap a staged chunk"
+        );
+        Ok(())
+    }
+}
+
+impl Tenant {
+    pub(crate) fn begin_stage(
+        &mut self,
+        principal: Principal,
+        timeline_id: TimelineId,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        self.find_writable_timeline(principal, timeline_id)?;
+        let stage_id = StageId(self.allocate_lsn().0);
+        let stage = Stage {
+            timeline_id,
+            segment_indexes: OrdSet::new(),
+            chunk_ranges: OrdMap::new(),
+            expires_at: now,
+        };
+        self.insert_stage(stage_id, stage, now);
+        Ok(RecordOutcome::StageBegun(stage_id))
+    }
+
+    pub(crate) fn add_stage_chunk(
+        &mut self,
+        principal: Principal,
+        stage_id: StageId,
+        pages: PageBatch,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let stage = self.find_stage(stage_id)?;
+        self.find_writable_timeline(principal, stage.timeline_id)?;
+        context.settings.check_placement_is_possible()?;
+        pages.validate(self.layout.page_size)?;
+        ensure!(
+            pages.iter().all(|write| write.is_image()),
+            InvalidArgument,
+            "a staged chunk must not contain deltas"
+        );
+        let (first_write, last_write) = pages
+            .iter()
+            .next()
+            .zip(pages.iter().last())
+            .ok_or_else(|| error!(InvalidArgument, "a staged chunk must not be empty"))?;
+        let range = first_write.page_number..last_write.page_number + 1;
+        stage.check_no_overlap(range.clone())?;
+
+        self.allocate_lsn();
+        let mut stage = self.remove_stage(stage_id).expect("the stage was found");
+        stage.chunk_ranges.insert(range.start, range.end);
+        for (index, pages) in pages.split_by_segment(self.layout) {
+            stage.segment_indexes.insert(index);
+            self.append_segment_record(
+                index,
+                SegmentChange::StageChunk { stage_id, pages },
+                context,
+            );
+        }
+        self.insert_stage(stage_id, stage, context.now);
+        self.usage.written_bytes += pages.as_bytes().len() as u64;
+        Ok(RecordOutcome::Done)
+    }
+
+    pub(crate) fn abort_stage(&mut self, stage_id: StageId, context: &mut ApplyContext) {
+        if let Some(stage) = self.remove_stage(stage_id) {
+            self.allocate_lsn();
+            for index in stage.segment_indexes {
+                self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
+            }
+        }
+    }
+
+    pub(crate) fn find_stage(&self, stage_id: StageId) -> Result<&Stage> {
+        self.stages.get(&stage_id).ok_or_else(|| {
+            error!(InvalidArgument, "stage_id={stage_id} does not exist; a stage is aborted after {STAGE_TIMEOUT:?} without a chunk")
+        })
+    }
+
+    fn insert_stage(&mut self, stage_id: StageId, mut stage: Stage, now: Timestamp) {
+        stage.expires_at = now + STAGE_TIMEOUT;
+        self.deadlines.insert((stage.expires_at, Deadline::AbortStage(stage_id)));
+        self.stages.insert(stage_id, stage);
+    }
+
+    pub(crate) fn remove_stage(&mut self, stage_id: StageId) -> Option<Stage> {
+        let stage = self.stages.remove(&stage_id)?;
+        self.deadlines.remove(&(stage.expires_at, Deadline::AbortStage(stage_id)));
+        Some(stage)
+    }
+}

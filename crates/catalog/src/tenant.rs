@@ -1,0 +1,306 @@
+//! One tenant's state, and the dispatch of its records.
+
+use std::{sync::Arc, time::Duration};
+
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{
+    record::{IdempotencyKey, Record, RecordOutcome},
+    tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
+};
+use pagefork_types::{
+    Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, ensure, error,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Effects, PartitionSettings, RecordCommand,
+    access::{require_admin, require_tenant_scope},
+    deadlines::Deadline,
+    retention::RetentionState,
+    segments::Segments,
+    stages::Stage,
+    time_index::TimeIndex,
+    timelines::Timeline,
+};
+
+const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
+/// The longest TTL and retention period: ten years.
+const MAX_DURATION_SECONDS: u64 = 10 * 366 * 24 * 60 * 60;
+
+/// What a record or deadline sees of the partition while it is applied.
+pub(crate) struct ApplyContext<'a> {
+    pub now: Timestamp,
+    pub settings: &'a PartitionSettings,
+    pub effects: &'a mut Effects,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Tenant {
+    pub(crate) id: TenantId,
+    pub(crate) engine: Engine,
+    pub(crate) layout: TenantLayout,
+    pub(crate) settings: TenantSettings,
+    pub(crate) created_at: Timestamp,
+    pub(crate) last_lsn: Lsn,
+    pub(crate) usage: TenantUsage,
+    pub(crate) lifecycle: Lifecycle,
+    /// Orders the controller's deletions and restores.
+    directory_version: u64,
+
+    pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
+    pub(crate) live_branches: OrdMap<Arc<str>, TimelineId>,
+    pub(crate) restorable_branches: OrdSet<(Arc<str>, TimelineId)>,
+    pub(crate) stages: OrdMap<StageId, Stage>,
+    pub(crate) segments: Segments,
+    pub(crate) retention: RetentionState,
+    pub(crate) time_index: TimeIndex,
+    pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
+    pub(crate) revoked_tokens: OrdSet<TokenId>,
+    /// The request hash and outcome for each recent idempotency key.
+    pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Lifecycle {
+    Live,
+    Restorable {
+        until: Timestamp,
+    },
+    /// The catalog removes the tenant at the end of the command.
+    Purged,
+}
+
+pub(crate) fn validate_duration(name: &str, seconds: u64, min_seconds: u64) -> Result<()> {
+    ensure!(
+        (min_seconds..=MAX_DURATION_SECONDS).contains(&seconds),
+        InvalidArgument,
+        "{name}={seconds} must be from {min_seconds} to {MAX_DURATION_SECONDS}"
+    );
+    Ok(())
+}
+
+fn validate_settings(settings: &TenantSettings) -> Result<()> {
+    validate_duration("retention_seconds", settings.retention_seconds, 0)?;
+    settings
+        .default_ttl_seconds
+        .map_or(Ok(()), |seconds| validate_duration("default_ttl_seconds", seconds, 1))
+}
+
+impl Tenant {
+    pub(crate) fn new(
+        id: TenantId,
+        engine: Engine,
+        layout: TenantLayout,
+        settings: TenantSettings,
+        context: &mut ApplyContext,
+    ) -> Result<Self> {
+        layout.validate()?;
+        validate_settings(&settings)?;
+        let mut tenant = Self {
+            id,
+            engine,
+            layout,
+            settings,
+            created_at: context.now,
+            last_lsn: Lsn::ZERO,
+            usage: TenantUsage::default(),
+            lifecycle: Lifecycle::Live,
+            directory_version: 0,
+            timelines: OrdMap::new(),
+            live_branches: OrdMap::new(),
+            restorable_branches: OrdSet::new(),
+            stages: OrdMap::new(),
+            segments: Segments::default(),
+            retention: RetentionState::default(),
+            time_index: TimeIndex::default(),
+            deadlines: OrdSet::new(),
+            revoked_tokens: OrdSet::new(),
+            idempotent_outcomes: OrdMap::new(),
+        };
+        tenant.time_index.add_entry(context.now, Lsn::ZERO);
+        tenant.create_main_branch(context);
+        Ok(tenant)
+    }
+
+    pub fn get_info(&self) -> TenantInfo {
+        TenantInfo {
+            id: self.id,
+            engine: self.engine,
+            layout: self.layout,
+            settings: self.settings.clone(),
+            created_at: self.created_at,
+            last_lsn: self.last_lsn,
+            usage: self.usage.clone(),
+        }
+    }
+
+    pub(crate) fn get_retention_period(&self) -> Duration {
+        Duration::from_secs(self.settings.retention_seconds)
+    }
+
+    pub(crate) fn allocate_lsn(&mut self) -> Lsn {
+        self.retention.increment_version();
+        self.last_lsn.0 += 1;
+        self.last_lsn
+    }
+
+    pub(crate) fn apply_record(
+        &mut self,
+        command: RecordCommand,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let RecordCommand { principal, idempotency_key, record, .. } = command;
+        if matches!(
+            record,
+            Record::CreateTenant { .. }
+                | Record::DeleteTenant { .. }
+                | Record::RestoreTenant { .. }
+        ) {
+            require_admin(principal)?;
+        } else {
+            self.check_admission(principal)?;
+        }
+        let Some(IdempotencyKey { key_hash, request_hash }) = idempotency_key else {
+            return self.dispatch_record(principal, record, context);
+        };
+
+        // Each token has its own key space, so one token cannot read another's outcomes.
+        let token_id = if let Principal::Token { id, .. } = principal { id.0 } else { 0 };
+        let key = key_hash as u64 ^ (key_hash >> 64) as u64 ^ token_id;
+        if let Some((original_hash, outcome)) = self.idempotent_outcomes.get(&key) {
+            ensure!(
+                *original_hash == request_hash,
+                InvalidArgument,
+                "the Idempotency-Key was already used for a different request"
+            );
+            return Ok(outcome.clone());
+        }
+        let outcome = self.dispatch_record(principal, record, context)?;
+        self.idempotent_outcomes.insert(key, (request_hash, outcome.clone()));
+        self.deadlines
+            .insert((context.now + IDEMPOTENCY_WINDOW, Deadline::ForgetIdempotencyKey(key)));
+        Ok(outcome)
+    }
+
+    fn dispatch_record(
+        &mut self,
+        principal: Principal,
+        record: Record,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        match record {
+            Record::CreateTenant { .. } => Ok(RecordOutcome::Tenant(self.get_info().into())),
+            Record::UpdateTenant(update) => self.update_settings(principal, update, context.now),
+            Record::DeleteTenant { directory_version, purge } => {
+                Ok(self.delete_tenant(directory_version, purge, context.now))
+            }
+            Record::RestoreTenant { directory_version } => {
+                Ok(self.restore_tenant(directory_version))
+            }
+            Record::Fork(fork) => self.fork_branch(principal, fork, context),
+            Record::UpdateBranch { name, ttl_seconds, protected } => {
+                self.update_branch(principal, &name, ttl_seconds, protected, context.now)
+            }
+            Record::ResetBranch { name, source, position } => {
+                self.reset_branch(principal, &name, &source, position, context)
+            }
+            Record::DeleteBranch { name, purge } => {
+                self.delete_branch(principal, &name, purge, context)
+            }
+            Record::RestoreBranch { name, timeline_id, new_name } => {
+                self.restore_branch(principal, &name, timeline_id, new_name)
+            }
+            Record::Commit(commit) => self.apply_commit(principal, commit, context),
+            Record::BeginStage { timeline_id } => {
+                self.begin_stage(principal, timeline_id, context.now)
+            }
+            Record::AddStageChunk { stage_id, pages } => {
+                self.add_stage_chunk(principal, stage_id, pages, context)
+            }
+            Record::AbortStage { stage_id } => {
+                self.abort_stage(stage_id, context);
+                Ok(RecordOutcome::Done)
+            }
+            Record::SetLease { lease_id, timeline_id, lsn, duration_seconds } => {
+                require_admin(principal)?;
+                self.set_lease(
+                    lease_id,
+                    timeline_id,
+                    lsn,
+                    Duration::from_secs(duration_seconds.into()),
+                    context.now,
+                )
+            }
+            Record::RevokeToken { token_id } => {
+                require_tenant_scope(principal)?;
+                self.revoked_tokens.insert(token_id);
+                Ok(RecordOutcome::Done)
+            }
+        }
+    }
+
+    /// Fails unless the tenant is live and the principal's token has not been revoked.
+    pub(crate) fn check_admission(&self, principal: Principal) -> Result<()> {
+        ensure!(self.lifecycle == Lifecycle::Live, TenantNotFound, "the tenant does not exist");
+        match principal {
+            Principal::Token { id, .. } if self.revoked_tokens.contains(&id) => {
+                Err(error!(Unauthenticated, "the token has been revoked"))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    fn update_settings(
+        &mut self,
+        principal: Principal,
+        update: TenantSettingsUpdate,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        require_admin(principal)?;
+        let settings = TenantSettings {
+            retention_seconds: update.retention_seconds.unwrap_or(self.settings.retention_seconds),
+            default_ttl_seconds: update
+                .default_ttl_seconds
+                .unwrap_or(self.settings.default_ttl_seconds),
+        };
+        validate_settings(&settings)?;
+        self.settings = settings;
+        self.advance_retention(now);
+        Ok(RecordOutcome::Tenant(self.get_info().into()))
+    }
+
+    fn delete_tenant(
+        &mut self,
+        directory_version: u64,
+        purge: bool,
+        now: Timestamp,
+    ) -> RecordOutcome {
+        if directory_version > self.directory_version {
+            self.directory_version = directory_version;
+            if purge || self.settings.retention_seconds == 0 {
+                self.lifecycle = Lifecycle::Purged;
+            } else if self.lifecycle == Lifecycle::Live {
+                let until = now + self.get_retention_period();
+                self.lifecycle = Lifecycle::Restorable { until };
+                self.deadlines.insert((until, Deadline::PurgeTenant));
+            }
+        }
+        let restorable_until = match self.lifecycle {
+            Lifecycle::Restorable { until } => Some(until),
+            Lifecycle::Live | Lifecycle::Purged => None,
+        };
+        RecordOutcome::TenantDeleted { restorable_until }
+    }
+
+    fn restore_tenant(&mut self, directory_version: u64) -> RecordOutcome {
+        if directory_version > self.directory_version {
+            self.directory_version = directory_version;
+            if let Lifecycle::Restorable { until } =
+                std::mem::replace(&mut self.lifecycle, Lifecycle::Live)
+            {
+                self.deadlines.remove(&(until, Deadline::PurgeTenant));
+            }
+        }
+        RecordOutcome::Tenant(self.get_info().into())
+    }
+}

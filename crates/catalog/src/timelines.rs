@@ -1,0 +1,228 @@
+//! The timeline tree, and the branches that name its nodes.
+//!
+//! Invariant: a timeline exists while it has a live or restorable branch, or a child.
+
+use std::sync::Arc;
+
+use pagefork_protocol::{
+    lookup::TimelineEvent,
+    retention::TimelineLink,
+    tenant::{BranchInfo, Principal, TimelineAttributes},
+};
+use pagefork_types::{BranchId, Lsn, Result, TimelineId, Timestamp, TokenId, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Tenant,
+    access::{Permission, has_permission, require_permission},
+    deadlines::Deadline,
+    tenant::ApplyContext,
+};
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Timeline {
+    pub link: TimelineLink,
+    pub created_at: Timestamp,
+    pub head_lsn: Lsn,
+    /// Positions from here on can be read, and so can the fork point.
+    pub retained_from: Lsn,
+    pub fork_attributes: TimelineAttributes,
+    pub head_attributes: TimelineAttributes,
+    pub child_count: u32,
+    /// `None` once only descendants read the timeline.
+    pub branch: Option<Branch>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Branch {
+    pub id: BranchId,
+    pub name: Arc<str>,
+    pub parent_name: Option<Arc<str>>,
+    pub creator: Option<TokenId>,
+    pub created_at: Timestamp,
+    pub state: BranchState,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum BranchState {
+    Permanent,
+    Protected,
+    Expiring { ttl_seconds: u32, expires_at: Timestamp },
+    Restorable { was_replaced: bool, deleted_at: Timestamp, until: Timestamp },
+}
+
+impl BranchState {
+    pub fn is_live(self) -> bool {
+        !matches!(self, Self::Restorable { .. })
+    }
+
+    fn get_purge_time(self) -> Option<Timestamp> {
+        match self {
+            Self::Permanent | Self::Protected => None,
+            Self::Expiring { expires_at: time, .. } | Self::Restorable { until: time, .. } => {
+                Some(time)
+            }
+        }
+    }
+}
+
+/// A position that a new timeline can start from.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ForkPoint {
+    pub timeline_id: Option<TimelineId>,
+    pub lsn: Lsn,
+    pub attributes: TimelineAttributes,
+}
+
+impl Tenant {
+    pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
+        Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
+    }
+
+    /// Returns a timeline that is known to have a branch.
+    pub(crate) fn get_named_timeline(&self, timeline_id: TimelineId) -> (&Timeline, &Branch) {
+        let timeline = &self.timelines[&timeline_id];
+        (timeline, timeline.branch.as_ref().expect("the timeline has a branch"))
+    }
+
+    /// Finds a live branch. One that the principal may not see is reported like a missing one.
+    pub(crate) fn find_branch(
+        &self,
+        principal: Principal,
+        name: &str,
+        permission: Permission,
+    ) -> Result<(&Timeline, &Branch)> {
+        let (timeline, branch) = (self.live_branches.get(name))
+            .map(|&timeline_id| self.get_named_timeline(timeline_id))
+            .filter(|(_, branch)| has_permission(principal, branch, Permission::Describe))
+            .ok_or_else(|| {
+                error!(
+                    BranchNotFound,
+                    "branch {name:?} does not exist, or the token has no access to it"
+                )
+            })?;
+        require_permission(principal, branch, permission)?;
+        Ok((timeline, branch))
+    }
+
+    pub(crate) fn find_writable_timeline(
+        &self,
+        principal: Principal,
+        timeline_id: TimelineId,
+    ) -> Result<&Timeline> {
+        let (timeline, branch) = (self.timelines.get(&timeline_id))
+            .and_then(|timeline| {
+                Some((timeline, timeline.branch.as_ref().filter(|branch| branch.state.is_live())?))
+            })
+            .ok_or_else(|| {
+                error!(
+                    TimelineReplaced,
+                    "the branch was reset, deleted or expired during the transaction"
+                )
+            })?;
+        require_permission(principal, branch, Permission::Write)?;
+        Ok(timeline)
+    }
+
+    pub(crate) fn get_logical_bytes(&self, attributes: TimelineAttributes) -> u64 {
+        u64::from(attributes.page_count) * u64::from(self.layout.page_size)
+    }
+
+    pub(crate) fn describe_branch(&self, timeline_id: TimelineId) -> BranchInfo {
+        let (timeline, branch) = self.get_named_timeline(timeline_id);
+        BranchInfo {
+            id: branch.id,
+            name: branch.name.to_string(),
+            timeline_id,
+            parent: branch.parent_name.as_deref().map(str::to_owned),
+            fork_lsn: timeline.link.fork_lsn,
+            head_lsn: timeline.head_lsn,
+            logical_bytes: self.get_logical_bytes(timeline.head_attributes),
+            created_at: branch.created_at,
+            expires_at: branch.state.get_purge_time().filter(|_| branch.state.is_live()),
+            protected: matches!(branch.state, BranchState::Protected),
+        }
+    }
+
+    /// Creates a timeline at the next LSN. The caller attaches a branch to it.
+    pub(crate) fn create_timeline(
+        &mut self,
+        fork_point: ForkPoint,
+        context: &mut ApplyContext,
+    ) -> TimelineId {
+        let lsn = self.allocate_lsn();
+        let link = TimelineLink {
+            id: TimelineId(lsn.0),
+            parent_id: fork_point.timeline_id,
+            fork_lsn: fork_point.lsn,
+        };
+        if let Some(parent_id) = link.parent_id {
+            self.get_timeline_mut(parent_id).child_count += 1;
+        }
+        let timeline = Timeline {
+            link,
+            created_at: context.now,
+            head_lsn: link.fork_lsn,
+            retained_from: link.fork_lsn,
+            fork_attributes: fork_point.attributes,
+            head_attributes: fork_point.attributes,
+            child_count: 0,
+            branch: None,
+        };
+        self.timelines.insert(link.id, Arc::new(timeline));
+        context.effects.events.push((self.id, lsn, TimelineEvent::Created(link)));
+        link.id
+    }
+
+    /// Gives a timeline its branch, and enters the branch in every index.
+    pub(crate) fn attach_branch(&mut self, timeline_id: TimelineId, branch: Branch) {
+        let (name, state) = (branch.name.clone(), branch.state);
+        let timeline = self.get_timeline_mut(timeline_id);
+        timeline.branch = Some(branch);
+        let attributes = timeline.head_attributes;
+        if let Some(time) = state.get_purge_time() {
+            self.deadlines.insert((time, Deadline::PurgeBranch(timeline_id)));
+        }
+        if state.is_live() {
+            self.live_branches.insert(name, timeline_id);
+            self.usage.branch_count += 1;
+            self.usage.logical_bytes += self.get_logical_bytes(attributes);
+        } else {
+            self.restorable_branches.insert((name, timeline_id));
+        }
+    }
+
+    /// The inverse of [`Self::attach_branch`].
+    pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
+        let timeline = self.get_timeline_mut(timeline_id);
+        let (branch, attributes) =
+            (timeline.branch.take().expect("the timeline has a branch"), timeline.head_attributes);
+        if let Some(time) = branch.state.get_purge_time() {
+            self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
+        }
+        if branch.state.is_live() {
+            self.live_branches.remove(&branch.name);
+            self.usage.branch_count -= 1;
+            self.usage.logical_bytes -= self.get_logical_bytes(attributes);
+        } else {
+            self.restorable_branches.remove(&(branch.name.clone(), timeline_id));
+        }
+        branch
+    }
+
+    /// Removes a branch for good, and every timeline that nothing else reads.
+    pub(crate) fn purge_branch(&mut self, mut timeline_id: TimelineId, context: &mut ApplyContext) {
+        let lsn = self.allocate_lsn();
+        self.detach_branch(timeline_id);
+        self.retention.remove_history(timeline_id);
+        while let Timeline { branch: None, child_count: 0, link, .. } =
+            *self.timelines[&timeline_id]
+        {
+            self.timelines.remove(&timeline_id);
+            context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
+            let Some(parent_id) = link.parent_id else { break };
+            self.get_timeline_mut(parent_id).child_count -= 1;
+            timeline_id = parent_id;
+        }
+    }
+}
