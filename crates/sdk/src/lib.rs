@@ -1,1 +1,25 @@
-//! A client of the public HTTP API.
+//! A client of the public HTTP API: REST and Hrana 3.
+//!
+//! Invariant: a request that may have reached the server is never sent again. The caller decides,
+//! with [`ApiError::may_be_applied`] and [`ApiClient::with_idempotency_key`].
+
+mod client;
+mod connection;
+mod cursor;
+mod error;
+mod hrana;
+mod rest;
+mod stream;
+mod value;
+
+pub use client::{ApiClient, RawResponse};
+pub use cursor::{Cursor, CursorEntry};
+pub use error::{ApiError, Result};
+pub use hrana::{
+    Batch, BatchCondition, BatchStep, Column, SqlError, Statement, StatementResult, StreamRequest,
+    StreamResponse,
+};
+pub use http::{self, Method, StatusCode};
+pub use pagefork_api::*;
+pub use stream::{PipelineResponse, SqlStream};
+pub use value::Value;

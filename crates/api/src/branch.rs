@@ -1,0 +1,123 @@
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct CreateBranchRequest {
+    /// Any Git branch name of up to 255 bytes. The default is a generated name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub name: Option<String>,
+    /// The default is `main`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub parent: Option<String>,
+    /// Forks at this position instead of the parent's head.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lsn: Option<u64>,
+    /// Forks at a position at most one second before this time. Excludes `lsn`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub timestamp: Option<Timestamp>,
+    /// Deletes the branch permanently after this time. The default is the tenant's
+    /// `default_ttl_seconds`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ttl_seconds: Option<u64>,
+    /// Returns an existing branch with this name and parent, and renews its TTL.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub if_not_exists: bool,
+}
+
+impl CreateBranchRequest {
+    pub fn new(name: impl Into<String>, parent: impl Into<String>) -> Self {
+        Self { name: Some(name.into()), parent: Some(parent.into()), ..Self::default() }
+    }
+}
+
+/// An absent field keeps its value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateBranchRequest {
+    /// Expires the branch this long from now. `null` removes the TTL.
+    #[serde(deserialize_with = "crate::deserialize_nullable")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ttl_seconds: Option<Option<u64>>,
+    /// A protected branch cannot be deleted or reset.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub protected: Option<bool>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResetBranchRequest {
+    /// Any branch, the reset one included.
+    pub source: String,
+    /// Resets to this position instead of the source's head.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub lsn: Option<u64>,
+    /// Resets to a position at most one second before this time. Excludes `lsn`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub timestamp: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndeleteBranchRequest {
+    /// Selects one of several restorable timelines with this name. The default is the last.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub timeline_id: Option<u64>,
+    /// Restores it under this name. Required while the old name is in use, as after a reset.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub new_name: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ReadPageOptions {
+    /// The default is the branch's head.
+    pub lsn: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Branch {
+    /// A reset keeps the ID. A new branch with the same name has another.
+    pub id: u64,
+    pub name: String,
+    /// Changes with every reset.
+    pub timeline_id: u64,
+    /// The branch that it was forked or last reset from, which may since have been deleted.
+    pub parent: Option<String>,
+    pub fork_lsn: u64,
+    /// The position of its last commit, or `fork_lsn` before the first.
+    pub head_lsn: u64,
+    pub logical_bytes: u64,
+    pub protected: bool,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+    /// The SQL endpoint. It contains no credential.
+    pub url: String,
+    /// Present in a list of restorable branches.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub deletion: Option<Deletion>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deletion {
+    /// True if a reset replaced the timeline, false if the branch was deleted.
+    pub replaced: bool,
+    #[schema(value_type = String, format = DateTime)]
+    pub deleted_at: Timestamp,
+    #[schema(value_type = String, format = DateTime)]
+    pub restorable_until: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct BranchList {
+    /// Ordered by name.
+    pub branches: Vec<Branch>,
+    /// `null` on the last page.
+    pub next_cursor: Option<String>,
+}

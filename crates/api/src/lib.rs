@@ -1,0 +1,71 @@
+//! The JSON types of the REST API, shared by the server and its clients. This crate performs no I/O.
+//!
+//! Requests refuse unknown fields. Responses accept them, so that an old client works with a newer
+//! server. The doc comments are the descriptions in `/openapi.json`.
+
+mod branch;
+mod cluster;
+mod tenant;
+mod token;
+
+use std::fmt;
+
+pub use branch::*;
+pub use cluster::*;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use serde::{Deserialize, Deserializer, Serialize};
+pub use tenant::*;
+pub use token::*;
+use utoipa::{IntoParams, ToSchema};
+
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The response header that holds the position that a request committed or read.
+pub const LSN_HEADER: &str = "pagefork-lsn";
+/// The default and the maximum of `ListOptions::limit`.
+pub const MAX_LIST_LIMIT: u32 = 1000;
+
+/// Percent-encodes everything but RFC 3986's unreserved characters.
+pub fn encode_path_segment(segment: &str) -> impl fmt::Display {
+    const ENCODED_CHARACTERS: &AsciiSet =
+        &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+    utf8_percent_encode(segment, ENCODED_CHARACTERS)
+}
+
+/// Appends the path of a branch's SQL endpoint to `base`, which has no trailing slash.
+pub fn format_database_url(base: &str, tenant: &str, branch: &str) -> String {
+    format!("{base}/db/{}/{}/", encode_path_segment(tenant), encode_path_segment(branch))
+}
+
+/// After an error nothing was applied, unless `code` is `outcome_unknown`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ErrorBody {
+    pub code: String,
+    pub message: String,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ListOptions {
+    /// The most entries in one response: 1 to 1000, default 1000.
+    pub limit: Option<u32>,
+    /// The `next_cursor` of the previous response.
+    pub cursor: Option<String>,
+    /// Lists what can be restored instead of what is live.
+    pub deleted: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteOptions {
+    /// Deletes permanently, so that it cannot be restored.
+    pub purge: bool,
+}
+
+/// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).
+fn deserialize_nullable<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<Option<Option<u64>>, D::Error> {
+    Option::deserialize(deserializer).map(Some)
+}

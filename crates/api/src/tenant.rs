@@ -1,0 +1,114 @@
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Engine {
+    #[default]
+    Sqlite,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTenantRequest {
+    /// 1 to 128 ASCII letters, digits, `-`, `_` and `.`, starting with a letter or digit.
+    pub name: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub engine: Option<Engine>,
+    /// How long history and deleted branches are kept. The default is three days.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_seconds: Option<u64>,
+    /// The TTL of a fork that does not state one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub default_ttl_seconds: Option<u64>,
+}
+
+impl CreateTenantRequest {
+    pub fn new(name: impl Into<String>) -> Self {
+        Self { name: name.into(), ..Self::default() }
+    }
+}
+
+/// An absent field keeps its value.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct UpdateTenantRequest {
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub retention_seconds: Option<u64>,
+    /// `null` removes the default TTL.
+    #[serde(deserialize_with = "crate::deserialize_nullable")]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub default_ttl_seconds: Option<Option<u64>>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct UndeleteTenantRequest {
+    /// Selects one of several deleted tenants with this name. The default is the last deleted.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub id: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Tenant {
+    /// Never reused.
+    pub id: u64,
+    pub name: String,
+    pub engine: Engine,
+    pub page_size: u32,
+    pub retention_seconds: u64,
+    pub default_ttl_seconds: Option<u64>,
+    /// The last position of the tenant's log.
+    pub last_lsn: u64,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    /// The SQL endpoint of the branch `main`.
+    pub url: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct CreatedTenant {
+    #[serde(flatten)]
+    pub tenant: Tenant,
+    /// The tenant token. It is not stored, so no other response contains it.
+    pub token: String,
+    pub token_id: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantSummary {
+    pub id: u64,
+    pub name: String,
+    pub engine: Engine,
+    #[schema(value_type = String, format = DateTime)]
+    pub created_at: Timestamp,
+    /// Present for a deleted tenant.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub restorable_until: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TenantList {
+    /// Ordered by name.
+    pub tenants: Vec<TenantSummary>,
+    /// `null` on the last page.
+    pub next_cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Usage {
+    /// The sum of the live branches' sizes.
+    pub logical_bytes: u64,
+    /// The bytes that one storage replica holds, history included.
+    pub physical_bytes: u64,
+    /// Live branches.
+    pub branch_count: u64,
+    /// Cumulative.
+    pub fork_count: u64,
+    /// Cumulative.
+    pub commit_count: u64,
+    /// Cumulative bytes of page writes, after delta encoding and compression.
+    pub written_bytes: u64,
+}

@@ -1,0 +1,38 @@
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// `read` reads branches, and `write` also commits to them. `fork` forks a parent, and uses and
+/// deletes only its own forks. `tenant` manages every branch and token of the tenant.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum TokenAccess {
+    Read,
+    Write,
+    Fork,
+    Tenant,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CreateTokenRequest {
+    pub access: TokenAccess,
+    /// Restricts the token to this branch, or a `fork` token to this parent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub branch: Option<String>,
+    /// A token never expires later than the token that created it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ttl_seconds: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Token {
+    /// Identifies the token for revocation.
+    pub id: String,
+    /// It is not stored, so no other response contains it.
+    pub token: String,
+    pub access: TokenAccess,
+    pub branch: Option<String>,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires_at: Option<Timestamp>,
+}

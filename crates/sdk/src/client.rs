@@ -1,0 +1,198 @@
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
+use http_body_util::Full;
+use pagefork_api::{ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    ApiError, Result,
+    connection::{ConnectionPool, ResponseBody},
+};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
+const MAX_QUOTED_BODY_BYTES: usize = 200;
+
+/// A client of one query node. Clones, and the results of the `with_` methods, share the
+/// connections, which belong to the Tokio runtime that opened them.
+#[derive(Clone)]
+pub struct ApiClient(Arc<ClientState>);
+
+#[derive(Clone)]
+struct ClientState {
+    pool: Arc<ConnectionPool>,
+    authorization: Option<HeaderValue>,
+    idempotency_key: Option<HeaderValue>,
+    timeout: Duration,
+}
+
+/// A complete response with any status.
+#[derive(Clone, Debug)]
+pub struct RawResponse {
+    pub status: StatusCode,
+    pub headers: HeaderMap,
+    pub body: Bytes,
+}
+
+impl RawResponse {
+    /// Converts a status other than 2xx to an error.
+    pub fn check_status(self) -> Result<Self> {
+        if self.status.is_success() {
+            return Ok(self);
+        }
+        let ErrorBody { code, message } = self.parse_json()?;
+        Err(ApiError::Response { status: self.status.as_u16(), code, message })
+    }
+
+    pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
+        serde_json::from_slice(&self.body).map_err(|cause| {
+            let prefix = &self.body[..self.body.len().min(MAX_QUOTED_BODY_BYTES)];
+            let prefix = String::from_utf8_lossy(prefix);
+            ApiError::InvalidResponse(format!("HTTP {} with body {prefix:?}: {cause}", self.status))
+        })
+    }
+
+    /// Returns the `Pagefork-Lsn` header.
+    pub fn get_lsn(&self) -> Option<u64> {
+        self.headers.get(LSN_HEADER)?.to_str().ok()?.parse().ok()
+    }
+}
+
+impl ApiClient {
+    /// `url` is a query node's base URL. An empty `token` sends no `Authorization` header.
+    pub fn new(url: &str, token: &str) -> Result<Self> {
+        let pool = Arc::new(ConnectionPool::new(url)?);
+        let authorization = create_authorization(token)?;
+        let state =
+            ClientState { pool, authorization, idempotency_key: None, timeout: DEFAULT_TIMEOUT };
+        Ok(Self(Arc::new(state)))
+    }
+
+    pub fn with_token(&self, token: &str) -> Result<Self> {
+        let authorization = create_authorization(token)?;
+        Ok(Self(Arc::new(ClientState { authorization, ..(*self.0).clone() })))
+    }
+
+    /// `timeout` bounds a whole request, or each wait for a cursor's data.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self(Arc::new(ClientState { timeout, ..(*self.0).clone() }))
+    }
+
+    /// Returns a client that sends `key` as the `Idempotency-Key` of each request.
+    pub fn with_idempotency_key(&self, key: &str) -> Result<Self> {
+        let idempotency_key = Some(create_header_value("idempotency key", key)?);
+        Ok(Self(Arc::new(ClientState { idempotency_key, ..(*self.0).clone() })))
+    }
+
+    /// Returns the base URL, without a trailing slash.
+    pub fn get_url(&self) -> &str {
+        &self.0.pool.base_url
+    }
+
+    /// Sends `body` as it is to `path`, which starts with a slash and is already percent-encoded.
+    /// `headers` replace the client's own. Any status is a success.
+    pub async fn send_raw(
+        &self,
+        method: Method,
+        path: &str,
+        headers: &[(&str, &str)],
+        body: impl Into<Bytes>,
+    ) -> Result<RawResponse> {
+        let mut request = self.create_request(method, &self.create_uri(path)?, body.into());
+        for (name, value) in headers {
+            let header_name: header::HeaderName = name.parse().map_err(|_| {
+                ApiError::InvalidRequest(format!("{name:?} is not a valid header name"))
+            })?;
+            request.headers_mut().insert(header_name, create_header_value(name, value)?);
+        }
+        self.send_request(request).await
+    }
+
+    pub(crate) fn create_uri(&self, path: &str) -> Result<Uri> {
+        Uri::try_from([&self.0.pool.path_prefix, path].concat())
+            .map_err(|cause| ApiError::InvalidRequest(format!("invalid request path: {cause}")))
+    }
+
+    pub(crate) fn create_request(
+        &self,
+        method: Method,
+        uri: &Uri,
+        body: Bytes,
+    ) -> Request<Full<Bytes>> {
+        let mut request = Request::new(Full::new(body));
+        (*request.method_mut(), *request.uri_mut()) = (method, uri.clone());
+        let headers = request.headers_mut();
+        headers.insert(header::HOST, self.0.pool.host_header.clone());
+        if let Some(authorization) = &self.0.authorization {
+            headers.insert(header::AUTHORIZATION, authorization.clone());
+        }
+        if let Some(key) = &self.0.idempotency_key {
+            headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
+        }
+        request
+    }
+
+    pub(crate) fn create_json_request(
+        &self,
+        method: Method,
+        uri: &Uri,
+        body: &impl Serialize,
+    ) -> Request<Full<Bytes>> {
+        let mut buffer = Vec::with_capacity(512);
+        serde_json::to_writer(&mut buffer, body).expect("request types have only string keys");
+        let mut request = self.create_request(method, uri, buffer.into());
+        let content_type = HeaderValue::from_static("application/json");
+        request.headers_mut().insert(header::CONTENT_TYPE, content_type);
+        request
+    }
+
+    pub(crate) async fn send_request(&self, request: Request<Full<Bytes>>) -> Result<RawResponse> {
+        self.run_with_timeout(async {
+            let (head, body) = self.0.pool.send_request(request).await?;
+            self.read_response(head, body).await
+        })
+        .await
+    }
+
+    /// Returns the body of a 2xx response as soon as its headers have arrived.
+    pub(crate) async fn open_response(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<ResponseBody> {
+        self.run_with_timeout(async {
+            let (head, body) = self.0.pool.send_request(request).await?;
+            if head.status.is_success() {
+                return Ok(body);
+            }
+            let response = self.read_response(head, body).await?;
+            Err(response.check_status().expect_err("the status is not 2xx"))
+        })
+        .await
+    }
+
+    pub(crate) async fn read_chunk(&self, body: &mut ResponseBody) -> Result<Option<Bytes>> {
+        self.run_with_timeout(body.read_chunk(&self.0.pool)).await
+    }
+
+    async fn read_response(&self, head: Parts, mut body: ResponseBody) -> Result<RawResponse> {
+        let body = body.read_to_end(&self.0.pool).await?;
+        Ok(RawResponse { status: head.status, headers: head.headers, body })
+    }
+
+    async fn run_with_timeout<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        let timeout = self.0.timeout;
+        tokio::time::timeout(timeout, future).await.unwrap_or(Err(ApiError::Timeout(timeout)))
+    }
+}
+
+fn create_authorization(token: &str) -> Result<Option<HeaderValue>> {
+    let create_value = || create_header_value("token", &format!("Bearer {token}"));
+    (!token.is_empty()).then(create_value).transpose()
+}
+
+fn create_header_value(description: &str, value: &str) -> Result<HeaderValue> {
+    value.parse().map_err(|_| {
+        ApiError::InvalidRequest(format!("the {description} contains a control character"))
+    })
+}

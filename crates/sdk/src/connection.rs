@@ -1,0 +1,201 @@
+//! A pool of HTTP/1.1 connections to one server.
+//!
+//! A connection has no task of its own: the task that awaits a response polls it, which saves two
+//! task switches per request. A connection returns to the pool only after a complete response.
+
+use std::{
+    error::Error,
+    future::poll_fn,
+    io,
+    pin::{Pin, pin},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use http::{HeaderValue, Request, Uri, response::Parts};
+use http_body_util::{BodyExt, Full};
+use hyper::{body::Incoming, client::conn::http1};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs, pki_types::ServerName};
+use tokio::net::TcpStream;
+use tokio_rustls::{TlsConnector, client::TlsStream};
+use tokio_util::either::Either;
+
+use crate::{ApiError, Result};
+
+/// Less than the server's idle timeout, so that a request does not race the server's close.
+const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
+const MAX_IDLE_CONNECTIONS: usize = 4096;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
+
+type Socket = TokioIo<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
+
+/// Performs a connection's I/O. `None` once the connection has closed.
+struct Driver(Option<http1::Connection<Socket, Full<Bytes>>>);
+
+impl Driver {
+    async fn run_until<F: Future>(&mut self, future: F) -> F::Output {
+        let mut future = pin!(future);
+        poll_fn(|context| {
+            // hyper reports a connection's error through the pending response or body as well.
+            self.0.take_if(|connection| Pin::new(connection).poll(context).is_ready());
+            future.as_mut().poll(context)
+        })
+        .await
+    }
+}
+
+struct Connection {
+    sender: http1::SendRequest<Full<Bytes>>,
+    driver: Driver,
+    last_used: Instant,
+}
+
+pub(crate) struct ConnectionPool {
+    /// Without a trailing slash.
+    pub base_url: String,
+    /// The path of `base_url`, for a server behind a reverse proxy.
+    pub path_prefix: String,
+    pub host_header: HeaderValue,
+    host: String,
+    port: u16,
+    tls_connector: Option<TlsConnector>,
+    /// The most recently used is last. Boxed, because a connection is large and moves on each use.
+    #[expect(clippy::vec_box)]
+    idle_connections: Mutex<Vec<Box<Connection>>>,
+}
+
+impl ConnectionPool {
+    pub fn new(url: &str) -> Result<Self> {
+        let create_error = || {
+            ApiError::InvalidRequest(format!(
+                "url={url:?} is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]"
+            ))
+        };
+        let uri: Uri = url.parse().map_err(|_| create_error())?;
+        let authority = uri.authority().ok_or_else(create_error)?;
+        let (default_port, tls_connector) = match uri.scheme_str() {
+            Some("http") => (80, None),
+            Some("https") => (443, Some(create_tls_connector())),
+            _ => return Err(create_error()),
+        };
+        // Fails for user information too, which would otherwise be ignored.
+        let port = match authority.as_str().strip_prefix(authority.host()) {
+            Some("") => Some(default_port),
+            suffix => suffix.and_then(|suffix| suffix.strip_prefix(':')?.parse().ok()),
+        };
+        Ok(Self {
+            base_url: url.trim_end_matches('/').to_owned(),
+            path_prefix: uri.path().trim_end_matches('/').to_owned(),
+            host_header: authority.as_str().parse().map_err(|_| create_error())?,
+            host: authority.host().trim_matches(['[', ']']).to_owned(),
+            port: port.filter(|_| uri.query().is_none()).ok_or_else(create_error)?,
+            tls_connector,
+            idle_connections: Mutex::default(),
+        })
+    }
+
+    pub async fn send_request(
+        &self,
+        request: Request<Full<Bytes>>,
+    ) -> Result<(Parts, ResponseBody)> {
+        let mut connection = self.acquire_connection().await?;
+        let response = connection.sender.send_request(request);
+        let response = connection.driver.run_until(response).await.map_err(convert_error)?;
+        let (head, body) = response.into_parts();
+        Ok((head, ResponseBody { body, connection: Some(connection) }))
+    }
+
+    async fn acquire_connection(&self) -> Result<Box<Connection>> {
+        loop {
+            let Some(mut connection) = self.idle_connections.lock().pop() else { break };
+            let Connection { sender, driver, last_used } = &mut *connection;
+            if last_used.elapsed() > MAX_IDLE_DURATION {
+                self.idle_connections.lock().clear();
+            } else if driver.run_until(sender.ready()).await.is_ok() && driver.0.is_some() {
+                return Ok(connection);
+            }
+        }
+        let connection = Box::pin(tokio::time::timeout(CONNECT_TIMEOUT, self.open_connection()));
+        connection.await.unwrap_or_else(|timeout| Err(timeout.into())).map_err(|cause| {
+            ApiError::Connect { url: self.base_url.clone(), cause: cause.to_string() }
+        })
+    }
+
+    async fn open_connection(&self) -> io::Result<Box<Connection>> {
+        let stream = TcpStream::connect((self.host.as_str(), self.port)).await?;
+        stream.set_nodelay(true)?;
+        let socket = match &self.tls_connector {
+            None => Either::Left(stream),
+            Some(connector) => {
+                let name = ServerName::try_from(self.host.clone()).map_err(io::Error::other)?;
+                Either::Right(Box::new(connector.connect(name, stream).await?))
+            }
+        };
+        let handshake = http1::Builder::new().writev(false).handshake(TokioIo::new(socket));
+        let (sender, connection) = handshake.await.map_err(io::Error::other)?;
+        let driver = Driver(Some(connection));
+        Ok(Box::new(Connection { sender, driver, last_used: Instant::now() }))
+    }
+
+    fn release_connection(&self, mut connection: Box<Connection>) {
+        connection.last_used = Instant::now();
+        let mut idle_connections = self.idle_connections.lock();
+        if idle_connections.len() < MAX_IDLE_CONNECTIONS {
+            idle_connections.push(connection);
+        }
+    }
+}
+
+/// Trusts the operating system's certificates, or those of `SSL_CERT_FILE` and `SSL_CERT_DIR`.
+fn create_tls_connector() -> TlsConnector {
+    let mut roots = RootCertStore::empty();
+    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .expect("the default provider supports the default versions");
+    Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into()
+}
+
+fn convert_error(error: hyper::Error) -> ApiError {
+    ApiError::Transport(match error.source() {
+        Some(cause) => format!("{error}: {cause}"),
+        None => error.to_string(),
+    })
+}
+
+/// Dropping it before its end closes the connection.
+pub(crate) struct ResponseBody {
+    body: Incoming,
+    /// `None` after the end of the body.
+    connection: Option<Box<Connection>>,
+}
+
+impl ResponseBody {
+    /// At the end of the body, returns `None` and releases the connection to `pool`.
+    pub async fn read_chunk(&mut self, pool: &ConnectionPool) -> Result<Option<Bytes>> {
+        let Some(connection) = &mut self.connection else { return Ok(None) };
+        match connection.driver.run_until(self.body.frame()).await {
+            Some(frame) => Ok(Some(frame.map_err(convert_error)?.into_data().unwrap_or_default())),
+            None => {
+                self.connection.take().into_iter().for_each(|idle| pool.release_connection(idle));
+                Ok(None)
+            }
+        }
+    }
+
+    /// Does not copy a body that arrives in one chunk.
+    pub async fn read_to_end(&mut self, pool: &ConnectionPool) -> Result<Bytes> {
+        let first_chunk = self.read_chunk(pool).await?.unwrap_or_default();
+        let mut buffer = Vec::new();
+        while let Some(chunk) = self.read_chunk(pool).await? {
+            if buffer.is_empty() {
+                buffer.extend_from_slice(&first_chunk);
+            }
+            buffer.extend_from_slice(&chunk);
+        }
+        Ok(if buffer.is_empty() { first_chunk } else { buffer.into() })
+    }
+}

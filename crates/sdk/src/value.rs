@@ -1,0 +1,129 @@
+//! SQLite values and their Hrana JSON form.
+
+use std::borrow::Cow;
+
+use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
+use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
+
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "EncodedValue")]
+pub enum Value {
+    Null,
+    Integer(i64),
+    Float(f64),
+    Text(String),
+    Blob(Vec<u8>),
+}
+
+impl Value {
+    pub fn as_integer(&self) -> Option<i64> {
+        if let Self::Integer(integer) = self { Some(*integer) } else { None }
+    }
+
+    pub fn as_text(&self) -> Option<&str> {
+        if let Self::Text(text) = self { Some(text) } else { None }
+    }
+
+    pub fn as_blob(&self) -> Option<&[u8]> {
+        if let Self::Blob(blob) = self { Some(blob) } else { None }
+    }
+}
+
+macro_rules! implement_from {
+    ($($source:ty => $variant:ident),*) => {$(
+        impl From<$source> for Value {
+            fn from(value: $source) -> Self {
+                Self::$variant(value.into())
+            }
+        }
+    )*};
+}
+implement_from!(
+    i32 => Integer, u32 => Integer, i64 => Integer, f64 => Float,
+    &str => Text, String => Text, &[u8] => Blob, Vec<u8> => Blob
+);
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let mut map = serializer.serialize_map(None)?;
+        match self {
+            Self::Null => map.serialize_entry("type", "null")?,
+            Self::Integer(integer) => {
+                map.serialize_entry("type", "integer")?;
+                map.serialize_entry("value", &format_args!("{integer}"))?;
+            }
+            Self::Float(float) => {
+                map.serialize_entry("type", "float")?;
+                map.serialize_entry("value", float)?;
+            }
+            Self::Text(text) => {
+                map.serialize_entry("type", "text")?;
+                map.serialize_entry("value", text)?;
+            }
+            Self::Blob(blob) => {
+                map.serialize_entry("type", "blob")?;
+                map.serialize_entry("base64", &STANDARD_NO_PAD.encode(blob))?;
+            }
+        }
+        map.end()
+    }
+}
+
+/// A flat structure, because serde buffers every field of an internally tagged enum.
+#[derive(Deserialize)]
+struct EncodedValue<'a> {
+    #[serde(rename = "type")]
+    value_type: ValueType,
+    #[serde(borrow)]
+    value: Option<&'a serde_json::value::RawValue>,
+    base64: Option<Cow<'a, str>>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum ValueType {
+    Null,
+    Integer,
+    Float,
+    Text,
+    Blob,
+}
+
+impl TryFrom<EncodedValue<'_>> for Value {
+    type Error = Box<dyn std::error::Error>;
+
+    fn try_from(encoded: EncodedValue<'_>) -> Result<Self, Self::Error> {
+        let json = encoded.value.map_or("", |value| value.get());
+        Ok(match encoded.value_type {
+            ValueType::Null => Self::Null,
+            ValueType::Integer => Self::Integer(json.trim_matches('"').parse()?),
+            // Unlike serde_json, `parse` reads a literal such as 1e999 as infinity.
+            ValueType::Float => Self::Float(json.parse()?),
+            ValueType::Text => Self::Text(serde_json::from_str(json)?),
+            ValueType::Blob => {
+                let base64 = encoded.base64.ok_or("a blob has no field `base64`")?;
+                Self::Blob(STANDARD_NO_PAD.decode(base64.trim_end_matches('='))?)
+            }
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn decode_encoded_values() {
+        let values =
+            [Value::Null, i64::MIN.into(), 0.1.into(), "\"ü\n".into(), vec![0, 255].into()];
+        let json = serde_json::to_string(&values).unwrap();
+        assert_eq!(serde_json::from_str::<Vec<Value>>(&json).unwrap(), values);
+    }
+
+    #[test]
+    fn decode_padded_blob_and_infinity() {
+        let json = r#"[{"base64": "AP8=", "type": "blob"}, {"value": -1e999, "type": "float"}]"#;
+        let expected_values: [Value; 2] = [vec![0, 255].into(), f64::NEG_INFINITY.into()];
+        assert_eq!(serde_json::from_str::<Vec<Value>>(json).unwrap(), expected_values);
+    }
+}
