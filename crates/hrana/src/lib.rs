@@ -1,1 +1,98 @@
-//! The Hrana protocol over HTTP and WebSocket.
+//! The Hrana protocol, versions 1 to 3 in the JSON encoding, over HTTP and WebSocket.
+//!
+//! A *stream* is one SQL connection. Over HTTP, a *baton* identifies it between requests.
+//!
+//! Invariants:
+//! - A stream that its baton can describe completely leaves nothing on any node.
+//! - A statement that the client sent inside a transaction never runs outside it because of a
+//!   failure of this system.
+
+mod baton;
+mod cursor;
+mod forwarding;
+mod http;
+mod http_stream;
+mod limits;
+mod output;
+mod path;
+mod pinned_streams;
+mod request;
+mod sql_store;
+mod stream;
+mod websocket;
+
+use std::sync::Arc;
+
+use pagefork_auth::Authenticator;
+use pagefork_client::BranchAddress;
+use pagefork_membership::Cluster;
+use pagefork_protocol::tenant::Position;
+use pagefork_rpc::{JoinSecret, Router};
+use pagefork_sqlite::SqliteEngine;
+pub use path::format_branch_path;
+use tokio::time::{self, Duration};
+
+use crate::{
+    baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
+    pinned_streams::PinnedStreams,
+};
+
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub struct HranaConfig {
+    pub engine: SqliteEngine,
+    pub authenticator: Authenticator,
+    pub cluster: Cluster,
+    /// The address at which other nodes reach this one.
+    pub address: String,
+    pub join_secret: JoinSecret,
+}
+
+struct Service {
+    engine: SqliteEngine,
+    authenticator: Authenticator,
+    cluster: Cluster,
+    address: String,
+    baton_cipher: BatonCipher,
+    stream_limiter: Arc<Limiter>,
+    memory_limiter: Arc<Limiter>,
+    pinned_streams: Arc<PinnedStreams<HttpStream>>,
+    forwarded_replies: ForwardedReplies,
+}
+
+/// The database that a request addresses, and its authenticated caller.
+#[derive(Clone)]
+struct Target {
+    branch: BranchAddress,
+    position: Position,
+}
+
+/// Returns the routes under `/db/`, and adds to `rpc_router` those by which query nodes forward
+/// requests to each other. Requires a Tokio runtime.
+pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum::Router {
+    let HranaConfig { engine, authenticator, cluster, address, join_secret } = config;
+    let service = Arc::new(Service {
+        engine,
+        authenticator,
+        cluster,
+        address,
+        baton_cipher: BatonCipher::new(&join_secret),
+        stream_limiter: Limiter::new(limits::STREAM_LIMIT),
+        memory_limiter: Limiter::new(limits::MEMORY_LIMIT),
+        pinned_streams: Arc::default(),
+        forwarded_replies: ForwardedReplies::default(),
+    });
+    forwarding::add_routes(&service, rpc_router);
+    tokio::spawn(run_sweeps(service.clone()));
+    axum::Router::new()
+        .route("/db/{*path}", axum::routing::any(http::handle_request))
+        .with_state(service)
+}
+
+async fn run_sweeps(service: Arc<Service>) {
+    loop {
+        time::sleep(SWEEP_INTERVAL).await;
+        service.pinned_streams.remove_expired_streams();
+        service.forwarded_replies.remove_abandoned_replies();
+    }
+}

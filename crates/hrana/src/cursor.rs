@@ -1,0 +1,202 @@
+//! Runs a batch and sends its entries, one JSON line each, in chunks with backpressure.
+//!
+//! Invariant: a reader can tell a cursor that ended from one that was cut off.
+
+use bytes::Bytes;
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult};
+use pagefork_types::{Result, error};
+use tokio::{
+    sync::mpsc,
+    time::{self, Duration},
+};
+use tokio_util::sync::CancellationToken;
+
+use crate::{
+    limits::TRANSACTION_IDLE_TIMEOUT,
+    output::Output,
+    request::{Batch, StepOutcome},
+    sql_store::SqlStore,
+    stream::{Checkpoint, Stream},
+};
+
+const CHUNK_BYTES: usize = 64 * 1024;
+/// After the reader has left, a statement has this long to reach the end of a chunk, where it can
+/// stop without ending its session and transaction.
+const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
+
+/// Whole lines.
+pub struct Chunk {
+    pub bytes: Bytes,
+    pub is_last: bool,
+}
+
+pub struct ChunkReader(mpsc::Receiver<Chunk>);
+
+impl ChunkReader {
+    pub async fn read_chunk(&mut self) -> Result<Chunk> {
+        let chunk = self.0.recv().await;
+        chunk.ok_or_else(|| error!(OutcomeUnknown, "the cursor stopped before its last entry"))
+    }
+}
+
+pub struct Cursor {
+    output: Output,
+    sender: mpsc::Sender<Chunk>,
+    /// Reserved, so that the last chunk never waits for the reader.
+    last_chunk_permit: mpsc::OwnedPermit<Chunk>,
+}
+
+/// Called before the first chunk that is not the last. The checkpoint has a `state` outside a
+/// transaction only if the rest of the batch cannot change it.
+///
+/// Once the returned token is cancelled, the cursor stops waiting for its reader and buffers the
+/// rest, up to the response limit.
+pub type StreamingCallback<'a> = &'a mut (dyn FnMut(Checkpoint) -> CancellationToken + Send);
+
+impl Cursor {
+    pub fn new(output: Output) -> (Self, ChunkReader) {
+        let (sender, receiver) = mpsc::channel(2);
+        let last_chunk_permit = sender.clone().try_reserve_owned().expect("the channel is empty");
+        (Self { output, sender, last_chunk_permit }, ChunkReader(receiver))
+    }
+
+    /// Returns `false` if a statement was interrupted, which ends the session.
+    pub async fn run_batch(
+        &mut self,
+        stream: &mut Stream,
+        store: &SqlStore,
+        batch: &Batch<'_>,
+        begin_streaming: StreamingCallback<'_>,
+    ) -> bool {
+        let mut writer = EntryWriter {
+            output: &mut self.output,
+            sender: &self.sender,
+            begin_streaming,
+            stop_waiting: None,
+            checkpoint: Checkpoint::default(),
+            step_index: 0,
+            returns_rows: true,
+        };
+        let wait_for_interrupt = async {
+            self.sender.closed().await;
+            time::sleep(INTERRUPT_DELAY).await;
+        };
+        tokio::select! {
+            biased;
+            () = writer.run_steps(stream, store, batch) => true,
+            () = wait_for_interrupt => false,
+        }
+    }
+
+    pub fn send_last_chunk(mut self) {
+        self.last_chunk_permit.send(Chunk { bytes: self.output.take_bytes(), is_last: true });
+    }
+}
+
+struct EntryWriter<'a, 'b> {
+    output: &'a mut Output,
+    sender: &'a mpsc::Sender<Chunk>,
+    begin_streaming: StreamingCallback<'b>,
+    stop_waiting: Option<CancellationToken>,
+    checkpoint: Checkpoint,
+    step_index: usize,
+    returns_rows: bool,
+}
+
+impl EntryWriter<'_, '_> {
+    async fn run_steps(&mut self, stream: &mut Stream, store: &SqlStore, batch: &Batch<'_>) {
+        let mut outcomes = Vec::with_capacity(batch.steps.len());
+        for (step_index, step) in batch.steps.iter().enumerate() {
+            if self.sender.is_closed() {
+                return;
+            }
+            if !step.is_enabled(&outcomes, stream.is_autocommit()) {
+                outcomes.push(StepOutcome::Skipped);
+                continue;
+            }
+            let statement = &step.statement;
+            (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
+            self.checkpoint = stream.create_checkpoint();
+            let is_last_read = step_index + 1 == batch.steps.len()
+                && store.resolve_sql(&statement.source).is_ok_and(is_read_if_returning_rows);
+            if !is_last_read && !self.checkpoint.is_in_transaction {
+                self.checkpoint.state = None;
+            }
+            let result = match self.output.reserve_bytes(0) {
+                Ok(()) => stream.execute_statement(statement, store, self).await,
+                Err(error) => Err(error.into()),
+            };
+            let json = &mut self.output.json;
+            match result {
+                Ok(summary) => {
+                    json.write_raw(r#"{"type":"step_end","#);
+                    json.write_summary(summary);
+                    outcomes.push(StepOutcome::Succeeded);
+                }
+                Err(error) => {
+                    json.write_raw(r#"{"type":"step_error","step":"#);
+                    json.write_json(&step_index);
+                    json.write_raw(r#","error":"#);
+                    json.write_error(&error);
+                    outcomes.push(StepOutcome::Failed);
+                }
+            }
+            json.write_raw("}\n");
+        }
+    }
+
+    async fn send_chunk(&mut self) -> Result<()> {
+        let stop_waiting = self
+            .stop_waiting
+            .get_or_insert_with(|| (self.begin_streaming)(std::mem::take(&mut self.checkpoint)));
+        if stop_waiting.is_cancelled() && !self.sender.is_closed() {
+            return Ok(());
+        }
+        let reservation = time::timeout(TRANSACTION_IDLE_TIMEOUT, self.sender.reserve());
+        let permit = tokio::select! {
+            biased;
+            result = reservation => result.ok().and_then(Result::ok),
+            () = stop_waiting.cancelled() => return Ok(()),
+        };
+        let permit = permit.ok_or_else(|| {
+            error!(
+                Unavailable,
+                "the client closed the cursor, or did not read it for {TRANSACTION_IDLE_TIMEOUT:?}"
+            )
+        })?;
+        permit.send(Chunk { bytes: self.output.take_bytes(), is_last: false });
+        Ok(())
+    }
+}
+
+impl RowVisitor for EntryWriter<'_, '_> {
+    fn visit_columns(&mut self, columns: &[Column]) {
+        let json = &mut self.output.json;
+        json.write_raw(r#"{"type":"step_begin","step":"#);
+        json.write_json(&self.step_index);
+        json.write_raw(",");
+        json.write_columns(columns);
+        json.write_raw("}\n");
+    }
+
+    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+        if !self.returns_rows {
+            return Ok(());
+        }
+        let start_length = self.output.get_length();
+        self.output.json.write_raw(r#"{"type":"row","row":"#);
+        self.output.write_row(row).inspect_err(|_| self.output.truncate_to(start_length))?;
+        self.output.json.write_raw("}\n");
+        if self.output.get_length() >= CHUNK_BYTES {
+            self.send_chunk().await?;
+        }
+        Ok(())
+    }
+}
+
+/// A statement that returns rows can change its session only if it contains one of two keywords.
+/// A match inside a name or a literal merely keeps the stream on this node.
+fn is_read_if_returning_rows(sql: &str) -> bool {
+    sql.split(|character: char| !character.is_ascii_alphabetic())
+        .all(|word| !word.eq_ignore_ascii_case("RETURNING") && !word.eq_ignore_ascii_case("PRAGMA"))
+}

@@ -1,0 +1,193 @@
+//! Forwards an HTTP request to the query node that holds its stream.
+//!
+//! The forwarding node polls for the parts of the reply. The other node abandons a reply that is no
+//! longer polled, so a query stops when its client or the forwarding node leaves.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use pagefork_client::BranchAddress;
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    define_request,
+    tenant::{Position, Principal},
+};
+use pagefork_rpc::Router;
+use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::{self, Duration, Instant};
+
+use crate::{
+    Service, Target,
+    http_stream::{HttpRequest, Reply, serve_request},
+    limits::{REQUEST_OVERHEAD_BYTES, TRANSACTION_IDLE_TIMEOUT},
+    path::Endpoint,
+};
+
+/// The longest that a poll waits for a part.
+const POLL_DURATION: Duration = Duration::from_secs(1);
+/// The longest between [`Part::Pending`] and the next poll.
+const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Serialize, Deserialize)]
+struct StartRequest {
+    /// Random.
+    reply_id: u64,
+    tenant_id: TenantId,
+    principal: Principal,
+    branch_name: String,
+    position: Position,
+    endpoint: Endpoint,
+    body: Bytes,
+}
+define_request!(400, StartRequest => Part);
+
+#[derive(Serialize, Deserialize)]
+struct PollReply {
+    reply_id: u64,
+}
+define_request!(401, PollReply => Part);
+
+/// `Head` comes first. Unless it is complete, chunks and `End` follow.
+#[derive(Serialize, Deserialize)]
+enum Part {
+    Pending,
+    Head { status: u16, lsn: Option<Lsn>, body: Bytes, is_complete: bool },
+    Chunk(Bytes),
+    End,
+}
+
+type Parts = BoxStream<'static, Result<Part>>;
+
+/// The unfinished replies that wait for a poll, with their deadlines.
+#[derive(Default)]
+pub struct ForwardedReplies(Mutex<FxHashMap<u64, (Parts, Instant)>>);
+
+impl ForwardedReplies {
+    pub fn remove_abandoned_replies(&self) {
+        let now = Instant::now();
+        // Collected, so that they are dropped outside the lock.
+        let replies: Vec<_> = self.0.lock().extract_if(|_, reply| reply.1 <= now).collect();
+        drop(replies);
+    }
+
+    async fn produce_part(&self, reply_id: u64, mut parts: Parts) -> Result<Part> {
+        let part = match time::timeout(POLL_DURATION, parts.next()).await {
+            Ok(part) => part.unwrap_or(Ok(Part::End))?,
+            Err(_) => Part::Pending,
+        };
+        let timeout = match part {
+            Part::End | Part::Head { is_complete: true, .. } => return Ok(part),
+            Part::Pending => POLL_TIMEOUT,
+            // The next poll waits for the client to read this part.
+            Part::Head { .. } | Part::Chunk(_) => TRANSACTION_IDLE_TIMEOUT,
+        };
+        self.0.lock().insert(reply_id, (parts, Instant::now() + timeout));
+        Ok(part)
+    }
+}
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, request: StartRequest| async move {
+        // Leaves the connection's task, which SQL would otherwise occupy.
+        tokio::task::yield_now().await;
+        let reply_id = request.reply_id;
+        let parts = stream::once(serve_forwarded_request(service.clone(), request)).flatten();
+        service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
+    });
+    router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
+        tokio::task::yield_now().await;
+        let reply = service.forwarded_replies.0.lock().remove(&reply_id);
+        let (parts, _) = reply.ok_or_else(|| error!(OutcomeUnknown, "the reply has expired"))?;
+        service.forwarded_replies.produce_part(reply_id, parts).await
+    });
+}
+
+async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -> Parts {
+    let StartRequest { tenant_id, principal, branch_name, position, endpoint, body, .. } = request;
+    let branch = BranchAddress { tenant_id, principal, name: branch_name };
+    let reply = async {
+        let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
+        let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
+        let target = Target { branch, position };
+        serve_request(&service, HttpRequest { target, endpoint, body, _permit: permit }).await
+    };
+    let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
+    let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
+    let chunks = stream::iter(remainder).flatten().map(|chunk| chunk.map(Part::Chunk));
+    stream::iter([Ok(head)]).chain(chunks).boxed()
+}
+
+/// Fails with `Unavailable` only if the request was not sent.
+pub async fn forward_request(
+    service: &Service,
+    node_address: String,
+    request: &HttpRequest,
+) -> Result<Reply> {
+    let Target { branch: BranchAddress { tenant_id, principal, name }, position } =
+        request.target.clone();
+    let remote_reply =
+        RemoteReply { cluster: service.cluster.clone(), node_address, reply_id: rand::random() };
+    let start_request = StartRequest {
+        reply_id: remote_reply.reply_id,
+        tenant_id,
+        principal,
+        branch_name: name,
+        position,
+        endpoint: request.endpoint,
+        body: request.body.clone(),
+    };
+    let rpc_client = service.cluster.get_rpc_client();
+    let part = match rpc_client.send_request(&remote_reply.node_address, &start_request).await {
+        Ok(Part::Pending) => remote_reply.fetch_part().await?,
+        Ok(part) => part,
+        Err(error) if error.code == ErrorCode::Unavailable => {
+            return Err(error!(Unavailable, "the query node that holds the stream is unreachable"));
+        }
+        Err(error) => return Err(convert_lost_reply_error(error)),
+    };
+    let Part::Head { status, lsn, body, is_complete } = part else {
+        return Err(error!(OutcomeUnknown, "the reply to a forwarded request has no head"));
+    };
+    let fetch_chunk = |remote_reply: RemoteReply| async {
+        match remote_reply.fetch_part().await? {
+            Part::Chunk(bytes) => Ok(Some((bytes, remote_reply))),
+            _ => Ok(None),
+        }
+    };
+    let remainder = (!is_complete).then(|| stream::try_unfold(remote_reply, fetch_chunk).boxed());
+    Ok(Reply { status, lsn, body, remainder })
+}
+
+struct RemoteReply {
+    cluster: Cluster,
+    node_address: String,
+    reply_id: u64,
+}
+
+impl RemoteReply {
+    /// Never returns [`Part::Pending`].
+    async fn fetch_part(&self) -> Result<Part> {
+        let request = PollReply { reply_id: self.reply_id };
+        loop {
+            match self.cluster.get_rpc_client().send_request(&self.node_address, &request).await {
+                Ok(Part::Pending) => {}
+                result => return result.map_err(convert_lost_reply_error),
+            }
+        }
+    }
+}
+
+fn convert_lost_reply_error(cause: Error) -> Error {
+    error!(
+        OutcomeUnknown,
+        "the request was forwarded to the query node that holds the stream, and may or may not \
+         have been applied: {cause}"
+    )
+}

@@ -1,0 +1,130 @@
+//! The HTTP entry point: routing, authentication, and the request and response bodies.
+
+use std::sync::Arc;
+
+use axum::{
+    body::{Body, BodyDataStream, HttpBody},
+    extract::{Request, State},
+    http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts},
+    response::{IntoResponse, Response},
+};
+use bytes::{Bytes, BytesMut};
+use futures_util::{StreamExt, stream};
+use pagefork_auth::{Access, parse_bearer_token};
+use pagefork_client::BranchAddress;
+use pagefork_sqlite::SqlResult;
+use pagefork_types::{Result, ensure, error};
+use tokio::time::{self, Duration};
+
+use crate::{
+    Service, Target,
+    http_stream::{HttpRequest, Reply, serve_request},
+    limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
+    path::{DatabasePath, parse_database_path, split_endpoint},
+    websocket,
+};
+
+const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
+/// The body of a refused request is discarded for this long. Otherwise a client that is still
+/// sending would get a connection reset instead of the error.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub async fn handle_request(State(service): State<Arc<Service>>, request: Request) -> Response {
+    let (mut parts, body) = request.into_parts();
+    let mut body = body.into_data_stream();
+    let upgrade = parts.headers.get(header::UPGRADE);
+    let result = if upgrade.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
+    {
+        Box::pin(websocket::accept_upgrade(service, &mut parts)).await
+    } else {
+        serve_endpoint(&service, &parts, &mut body).await
+    };
+    result.unwrap_or_else(|error| {
+        if !body.is_end_stream() {
+            let discard_body = async move { while let Some(Ok(_)) = body.next().await {} };
+            tokio::spawn(time::timeout(DISCARD_TIMEOUT, discard_body));
+        }
+        Reply::from(error).into_response()
+    })
+}
+
+async fn serve_endpoint(
+    service: &Arc<Service>,
+    parts: &Parts,
+    body: &mut BodyDataStream,
+) -> SqlResult<Response> {
+    let (path, endpoint) = split_endpoint(parts.uri.path())?;
+    let DatabasePath { tenant_name, branch_name, position } = parse_database_path(path)?;
+    let endpoint = match (endpoint, &parts.method) {
+        (Some(endpoint), &Method::POST) => endpoint,
+        (None, &Method::GET | &Method::HEAD) => return Ok(StatusCode::OK.into_response()),
+        _ => return Ok(refuse_method(&parts.method, endpoint.map_or("GET, HEAD", |_| "POST"))),
+    };
+    let authorization = parts.headers.get(header::AUTHORIZATION);
+    let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
+    let Access { tenant_id, principal, .. } =
+        service.authenticator.authenticate(token, &tenant_name).await?;
+    let target =
+        Target { branch: BranchAddress { tenant_id, principal, name: branch_name }, position };
+    let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
+    let body = read_body(body, &mut permit).await?;
+    let request = HttpRequest { target, endpoint, body, _permit: permit };
+    Ok(serve_request(service, request).await?.into_response())
+}
+
+fn refuse_method(method: &Method, allowed_methods: &'static str) -> Response {
+    let error = error!(InvalidArgument, "this endpoint accepts {allowed_methods}, not {method}");
+    let headers = [(header::ALLOW, allowed_methods)];
+    let reply = Reply::from(pagefork_sqlite::SqlError::from(error));
+    (StatusCode::METHOD_NOT_ALLOWED, headers, reply).into_response()
+}
+
+/// Does not copy a body that arrives in one piece.
+async fn read_body(body: &mut BodyDataStream, permit: &mut Permit) -> Result<Bytes> {
+    let mut reserve_bytes = |length: usize| {
+        ensure!(
+            length <= MAX_REQUEST_BYTES,
+            TooLarge,
+            "the body exceeds {MAX_REQUEST_BYTES} bytes"
+        );
+        permit.grow_to(REQUEST_OVERHEAD_BYTES + length)
+    };
+    let declared_length = usize::try_from(HttpBody::size_hint(body).lower()).unwrap_or(usize::MAX);
+    reserve_bytes(declared_length)?;
+    let mut buffer = BytesMut::new();
+    while let Some(bytes) = body.next().await {
+        let bytes =
+            bytes.map_err(|cause| error!(InvalidArgument, "cannot read the body: {cause}"))?;
+        reserve_bytes(buffer.len() + bytes.len())?;
+        if buffer.is_empty() && body.is_end_stream() {
+            return Ok(bytes);
+        }
+        buffer.extend_from_slice(&bytes);
+    }
+    Ok(buffer.freeze())
+}
+
+impl IntoResponse for Reply {
+    fn into_response(self) -> Response {
+        let (content_type, body) = match self.remainder {
+            // `@libsql/client` reads an error only if the content type has no parameters.
+            None => ("application/json", Body::from(self.body)),
+            Some(remainder) => {
+                let chunks = stream::iter([Ok(self.body)]).chain(remainder);
+                ("application/x-ndjson", Body::from_stream(chunks))
+            }
+        };
+        let status = StatusCode::from_u16(self.status).expect("a reply has a valid status");
+        let mut response = Response::new(body);
+        *response.status_mut() = status;
+        let headers = response.headers_mut();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+        if let Some(lsn) = self.lsn {
+            headers.insert(LSN_HEADER, lsn.0.into());
+        }
+        if status == StatusCode::TOO_MANY_REQUESTS {
+            headers.insert(header::RETRY_AFTER, HeaderValue::from_static("1"));
+        }
+        response
+    }
+}

@@ -1,0 +1,318 @@
+//! Streams over HTTP: resumes one from its baton, runs a pipeline or a cursor, and issues the next
+//! baton.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures_util::{
+    StreamExt,
+    stream::{self, BoxStream},
+};
+use pagefork_auth::get_http_status;
+use pagefork_sqlite::{SqlError, SqlResult};
+use pagefork_types::{ErrorCode, Lsn, Result, error};
+use serde::Deserialize;
+use tokio::sync::oneshot;
+
+use crate::{
+    Service, Target,
+    baton::{Baton, StreamState},
+    cursor::{ChunkReader, Cursor},
+    forwarding,
+    limits::{PINNED_STREAM_IDLE_TIMEOUT, Permit, TRANSACTION_IDLE_TIMEOUT},
+    output::{JsonBuffer, Output},
+    path::Endpoint,
+    pinned_streams::Lease,
+    request::{Batch, Operation, Request, Text, check_operation_count, parse_json},
+    sql_store::SqlStore,
+    stream::{Checkpoint, Stream},
+};
+
+pub struct HttpStream {
+    stream: Stream,
+    store: SqlStore,
+}
+
+pub struct HttpRequest {
+    pub target: Target,
+    pub endpoint: Endpoint,
+    pub body: Bytes,
+    /// Covers `body`.
+    pub _permit: Permit,
+}
+
+pub struct Reply {
+    pub status: u16,
+    pub lsn: Option<Lsn>,
+    pub body: Bytes,
+    /// Follows `body`.
+    pub remainder: Option<BoxStream<'static, Result<Bytes>>>,
+}
+
+impl From<SqlError> for Reply {
+    fn from(error: SqlError) -> Self {
+        let mut json = JsonBuffer::default();
+        json.write_error(&error);
+        let status = match error {
+            SqlError::Sql { .. } => 400,
+            SqlError::Store(error) => get_http_status(&error.code),
+        };
+        Self { status, lsn: None, body: json.0.into(), remainder: None }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+struct PipelineBody<'a> {
+    baton: Option<Text<'a>>,
+    requests: Vec<Request<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+struct CursorBody<'a> {
+    baton: Option<Text<'a>>,
+    batch: Batch<'a>,
+}
+
+/// A stream in use. It has a lease while a baton refers to this node.
+struct ActiveStream {
+    stream: Stream,
+    store: SqlStore,
+    lease: Option<Lease<HttpStream>>,
+}
+
+pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
+    match request.endpoint {
+        Endpoint::Pipeline => serve_pipeline(service, &request).await,
+        Endpoint::Cursor => Box::pin(serve_cursor(service, request)).await,
+    }
+}
+
+async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
+    let PipelineBody { baton, requests } = parse_json(&request.body)?;
+    check_operation_count(requests.iter().map(Request::count_operations).sum())?;
+    let target = &request.target;
+    let mut active = match resume_stream(service, request, baton).await? {
+        Ok(active) => active,
+        Err(forwarded_reply) => return Ok(forwarded_reply),
+    };
+    let mut output = create_output(service, target);
+    let mut is_closed = false;
+    output.json.write_raw(r#"{"results":["#);
+    for Request { operation, .. } in &requests {
+        output.json.write_separator();
+        let start_length = output.get_length();
+        output.json.write_raw(r#"{"type":"ok","response":"#);
+        let result = match operation {
+            _ if is_closed => Err(SqlError::Sql {
+                code: "STREAM_CLOSED",
+                message: "an earlier request of this pipeline closed the stream".into(),
+            }),
+            Operation::Sql(operation) => {
+                active.stream.run_operation(operation, &active.store, &mut output).await
+            }
+            Operation::StoreSql { sql_id, sql } => {
+                output.json.write_raw(r#"{"type":"store_sql"}"#);
+                active.store.store_sql(service, target, *sql_id, sql.as_ref().into())
+            }
+            Operation::CloseSql { sql_id } => {
+                output.json.write_raw(r#"{"type":"close_sql"}"#);
+                active.store.remove_sql(*sql_id);
+                Ok(())
+            }
+            Operation::Close => {
+                output.json.write_raw(r#"{"type":"close"}"#);
+                is_closed = true;
+                Ok(())
+            }
+            _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
+        };
+        if let Err(error) = result {
+            output.truncate_to(start_length);
+            output.json.write_raw(r#"{"type":"error","error":"#);
+            output.json.write_error(&error);
+        }
+        output.json.write_raw("}");
+    }
+    active.stream.check_admission()?;
+    let lsn = active.stream.session.take_lsn();
+    let baton = (!is_closed).then(|| active.suspend_stream(service, target));
+    output.json.write_raw("],");
+    write_baton_fields(&mut output.json, baton.as_deref());
+    Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
+}
+
+/// The baton precedes the entries. It is delayed until the first chunk is full, so that a batch
+/// with a small result gets the same baton as a pipeline would.
+async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
+    let CursorBody { baton, batch } = parse_json(&request.body)?;
+    check_operation_count(batch.steps.len())?;
+    drop(batch);
+    let active = match resume_stream(service, &request, baton).await? {
+        Ok(active) => active,
+        Err(forwarded_reply) => return Ok(forwarded_reply),
+    };
+    let (cursor, reader) = Cursor::new(create_output(service, &request.target));
+    let (baton_sender, baton_receiver) = oneshot::channel();
+    // A task of its own, because the next request may need it to finish while nobody reads it.
+    tokio::spawn(run_cursor(service.clone(), request, active, cursor, baton_sender));
+    let baton = baton_receiver
+        .await
+        .map_err(|_| error!(OutcomeUnknown, "the cursor stopped before its first entry"))??;
+    let mut json = JsonBuffer::default();
+    json.write_raw("{");
+    write_baton_fields(&mut json, Some(&baton));
+    json.write_raw("\n");
+    Ok(Reply { status: 200, lsn: None, body: json.0.into(), remainder: Some(read_chunks(reader)) })
+}
+
+async fn run_cursor(
+    service: Arc<Service>,
+    HttpRequest { target, body, _permit, .. }: HttpRequest,
+    mut active: ActiveStream,
+    mut cursor: Cursor,
+    baton_sender: oneshot::Sender<Result<String>>,
+) {
+    let CursorBody { batch, .. } = parse_json(&body).expect("the body was parsed before");
+    let mut baton_sender = Some(baton_sender);
+    let ActiveStream { stream, store, lease } = &mut active;
+    let mut send_early_baton = |checkpoint| {
+        let baton = issue_baton(&service, &target, checkpoint, store, lease);
+        let _ = baton_sender.take().expect("streaming begins once").send(Ok(baton));
+        lease.as_ref().map(Lease::subscribe_to_next_request).unwrap_or_default()
+    };
+    if !cursor.run_batch(stream, store, &batch, &mut send_early_baton).await {
+        return;
+    }
+    match baton_sender {
+        None => active.return_stream(),
+        Some(sender) if sender.is_closed() => {}
+        Some(sender) => {
+            let admission = active.stream.check_admission();
+            let _ = sender.send(admission.map(|()| active.suspend_stream(&service, &target)));
+        }
+    }
+    cursor.send_last_chunk();
+}
+
+fn read_chunks(reader: ChunkReader) -> BoxStream<'static, Result<Bytes>> {
+    let read_next_chunk = |reader: Option<ChunkReader>| async {
+        let Some(mut reader) = reader else { return Ok(None) };
+        let chunk = reader.read_chunk().await?;
+        Ok(Some((chunk.bytes, (!chunk.is_last).then_some(reader))))
+    };
+    stream::try_unfold(Some(reader), read_next_chunk).boxed()
+}
+
+fn create_output(service: &Service, target: &Target) -> Output {
+    Output::new(service.memory_limiter.create_empty_permit(target.branch.tenant_id))
+}
+
+fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>) {
+    json.write_raw(r#""baton":"#);
+    json.write_json(&baton);
+    json.write_raw(r#","base_url":null}"#);
+}
+
+/// Returns the stream, or the reply of the node that holds it.
+async fn resume_stream(
+    service: &Service,
+    request: &HttpRequest,
+    baton: Option<Text<'_>>,
+) -> SqlResult<Result<ActiveStream, Reply>> {
+    let target = &request.target;
+    let baton = baton.map(|Text(text)| service.baton_cipher.decode_baton(target, &text));
+    let state = match baton.transpose()? {
+        None => StreamState::default(),
+        Some(Baton::Portable(state)) => state,
+        Some(Baton::Pinned { node_address, ticket, recovery_state }) => {
+            if node_address != service.address {
+                match Box::pin(forwarding::forward_request(service, node_address, request)).await {
+                    // The request was not sent, and the client will never commit the transaction.
+                    Err(error)
+                        if error.code == ErrorCode::Unavailable && recovery_state.is_some() => {}
+                    reply => return Ok(Err(reply?)),
+                }
+            } else if let Some((HttpStream { mut stream, store }, lease)) =
+                service.pinned_streams.take_stream(ticket).await?
+            {
+                stream.confirm_access(service, target).await;
+                return Ok(Ok(ActiveStream { stream, store, lease: Some(lease) }));
+            }
+            recover_lost_stream(recovery_state)?
+        }
+    };
+    let mut store = SqlStore::default();
+    for (sql_id, sql) in state.stored_sql {
+        store.store_sql(service, target, sql_id, sql)?;
+    }
+    let is_aborted = state.abort_reason.is_some();
+    let mut stream = Stream::open(service, target, state.session, state.abort_reason)?;
+    if !is_aborted {
+        stream.require_admission();
+    }
+    Ok(Ok(ActiveStream { stream, store, lease: None }))
+}
+
+fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamState> {
+    let state = recovery_state.ok_or_else(|| SqlError::Sql {
+        code: "STREAM_EXPIRED",
+        message: format!(
+            "the stream no longer exists, nor do its temporary objects, stored SQL and open \
+             transaction: it was closed or evicted, its query node failed, or it was idle for \
+             {PINNED_STREAM_IDLE_TIMEOUT:?} ({TRANSACTION_IDLE_TIMEOUT:?} in a transaction)"
+        ),
+    })?;
+    let abort_reason = format!(
+        "it was idle for {TRANSACTION_IDLE_TIMEOUT:?}, its query node failed, or this baton was \
+         already used; its writes are discarded unless an earlier request committed them"
+    );
+    Ok(StreamState { abort_reason: Some(abort_reason), ..state })
+}
+
+/// Leaves a lease in `lease` exactly if the baton refers to this node.
+fn issue_baton(
+    service: &Service,
+    target: &Target,
+    checkpoint: Checkpoint,
+    store: &SqlStore,
+    lease: &mut Option<Lease<HttpStream>>,
+) -> String {
+    let Checkpoint { state, is_in_transaction, abort_reason } = checkpoint;
+    let state = state.and_then(|session| {
+        Some(StreamState { session, stored_sql: store.export_texts()?, abort_reason })
+    });
+    let baton = match state {
+        Some(state) if !is_in_transaction => {
+            *lease = None;
+            Baton::Portable(state)
+        }
+        recovery_state => {
+            let register_stream =
+                || service.pinned_streams.register_stream(target.branch.tenant_id);
+            let ticket = lease.get_or_insert_with(register_stream).next_ticket;
+            Baton::Pinned { node_address: service.address.clone(), ticket, recovery_state }
+        }
+    };
+    service.baton_cipher.encode_baton(target, &baton)
+}
+
+impl ActiveStream {
+    /// Returns the baton that continues the stream.
+    fn suspend_stream(mut self, service: &Service, target: &Target) -> String {
+        let checkpoint = self.stream.create_checkpoint();
+        let baton = issue_baton(service, target, checkpoint, &self.store, &mut self.lease);
+        self.return_stream();
+        baton
+    }
+
+    fn return_stream(self) {
+        let Self { mut stream, store, lease } = self;
+        if let Some(lease) = lease {
+            stream.skip_admission();
+            let is_in_transaction = !stream.session.is_autocommit();
+            lease.return_stream(HttpStream { stream, store }, is_in_transaction);
+        }
+    }
+}

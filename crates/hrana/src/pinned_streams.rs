@@ -1,0 +1,227 @@
+//! The HTTP streams that stay on this node between requests.
+//!
+//! Invariants: a ticket is accepted once, and a stream has at most one user. A stream whose lease
+//! is dropped is gone.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use pagefork_sqlite::{SqlError, SqlResult};
+use pagefork_types::TenantId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::limits::{
+    MAX_IDLE_PINNED_STREAMS, PINNED_STREAM_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT,
+};
+
+/// Admits the next request of a stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamTicket {
+    /// Random, so that a restarted node does not reuse it.
+    stream_id: u64,
+    sequence_number: u64,
+}
+
+pub struct PinnedStreams<T>(Mutex<FxHashMap<u64, Entry<T>>>);
+
+struct Entry<T> {
+    tenant_id: TenantId,
+    sequence_number: u64,
+    state: EntryState<T>,
+}
+
+enum EntryState<T> {
+    Leased(LeaseSignals),
+    Idle { stream: Box<T>, is_in_transaction: bool, since: Instant },
+}
+
+/// A cursor sends its baton before it has finished, so the next request can arrive during a lease.
+#[derive(Clone, Default)]
+struct LeaseSignals {
+    next_request_arrived: CancellationToken,
+    lease_ended: CancellationToken,
+}
+
+/// The right to use a stream during one request.
+pub struct Lease<T> {
+    streams: Arc<PinnedStreams<T>>,
+    pub next_ticket: StreamTicket,
+    signals: LeaseSignals,
+    is_returned: bool,
+}
+
+impl<T> Default for PinnedStreams<T> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<T> PinnedStreams<T> {
+    /// Registers a stream that the caller holds.
+    pub fn register_stream(self: &Arc<Self>, tenant_id: TenantId) -> Lease<T> {
+        let ticket = StreamTicket { stream_id: rand::random(), sequence_number: 0 };
+        let lease = self.create_lease(ticket);
+        let state = EntryState::Leased(lease.signals.clone());
+        self.0.lock().insert(ticket.stream_id, Entry { tenant_id, sequence_number: 0, state });
+        lease
+    }
+
+    /// Returns `None` if the stream is gone.
+    pub async fn take_stream(
+        self: &Arc<Self>,
+        ticket: StreamTicket,
+    ) -> SqlResult<Option<(T, Lease<T>)>> {
+        loop {
+            let signals = {
+                let mut entries = self.0.lock();
+                let Some(entry) = entries.get_mut(&ticket.stream_id) else { return Ok(None) };
+                if entry.sequence_number != ticket.sequence_number {
+                    let message = "the baton was already used; send that of the last response";
+                    return Err(SqlError::Sql { code: "BATON_REUSED", message: message.into() });
+                }
+                match std::mem::replace(&mut entry.state, EntryState::Leased(Default::default())) {
+                    EntryState::Leased(signals) => {
+                        entry.state = EntryState::Leased(signals.clone());
+                        signals
+                    }
+                    EntryState::Idle { stream, .. } => {
+                        entry.sequence_number += 1;
+                        let sequence_number = entry.sequence_number;
+                        let lease = self.create_lease(StreamTicket { sequence_number, ..ticket });
+                        entry.state = EntryState::Leased(lease.signals.clone());
+                        return Ok(Some((*stream, lease)));
+                    }
+                }
+            };
+            signals.next_request_arrived.cancel();
+            signals.lease_ended.cancelled().await;
+        }
+    }
+
+    fn create_lease(self: &Arc<Self>, next_ticket: StreamTicket) -> Lease<T> {
+        Lease {
+            streams: self.clone(),
+            next_ticket,
+            signals: Default::default(),
+            is_returned: false,
+        }
+    }
+
+    /// Drops the streams that have timed out, and each tenant's least recently used streams outside
+    /// a transaction beyond [`MAX_IDLE_PINNED_STREAMS`].
+    pub fn remove_expired_streams(&self) {
+        let now = Instant::now();
+        let (mut expired_ids, mut evictable_streams) = (Vec::new(), Vec::new());
+        let mut entries = self.0.lock();
+        for (&stream_id, entry) in entries.iter() {
+            let EntryState::Idle { is_in_transaction, since, .. } = entry.state else { continue };
+            let timeout = if is_in_transaction {
+                TRANSACTION_IDLE_TIMEOUT
+            } else {
+                PINNED_STREAM_IDLE_TIMEOUT
+            };
+            if now >= since + timeout {
+                expired_ids.push(stream_id);
+            } else if !is_in_transaction {
+                evictable_streams.push((entry.tenant_id, Reverse(since), stream_id));
+            }
+        }
+        evictable_streams.sort_unstable();
+        for tenant_streams in evictable_streams.chunk_by(|left, right| left.0 == right.0) {
+            expired_ids
+                .extend(tenant_streams.iter().skip(MAX_IDLE_PINNED_STREAMS).map(|key| key.2));
+        }
+        let removed_entries: Vec<_> = expired_ids.iter().map(|id| entries.remove(id)).collect();
+        // Dropping a stream rolls back its transaction, which must not happen under the lock.
+        drop(entries);
+        drop(removed_entries);
+    }
+}
+
+impl<T> Lease<T> {
+    /// Returns a token that is cancelled when a request presents `next_ticket` during this lease.
+    pub fn subscribe_to_next_request(&self) -> CancellationToken {
+        self.signals.next_request_arrived.clone()
+    }
+
+    pub fn return_stream(mut self, stream: T, is_in_transaction: bool) {
+        let state =
+            EntryState::Idle { stream: Box::new(stream), is_in_transaction, since: Instant::now() };
+        let mut entries = self.streams.0.lock();
+        entries.get_mut(&self.next_ticket.stream_id).expect("a lease has an entry").state = state;
+        self.is_returned = true;
+    }
+}
+
+impl<T> Drop for Lease<T> {
+    fn drop(&mut self) {
+        if !self.is_returned {
+            self.streams.0.lock().remove(&self.next_ticket.stream_id);
+        }
+        self.signals.lease_ended.cancel();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::{Duration, advance};
+
+    use super::*;
+
+    type Streams = Arc<PinnedStreams<()>>;
+
+    fn add_stream(streams: &Streams, tenant_id: u64, is_in_transaction: bool) -> StreamTicket {
+        let lease = streams.register_stream(TenantId(tenant_id));
+        let ticket = lease.next_ticket;
+        lease.return_stream((), is_in_transaction);
+        ticket
+    }
+
+    fn has_stream(streams: &Streams, ticket: StreamTicket) -> bool {
+        streams.remove_expired_streams();
+        streams.0.lock().contains_key(&ticket.stream_id)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn expire_idle_streams() {
+        let streams = Streams::default();
+        let (transaction, other) = (add_stream(&streams, 1, true), add_stream(&streams, 1, false));
+        advance(Duration::from_secs(60)).await;
+        assert!(has_stream(&streams, transaction));
+        advance(TRANSACTION_IDLE_TIMEOUT).await;
+        assert!(!has_stream(&streams, transaction));
+        assert!(has_stream(&streams, other));
+        advance(PINNED_STREAM_IDLE_TIMEOUT).await;
+        assert!(!has_stream(&streams, other));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn evict_oldest_stream_of_same_tenant_outside_transaction() {
+        let streams = Streams::default();
+        let tickets = [(1, false), (1, true), (2, false)].map(|(tenant_id, is_in_transaction)| {
+            add_stream(&streams, tenant_id, is_in_transaction)
+        });
+        advance(Duration::from_secs(1)).await;
+        for _ in 0..MAX_IDLE_PINNED_STREAMS {
+            add_stream(&streams, 1, false);
+        }
+        assert_eq!(tickets.map(|ticket| has_stream(&streams, ticket)), [false, true, true]);
+    }
+
+    #[tokio::test]
+    async fn admit_one_of_two_requests_that_wait_for_a_lease() {
+        let streams = Streams::default();
+        let lease = streams.register_stream(TenantId(1));
+        let ticket = lease.next_ticket;
+        let finish_cursor = async {
+            lease.subscribe_to_next_request().cancelled().await;
+            lease.return_stream((), true);
+        };
+        let (first, second, ()) =
+            tokio::join!(streams.take_stream(ticket), streams.take_stream(ticket), finish_cursor);
+        assert!(matches!((first, second), (Ok(Some(_)), Err(_)) | (Err(_), Ok(Some(_)))));
+    }
+}

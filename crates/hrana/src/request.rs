@@ -1,0 +1,347 @@
+//! The JSON that clients send. Strings without escapes are borrowed from the input.
+//!
+//! Each tagged object is read as a flat struct and then converted, because serde's internally
+//! tagged enums buffer their content. Unknown fields are ignored, as the protocol requires.
+
+use std::borrow::Cow;
+
+use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
+use pagefork_sqlite::Value;
+use pagefork_types::{Result, ensure, error};
+use serde::{Deserialize, Deserializer, de::Error as _};
+use serde_json::value::RawValue;
+
+use crate::limits::MAX_OPERATION_COUNT;
+
+pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
+    let text = str::from_utf8(bytes)
+        .map_err(|cause| error!(InvalidArgument, "the request is not UTF-8 JSON: {cause}"))?;
+    serde_json::from_str(text)
+        .map_err(|cause| error!(InvalidArgument, "the request is not valid Hrana JSON: {cause}"))
+}
+
+pub fn check_operation_count(operation_count: usize) -> Result<()> {
+    ensure!(
+        operation_count <= MAX_OPERATION_COUNT,
+        TooLarge,
+        "the request has {operation_count} operations and batch steps, expected at most \
+         {MAX_OPERATION_COUNT}"
+    );
+    Ok(())
+}
+
+/// serde borrows a `Cow` only when it is a field by itself, not inside an `Option`.
+#[derive(Deserialize)]
+pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+#[derive(Deserialize)]
+#[serde(try_from = "RequestFields<'a>", bound(deserialize = "'de: 'a"))]
+pub struct Request<'a> {
+    pub operation: Operation<'a>,
+    /// Only over WebSocket.
+    pub stream_id: Option<i32>,
+}
+
+pub enum Operation<'a> {
+    Sql(SqlOperation<'a>),
+    StoreSql { sql_id: i32, sql: Cow<'a, str> },
+    CloseSql { sql_id: i32 },
+    Close,
+    OpenStream,
+    CloseStream,
+    OpenCursor { cursor_id: i32, batch: Batch<'a> },
+    FetchCursor { cursor_id: i32, max_count: u32 },
+    CloseCursor { cursor_id: i32 },
+}
+
+/// An operation that is the same over HTTP and WebSocket.
+pub enum SqlOperation<'a> {
+    Execute(Statement<'a>),
+    Batch(Batch<'a>),
+    Sequence(SqlSource<'a>),
+    Describe(SqlSource<'a>),
+    GetAutocommit,
+}
+
+impl Request<'_> {
+    pub fn count_operations(&self) -> usize {
+        match &self.operation {
+            Operation::Sql(SqlOperation::Batch(batch)) | Operation::OpenCursor { batch, .. } => {
+                1 + batch.steps.len()
+            }
+            _ => 1,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum RequestType {
+    Execute,
+    Batch,
+    Sequence,
+    Describe,
+    GetAutocommit,
+    StoreSql,
+    CloseSql,
+    Close,
+    OpenStream,
+    CloseStream,
+    OpenCursor,
+    FetchCursor,
+    CloseCursor,
+}
+
+#[derive(Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+struct RequestFields<'a> {
+    r#type: RequestType,
+    stream_id: Option<i32>,
+    stmt: Option<Statement<'a>>,
+    batch: Option<Batch<'a>>,
+    sql: Option<Text<'a>>,
+    sql_id: Option<i32>,
+    cursor_id: Option<i32>,
+    max_count: Option<u32>,
+}
+
+fn require_field<T>(field: Option<T>, name: &str) -> Result<T, String> {
+    field.ok_or_else(|| format!("missing field `{name}`"))
+}
+
+impl<'a> TryFrom<RequestFields<'a>> for Request<'a> {
+    type Error = String;
+
+    fn try_from(fields: RequestFields<'a>) -> Result<Self, String> {
+        let RequestFields { r#type, stream_id, stmt, batch, sql, sql_id, cursor_id, max_count } =
+            fields;
+        let operation = match r#type {
+            RequestType::Execute => {
+                Operation::Sql(SqlOperation::Execute(require_field(stmt, "stmt")?))
+            }
+            RequestType::Batch => {
+                Operation::Sql(SqlOperation::Batch(require_field(batch, "batch")?))
+            }
+            RequestType::Sequence => {
+                Operation::Sql(SqlOperation::Sequence(SqlSource::new(sql, sql_id)?))
+            }
+            RequestType::Describe => {
+                Operation::Sql(SqlOperation::Describe(SqlSource::new(sql, sql_id)?))
+            }
+            RequestType::GetAutocommit => Operation::Sql(SqlOperation::GetAutocommit),
+            RequestType::StoreSql => Operation::StoreSql {
+                sql_id: require_field(sql_id, "sql_id")?,
+                sql: require_field(sql, "sql")?.0,
+            },
+            RequestType::CloseSql => {
+                Operation::CloseSql { sql_id: require_field(sql_id, "sql_id")? }
+            }
+            RequestType::Close => Operation::Close,
+            RequestType::OpenStream => Operation::OpenStream,
+            RequestType::CloseStream => Operation::CloseStream,
+            RequestType::OpenCursor => Operation::OpenCursor {
+                cursor_id: require_field(cursor_id, "cursor_id")?,
+                batch: require_field(batch, "batch")?,
+            },
+            RequestType::FetchCursor => Operation::FetchCursor {
+                cursor_id: require_field(cursor_id, "cursor_id")?,
+                max_count: require_field(max_count, "max_count")?,
+            },
+            RequestType::CloseCursor => {
+                Operation::CloseCursor { cursor_id: require_field(cursor_id, "cursor_id")? }
+            }
+        };
+        Ok(Self { operation, stream_id })
+    }
+}
+
+pub enum SqlSource<'a> {
+    Text(Cow<'a, str>),
+    Stored(i32),
+}
+
+impl<'a> SqlSource<'a> {
+    fn new(sql: Option<Text<'a>>, sql_id: Option<i32>) -> Result<Self, &'static str> {
+        match (sql, sql_id) {
+            (Some(sql), None) => Ok(Self::Text(sql.0)),
+            (None, Some(sql_id)) => Ok(Self::Stored(sql_id)),
+            _ => Err("expected exactly one of `sql` and `sql_id`"),
+        }
+    }
+}
+
+pub struct Statement<'a> {
+    pub source: SqlSource<'a>,
+    pub positional_arguments: Vec<Value<'a>>,
+    pub named_arguments: Vec<(Cow<'a, str>, Value<'a>)>,
+    pub returns_rows: bool,
+}
+
+impl<'de: 'a, 'a> Deserialize<'de> for Statement<'a> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(bound(deserialize = "'de: 'a"))]
+        struct Fields<'a> {
+            sql: Option<Text<'a>>,
+            sql_id: Option<i32>,
+            args: Option<Vec<Argument<'a>>>,
+            named_args: Option<Vec<NamedArgument<'a>>>,
+            want_rows: Option<bool>,
+        }
+
+        #[derive(Deserialize)]
+        #[serde(bound(deserialize = "'de: 'a"))]
+        struct NamedArgument<'a> {
+            name: Text<'a>,
+            value: Argument<'a>,
+        }
+
+        let fields = Fields::deserialize(deserializer)?;
+        let positional = fields.args.unwrap_or_default().into_iter();
+        let named = fields.named_args.unwrap_or_default().into_iter();
+        Ok(Self {
+            source: SqlSource::new(fields.sql, fields.sql_id).map_err(D::Error::custom)?,
+            positional_arguments: positional.map(|argument| argument.0).collect(),
+            named_arguments: named.map(|argument| (argument.name.0, argument.value.0)).collect(),
+            returns_rows: fields.want_rows.unwrap_or(true),
+        })
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(try_from = "ValueFields<'a>", bound(deserialize = "'de: 'a"))]
+pub struct Argument<'a>(pub Value<'a>);
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ValueType {
+    Null,
+    Integer,
+    Float,
+    Text,
+    Blob,
+}
+
+#[derive(Deserialize)]
+#[serde(bound(deserialize = "'de: 'a"))]
+struct ValueFields<'a> {
+    r#type: ValueType,
+    /// Unparsed, because serde_json rejects `1e999`, the only way to write an infinity in JSON.
+    value: Option<&'a RawValue>,
+    base64: Option<Text<'a>>,
+}
+
+impl<'a> TryFrom<ValueFields<'a>> for Argument<'a> {
+    type Error = &'static str;
+
+    fn try_from(fields: ValueFields<'a>) -> Result<Self, Self::Error> {
+        let json = fields.value.map_or("", RawValue::get);
+        let value = match fields.r#type {
+            ValueType::Null => Ok(Value::Null),
+            ValueType::Integer => (json.trim_matches('"').parse().map(Value::Integer))
+                .map_err(|_| "the `value` of an integer must be a decimal 64-bit signed integer"),
+            ValueType::Float => {
+                json.parse().map(Value::Real).map_err(|_| "the `value` of a float must be a number")
+            }
+            ValueType::Text => (serde_json::from_str(json).map(|Text(text)| Value::Text(text)))
+                .map_err(|_| "the `value` of a text must be a string without unpaired surrogates"),
+            ValueType::Blob => (fields.base64)
+                .and_then(|Text(text)| STANDARD_NO_PAD.decode(text.trim_end_matches('=')).ok())
+                .map(|blob| Value::Blob(blob.into()))
+                .ok_or("the `base64` of a blob must be a string in standard Base64"),
+        };
+        value.map(Self)
+    }
+}
+
+#[derive(Deserialize)]
+pub struct Batch<'a> {
+    #[serde(borrow)]
+    pub steps: Vec<BatchStep<'a>>,
+}
+
+#[derive(Deserialize)]
+pub struct BatchStep<'a> {
+    condition: Option<Condition>,
+    #[serde(borrow, rename = "stmt")]
+    pub statement: Statement<'a>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum StepOutcome {
+    Skipped,
+    Succeeded,
+    Failed,
+}
+
+impl BatchStep<'_> {
+    /// `outcomes` are those of the earlier steps.
+    pub fn is_enabled(&self, outcomes: &[StepOutcome], is_autocommit: bool) -> bool {
+        self.condition.as_ref().is_none_or(|condition| condition.is_met(outcomes, is_autocommit))
+    }
+}
+
+/// The recursion limit of serde_json bounds the depth.
+#[derive(Deserialize)]
+#[serde(try_from = "ConditionFields")]
+enum Condition {
+    Outcome(u32, StepOutcome),
+    Not(Box<Self>),
+    And(Vec<Self>),
+    Or(Vec<Self>),
+    IsAutocommit,
+}
+
+impl Condition {
+    fn is_met(&self, outcomes: &[StepOutcome], is_autocommit: bool) -> bool {
+        let is_met = |condition: &Self| condition.is_met(outcomes, is_autocommit);
+        match self {
+            Self::Outcome(step_index, outcome) => {
+                outcomes.get(*step_index as usize) == Some(outcome)
+            }
+            Self::Not(condition) => !is_met(condition),
+            Self::And(conditions) => conditions.iter().all(is_met),
+            Self::Or(conditions) => conditions.iter().any(is_met),
+            Self::IsAutocommit => is_autocommit,
+        }
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum ConditionType {
+    Ok,
+    Error,
+    Not,
+    And,
+    Or,
+    IsAutocommit,
+}
+
+#[derive(Deserialize)]
+struct ConditionFields {
+    r#type: ConditionType,
+    step: Option<u32>,
+    cond: Option<Box<Condition>>,
+    conds: Option<Vec<Condition>>,
+}
+
+impl TryFrom<ConditionFields> for Condition {
+    type Error = String;
+
+    fn try_from(fields: ConditionFields) -> Result<Self, String> {
+        let ConditionFields { r#type, step, cond, conds } = fields;
+        Ok(match r#type {
+            ConditionType::Ok => {
+                Self::Outcome(require_field(step, "step")?, StepOutcome::Succeeded)
+            }
+            ConditionType::Error => {
+                Self::Outcome(require_field(step, "step")?, StepOutcome::Failed)
+            }
+            ConditionType::Not => Self::Not(require_field(cond, "cond")?),
+            ConditionType::And => Self::And(require_field(conds, "conds")?),
+            ConditionType::Or => Self::Or(require_field(conds, "conds")?),
+            ConditionType::IsAutocommit => Self::IsAutocommit,
+        })
+    }
+}

@@ -1,0 +1,368 @@
+//! One SQL connection, and the operations that are the same over HTTP and WebSocket.
+//!
+//! Invariant: after the system ends a transaction, the stream is *aborted*. It still appears to be
+//! in the transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
+
+use pagefork_protocol::lookup::GetBranch;
+use pagefork_sqlite::{
+    Arguments, Column, ExecutionSummary, Row, RowVisitor, Session, SessionState, SqlError,
+    SqlResult,
+};
+use pagefork_types::{Error, ErrorCode, Result};
+use tokio::time::{Duration, Instant};
+
+use crate::{
+    Service, Target,
+    limits::Permit,
+    output::{JsonBuffer, Output, get_primary_code},
+    request::{Batch, SqlOperation, Statement, StepOutcome},
+    sql_store::SqlStore,
+};
+
+/// An open transaction does not contact the catalog, so it would not notice a revoked token.
+const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
+pub struct Stream {
+    pub session: Session,
+    state_before_transaction: Option<SessionState>,
+    abort_reason: Option<String>,
+    access_check_time: Instant,
+    admission: Admission,
+    _permit: Permit,
+}
+
+/// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
+/// status code of the cause.
+enum Admission {
+    Admitted,
+    Pending,
+    Refused(Error),
+}
+
+/// What a baton needs to know about a stream.
+#[derive(Default)]
+pub struct Checkpoint {
+    /// The current state, or the state before the open transaction. `None` if the session has
+    /// temporary objects.
+    pub state: Option<SessionState>,
+    pub is_in_transaction: bool,
+    pub abort_reason: Option<String>,
+}
+
+impl Stream {
+    pub fn open(
+        service: &Service,
+        target: &Target,
+        state: SessionState,
+        abort_reason: Option<String>,
+    ) -> Result<Self> {
+        Ok(Self {
+            _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
+            session: service.engine.restore_session(target.branch.clone(), target.position, state),
+            state_before_transaction: None,
+            abort_reason,
+            access_check_time: Instant::now(),
+            admission: Admission::Admitted,
+        })
+    }
+
+    /// Makes the next statement decide the result of [`Self::check_admission`]. If it is refused,
+    /// no later statement runs.
+    pub fn require_admission(&mut self) {
+        self.admission = Admission::Pending;
+    }
+
+    pub fn skip_admission(&mut self) {
+        self.admission = Admission::Admitted;
+    }
+
+    pub fn check_admission(&self) -> Result<()> {
+        match &self.admission {
+            Admission::Refused(error) => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        self.abort_reason.is_none() && self.session.is_autocommit()
+    }
+
+    pub fn create_checkpoint(&self) -> Checkpoint {
+        let is_in_transaction = !self.session.is_autocommit();
+        let state = match is_in_transaction {
+            true => self.state_before_transaction.clone(),
+            false => self.session.export_state(),
+        };
+        Checkpoint { state, is_in_transaction, abort_reason: self.abort_reason.clone() }
+    }
+
+    pub async fn abort_transaction(&mut self, reason: String) {
+        // If this fails, the client's own ROLLBACK reaches the session and reports the error.
+        let _ = self.session.execute_sequence("ROLLBACK").await;
+        self.abort_reason = Some(reason);
+    }
+
+    /// Aborts the open transaction if the token no longer admits the branch.
+    pub async fn confirm_access(&mut self, service: &Service, target: &Target) {
+        if self.session.is_autocommit() || self.access_check_time.elapsed() < ACCESS_CHECK_INTERVAL
+        {
+            return;
+        }
+        self.access_check_time = Instant::now();
+        let (tenant_id, principal) = (target.branch.tenant_id, target.branch.principal);
+        let request = GetBranch { tenant_id, principal, name: target.branch.name.clone() };
+        let response = service.cluster.query_partition(tenant_id.get_partition_id(), &request);
+        if let Err(error) = Box::pin(response).await {
+            Box::pin(self.abort_transaction(error.message)).await;
+        }
+    }
+
+    /// Writes the response object. After an error the output ends in a partial one.
+    pub async fn run_operation(
+        &mut self,
+        operation: &SqlOperation<'_>,
+        store: &SqlStore,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        output.reserve_bytes(0)?;
+        match operation {
+            SqlOperation::Execute(statement) => {
+                output.json.write_raw(r#"{"type":"execute","result":"#);
+                self.write_statement_result(statement, store, output).await?;
+            }
+            SqlOperation::Batch(batch) => {
+                output.json.write_raw(r#"{"type":"batch","result":"#);
+                self.write_batch_result(batch, store, output).await;
+            }
+            SqlOperation::Sequence(source) => {
+                self.execute_sequence(store.resolve_sql(source)?).await?;
+                output.json.write_raw(r#"{"type":"sequence""#);
+            }
+            SqlOperation::Describe(source) => {
+                self.check_admission()?;
+                let result = self.session.describe(store.resolve_sql(source)?).await;
+                self.decide_admission(result.as_ref().err());
+                output.json.write_raw(r#"{"type":"describe","result":"#);
+                output.json.write_description(&result?);
+            }
+            SqlOperation::GetAutocommit => {
+                output.json.write_raw(r#"{"type":"get_autocommit","is_autocommit":"#);
+                output.json.write_json(&self.is_autocommit());
+            }
+        }
+        output.json.write_raw("}");
+        Ok(())
+    }
+
+    pub async fn execute_statement(
+        &mut self,
+        statement: &Statement<'_>,
+        store: &SqlStore,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<ExecutionSummary> {
+        let sql = store.resolve_sql(&statement.source)?;
+        if !self.begin_statement(sql)? {
+            visitor.visit_columns(&[]);
+            return Ok(ExecutionSummary::default());
+        }
+        let was_autocommit = self.session.is_autocommit();
+        let arguments = Arguments {
+            positional: &statement.positional_arguments,
+            named: &statement.named_arguments,
+        };
+        let result = self.session.execute(sql, arguments, visitor).await;
+        self.decide_admission(result.as_ref().err());
+        result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+    }
+
+    async fn execute_sequence(&mut self, sql: &str) -> SqlResult<()> {
+        if !self.begin_statement(sql)? {
+            return Ok(());
+        }
+        // Earlier statements of a sequence that fails may have committed.
+        self.skip_admission();
+        let was_autocommit = self.session.is_autocommit();
+        let result = self.session.execute_sequence(sql).await;
+        result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+    }
+
+    /// Returns whether the session must run `sql`.
+    fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
+        self.check_admission()?;
+        if let Some(reason) = &self.abort_reason {
+            let message = format!("the transaction was aborted and must be rolled back: {reason}");
+            let transaction_end = parse_transaction_end(sql);
+            let is_rolled_back = self.session.is_autocommit();
+            if transaction_end == Some(TransactionEnd::Rollback) {
+                self.abort_reason = None;
+                return Ok(!is_rolled_back);
+            }
+            if transaction_end.is_some() && is_rolled_back {
+                self.abort_reason = None;
+            }
+            return Err(SqlError::Sql { code: "TRANSACTION_ABORTED", message });
+        }
+        if self.session.is_autocommit() {
+            self.state_before_transaction = self.session.export_state();
+            self.access_check_time = Instant::now();
+        }
+        Ok(true)
+    }
+
+    fn decide_admission(&mut self, error: Option<&SqlError>) {
+        use ErrorCode::*;
+        self.admission = match (&self.admission, error) {
+            (Admission::Pending, Some(SqlError::Store(error)))
+                if matches!(
+                    error.code,
+                    Unauthenticated
+                        | PermissionDenied
+                        | TenantNotFound
+                        | BranchNotFound
+                        | PositionNotRetained
+                        | InvalidArgument
+                        | QuotaExceeded
+                        | Unavailable
+                ) =>
+            {
+                Admission::Refused(error.clone())
+            }
+            _ => Admission::Admitted,
+        };
+    }
+
+    /// A rollback that the SQL itself asks for, as `INSERT OR ROLLBACK` does, is not an abort, and
+    /// neither is a failed COMMIT: the client knows that those end the transaction.
+    fn detect_abort(&mut self, sql: &str, was_autocommit: bool, error: &SqlError) {
+        let is_caused_by_system = match error {
+            SqlError::Store(error) => error.code != ErrorCode::OutcomeUnknown,
+            SqlError::Sql { code, .. } => {
+                let code = get_primary_code(code);
+                code.starts_with("SQLITE_") && !matches!(code, "SQLITE_CONSTRAINT" | "SQLITE_ERROR")
+            }
+        };
+        if !was_autocommit
+            && self.session.is_autocommit()
+            && is_caused_by_system
+            && parse_transaction_end(sql).is_none()
+        {
+            self.abort_reason = Some(format!("an earlier statement failed: {error}"));
+        }
+    }
+
+    async fn write_statement_result(
+        &mut self,
+        statement: &Statement<'_>,
+        store: &SqlStore,
+        output: &mut Output,
+    ) -> SqlResult<()> {
+        let start_time = Instant::now();
+        let mut writer =
+            ResultWriter { output, returns_rows: statement.returns_rows, row_count: 0 };
+        let summary = self.execute_statement(statement, store, &mut writer).await?;
+        let json = &mut writer.output.json;
+        json.write_raw("],");
+        json.write_summary(summary);
+        json.write_raw(r#","rows_read":"#);
+        json.write_json(&writer.row_count);
+        json.write_raw(r#","rows_written":"#);
+        json.write_json(&summary.affected_row_count);
+        json.write_raw(r#","query_duration_ms":"#);
+        json.write_json(&(start_time.elapsed().as_micros() as f64 / 1000.0));
+        json.write_raw("}");
+        Ok(())
+    }
+
+    async fn write_batch_result(
+        &mut self,
+        batch: &Batch<'_>,
+        store: &SqlStore,
+        output: &mut Output,
+    ) {
+        let mut outcomes = Vec::with_capacity(batch.steps.len());
+        let mut errors = JsonBuffer::default();
+        errors.write_raw(r#"],"step_errors":["#);
+        output.json.write_raw(r#"{"step_results":["#);
+        for step in &batch.steps {
+            output.json.write_separator();
+            errors.write_separator();
+            if !step.is_enabled(&outcomes, self.is_autocommit()) {
+                output.json.write_raw("null");
+                errors.write_raw("null");
+                outcomes.push(StepOutcome::Skipped);
+                continue;
+            }
+            let start_length = output.get_length();
+            let result = match output.reserve_bytes(errors.0.len()) {
+                Ok(()) => self.write_statement_result(&step.statement, store, output).await,
+                Err(error) => Err(error.into()),
+            };
+            if let Err(error) = result {
+                output.truncate_to(start_length);
+                output.json.write_raw("null");
+                errors.write_error(&error);
+                outcomes.push(StepOutcome::Failed);
+            } else {
+                errors.write_raw("null");
+                outcomes.push(StepOutcome::Succeeded);
+            }
+        }
+        output.json.0.append(&mut errors.0);
+        output.json.write_raw("]}");
+    }
+}
+
+struct ResultWriter<'a> {
+    output: &'a mut Output,
+    returns_rows: bool,
+    row_count: u64,
+}
+
+impl RowVisitor for ResultWriter<'_> {
+    fn visit_columns(&mut self, columns: &[Column]) {
+        self.output.json.write_raw("{");
+        self.output.json.write_columns(columns);
+        self.output.json.write_raw(r#","rows":["#);
+    }
+
+    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+        self.row_count += 1;
+        if self.returns_rows {
+            self.output.json.write_separator();
+            self.output.write_row(row)?;
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug, PartialEq, Eq)]
+enum TransactionEnd {
+    Commit,
+    Rollback,
+}
+
+/// Recognizes `COMMIT`, `END` and `ROLLBACK`, optionally followed by `TRANSACTION`. A form that it
+/// misses, such as one with a comment, leaves the stream aborted, which is safe.
+fn parse_transaction_end(sql: &str) -> Option<TransactionEnd> {
+    let mut words = sql.trim_end().trim_end_matches(';').split_ascii_whitespace();
+    let transaction_end = match words.next()?.to_ascii_uppercase().as_str() {
+        "COMMIT" | "END" => TransactionEnd::Commit,
+        "ROLLBACK" => TransactionEnd::Rollback,
+        _ => return None,
+    };
+    words.all(|word| word.eq_ignore_ascii_case("TRANSACTION")).then_some(transaction_end)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn recognize_only_statements_that_end_a_transaction() {
+        assert_eq!(parse_transaction_end(" rollback ;\n"), Some(TransactionEnd::Rollback));
+        assert_eq!(parse_transaction_end("END Transaction;"), Some(TransactionEnd::Commit));
+        for sql in ["", "ROLLBACK TO a", "ROLLBACK; DELETE FROM t", "SELECT 'COMMIT'"] {
+            assert_eq!(parse_transaction_end(sql), None, "{sql}");
+        }
+    }
+}

@@ -1,0 +1,142 @@
+//! The tasks that run the requests of one stream, or of one cursor, in order.
+
+use std::sync::Arc;
+
+use bytes::{Buf, Bytes};
+use tokio::{sync::mpsc, time};
+use tokio_util::sync::CancellationToken;
+
+use super::responder::Responder;
+use crate::{
+    Service, Target,
+    cursor::{Chunk, ChunkReader, Cursor},
+    limits::TRANSACTION_IDLE_TIMEOUT,
+    output::{JsonBuffer, Output},
+    request::{Operation, Request, parse_json},
+    sql_store::SqlStore,
+    stream::Stream,
+};
+
+pub struct StreamJob {
+    pub action: StreamAction,
+    /// Parsed a second time by the task, because the parsed form borrows from it.
+    pub request: Bytes,
+    pub target: Arc<Target>,
+    pub store: Arc<SqlStore>,
+    pub responder: Responder,
+}
+
+pub enum StreamAction {
+    RunOperation,
+    RunCursor(Cursor),
+    Close,
+}
+
+pub struct CursorJob {
+    /// The most entries to fetch. `None` closes the cursor.
+    pub max_count: Option<u32>,
+    pub responder: Responder,
+}
+
+pub async fn run_stream_jobs(
+    service: Arc<Service>,
+    mut stream: Stream,
+    mut jobs: mpsc::UnboundedReceiver<StreamJob>,
+) {
+    while let Some(job) = receive_job(&mut stream, &mut jobs).await {
+        let StreamJob { action, request, target, store, mut responder } = job;
+        if matches!(action, StreamAction::Close) {
+            drop(stream);
+            return responder.send_acknowledgement("close_stream");
+        }
+        stream.session.set_principal(target.branch.principal);
+        stream.confirm_access(&service, &target).await;
+        let Request { operation, .. } =
+            parse_json(&request).expect("the request was parsed before");
+        match (action, operation) {
+            (StreamAction::RunOperation, Operation::Sql(operation)) => {
+                let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
+                let mut output = Output::new(permit);
+                responder.write_response_prefix(&mut output.json);
+                match stream.run_operation(&operation, &store, &mut output).await {
+                    Ok(()) => {
+                        output.json.write_raw("}");
+                        responder.send_message(output.take_bytes());
+                    }
+                    Err(error) => responder.send_error(error),
+                }
+            }
+            (StreamAction::RunCursor(mut cursor), Operation::OpenCursor { batch, .. }) => {
+                let _request_permit = responder.memory_permit.take();
+                responder.send_acknowledgement("open_cursor");
+                let mut begin_streaming = |_| CancellationToken::new();
+                if cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming).await {
+                    cursor.send_last_chunk();
+                }
+            }
+            _ => unreachable!("the dispatcher chose the action from the operation"),
+        }
+    }
+}
+
+/// Aborts a transaction that stays idle for too long.
+async fn receive_job(
+    stream: &mut Stream,
+    jobs: &mut mpsc::UnboundedReceiver<StreamJob>,
+) -> Option<StreamJob> {
+    if !stream.session.is_autocommit() {
+        if let Ok(job) = time::timeout(TRANSACTION_IDLE_TIMEOUT, jobs.recv()).await {
+            return job;
+        }
+        stream.abort_transaction(format!("it was idle for {TRANSACTION_IDLE_TIMEOUT:?}")).await;
+    }
+    jobs.recv().await
+}
+
+pub async fn run_cursor_jobs(
+    mut reader: ChunkReader,
+    mut jobs: mpsc::UnboundedReceiver<CursorJob>,
+) {
+    let mut chunk = Chunk { bytes: Bytes::new(), is_last: false };
+    while let Some(CursorJob { max_count, responder }) = jobs.recv().await {
+        let Some(max_count) = max_count else {
+            return responder.send_acknowledgement("close_cursor");
+        };
+        if chunk.bytes.is_empty() && !chunk.is_last {
+            match reader.read_chunk().await {
+                Ok(next_chunk) => chunk = next_chunk,
+                Err(error) => {
+                    responder.send_error(error);
+                    continue;
+                }
+            }
+        }
+        let mut json = JsonBuffer::default();
+        responder.write_response_prefix(&mut json);
+        json.write_raw(r#"{"type":"fetch_cursor","entries":["#);
+        let mut consumed_bytes = 0;
+        for line in chunk.bytes.split_inclusive(|&byte| byte == b'\n').take(max_count as usize) {
+            json.write_separator();
+            json.0.extend_from_slice(line.trim_ascii_end());
+            consumed_bytes += line.len();
+        }
+        // Keeps the tenant charged for the entries until they are written.
+        let charged_bytes = chunk.bytes.clone();
+        chunk.bytes.advance(consumed_bytes);
+        json.write_raw(r#"],"done":"#);
+        json.write_json(&(chunk.is_last && chunk.bytes.is_empty()));
+        json.write_raw("}}");
+        responder.send_message(Bytes::from_owner(FetchResponse { json, _chunk: charged_bytes }));
+    }
+}
+
+struct FetchResponse {
+    json: JsonBuffer,
+    _chunk: Bytes,
+}
+
+impl AsRef<[u8]> for FetchResponse {
+    fn as_ref(&self) -> &[u8] {
+        &self.json.0
+    }
+}
