@@ -1,0 +1,111 @@
+//! What the job needs from the system under test.
+
+use std::{fmt, time::Duration};
+
+use async_trait::async_trait;
+pub use pagefork_sdk::{Statement, StatementResult, Value};
+
+use crate::usage::UsageSample;
+
+/// Orders the commits of one branch. A position contains every commit up to and including it.
+pub type Position = u64;
+
+pub struct Answer {
+    pub results: Vec<StatementResult>,
+    /// The position of the request's last commit, else of the snapshot that it read.
+    pub position: Option<Position>,
+}
+
+impl Answer {
+    pub fn get_position(&self) -> Result<Position, JobError> {
+        self.position.ok_or_else(|| JobError::WrongAnswer("the response has no position".into()))
+    }
+}
+
+/// Keeps a connection, and so a transaction, open between requests.
+#[derive(Default)]
+pub struct Session {
+    pub baton: Option<String>,
+    /// The next request closes the connection.
+    pub is_ending: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct BranchRef<'a> {
+    pub tenant: &'a str,
+    pub name: &'a str,
+    /// Selects the query node, modulo their number.
+    pub node_index: usize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum JobError {
+    /// An error, a refusal or a timeout.
+    #[error("failure: {0}")]
+    Failure(String),
+    #[error("branch not found: {0}")]
+    BranchNotFound(String),
+    #[error("WRONG ANSWER: {0}")]
+    WrongAnswer(String),
+}
+
+impl JobError {
+    pub fn add_context(mut self, context: impl fmt::Display) -> Self {
+        let (Self::Failure(message) | Self::BranchNotFound(message) | Self::WrongAnswer(message)) =
+            &mut self;
+        *message = format!("{context}: {message}");
+        self
+    }
+
+    /// Combines the results of two concurrent steps. A failure never hides a wrong answer.
+    pub fn join_results<T>(first: Result<T, Self>, second: Result<(), Self>) -> Result<T, Self> {
+        match second {
+            Err(error @ Self::WrongAnswer(_)) => Err(error),
+            _ => first.and_then(|value| second.map(|()| value)),
+        }
+    }
+}
+
+/// Fails a request that takes longer than `timeout`.
+pub async fn apply_timeout<T>(
+    timeout: Duration,
+    request: impl Future<Output = Result<T, JobError>>,
+) -> Result<T, JobError> {
+    let result = tokio::time::timeout(timeout, request).await;
+    result.unwrap_or_else(|_| Err(JobError::Failure(format!("no response within {timeout:?}"))))
+}
+
+#[async_trait]
+pub trait Backend: Send + Sync {
+    /// Creates a tenant with an empty branch `main`.
+    async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
+
+    /// Creates `branch` at the head of `parent`, and returns the parent's position that it contains.
+    async fn fork_branch(
+        &self,
+        branch: BranchRef<'_>,
+        parent: &str,
+        ttl: Option<Duration>,
+    ) -> Result<Position, JobError>;
+
+    async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError>;
+
+    /// Executes the statements in one request, and fails if any of them does.
+    async fn execute_statements(
+        &self,
+        branch: BranchRef<'_>,
+        statements: Vec<Statement>,
+        session: Option<&mut Session>,
+    ) -> Result<Answer, JobError>;
+
+    /// Reads a page from a storage node. Returns `None` if the backend has no storage nodes.
+    async fn read_raw_page(
+        &self,
+        _branch: BranchRef<'_>,
+        _page_number: u32,
+    ) -> Option<Result<bytes::Bytes, JobError>> {
+        None
+    }
+
+    async fn sample_usage(&self) -> anyhow::Result<UsageSample>;
+}

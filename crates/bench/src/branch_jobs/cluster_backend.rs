@@ -1,0 +1,156 @@
+//! Runs the job against Pagefork, through the REST API and Hrana, with each tenant's own token.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Context;
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_sdk::{
+    ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, StreamRequest,
+    StreamResponse,
+};
+use parking_lot::RwLock;
+use rustc_hash::FxHashMap;
+
+use super::backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement};
+use crate::{temporary_cluster::TemporaryCluster, usage::UsageSample};
+
+const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
+
+pub struct ClusterBackend {
+    /// One for each query node.
+    admin_clients: Vec<ApiClient>,
+    tenant_clients: RwLock<FxHashMap<String, Vec<ApiClient>>>,
+    retention_seconds: u64,
+    /// `None` for a cluster that the benchmark did not start.
+    cluster: Option<Arc<TemporaryCluster>>,
+}
+
+impl ClusterBackend {
+    pub fn new(
+        urls: &[String],
+        admin_token: &str,
+        retention_seconds: u64,
+        cluster: Option<Arc<TemporaryCluster>>,
+    ) -> anyhow::Result<Self> {
+        let admin_clients = urls.iter().map(|url| ApiClient::new(url, admin_token));
+        let admin_clients = admin_clients.collect::<Result<_, _>>()?;
+        Ok(Self { admin_clients, tenant_clients: RwLock::default(), retention_seconds, cluster })
+    }
+
+    /// Purges the tenants that this backend created.
+    pub async fn delete_tenants(&self) -> anyhow::Result<()> {
+        let names: Vec<_> = self.tenant_clients.read().keys().cloned().collect();
+        let delete_tenant = |name: String| async move {
+            let result = self.admin_clients[0].delete_tenant(&name, true).await;
+            result.with_context(|| format!("cannot delete tenant {name}"))
+        };
+        let deletions = stream::iter(names).map(delete_tenant);
+        deletions.buffer_unordered(MAX_CONCURRENT_DELETION_COUNT).try_collect().await
+    }
+
+    fn get_client(&self, branch: BranchRef) -> ApiClient {
+        let clients = &self.tenant_clients.read()[branch.tenant];
+        clients[branch.node_index % clients.len()].clone()
+    }
+}
+
+#[async_trait]
+impl Backend for ClusterBackend {
+    async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
+        let retention_seconds = Some(self.retention_seconds);
+        let request = CreateTenantRequest { retention_seconds, ..CreateTenantRequest::new(name) };
+        let token = self.admin_clients[0].create_tenant(&request).await?.token;
+        let clients = self.admin_clients.iter().map(|client| client.with_token(&token));
+        let clients = clients.collect::<Result<_, _>>()?;
+        self.tenant_clients.write().insert(name.to_owned(), clients);
+        Ok(())
+    }
+
+    async fn fork_branch(
+        &self,
+        branch: BranchRef<'_>,
+        parent: &str,
+        ttl: Option<Duration>,
+    ) -> Result<Position, JobError> {
+        let request = CreateBranchRequest {
+            name: Some(branch.name.to_owned()),
+            parent: Some(parent.to_owned()),
+            ttl_seconds: ttl.map(|ttl| ttl.as_secs()),
+            ..CreateBranchRequest::default()
+        };
+        Ok(self.get_client(branch).create_branch(branch.tenant, &request).await?.fork_lsn)
+    }
+
+    async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
+        Ok(self.get_client(branch).delete_branch(branch.tenant, branch.name, false).await?)
+    }
+
+    async fn execute_statements(
+        &self,
+        branch: BranchRef<'_>,
+        mut statements: Vec<Statement>,
+        mut session: Option<&mut Session>,
+    ) -> Result<Answer, JobError> {
+        let mut stream = self.get_client(branch).open_stream(branch.tenant, branch.name);
+        stream.set_baton(session.as_mut().and_then(|session| session.baton.take()));
+        let request = match statements.len() {
+            1 => StreamRequest::Execute { statement: statements.remove(0) },
+            _ => StreamRequest::Batch { batch: Batch::from_statements(statements) },
+        };
+        let requests = [request, StreamRequest::Close];
+        let is_ending = session.as_ref().is_none_or(|session| session.is_ending);
+        let mut response = stream.send_pipeline(&requests[..if is_ending { 2 } else { 1 }]).await?;
+        if let Some(session) = session {
+            session.baton = stream.get_baton().map(str::to_owned);
+        }
+        let results = match response.results.swap_remove(0).map_err(ApiError::from)? {
+            StreamResponse::Execute(result) => vec![result],
+            StreamResponse::Batch(steps) => {
+                steps.into_iter().flatten().collect::<Result<_, _>>().map_err(ApiError::from)?
+            }
+            _ => unreachable!("the SDK decodes a response according to its request"),
+        };
+        Ok(Answer { results, position: response.lsn })
+    }
+
+    async fn read_raw_page(
+        &self,
+        branch: BranchRef<'_>,
+        page_number: u32,
+    ) -> Option<Result<Bytes, JobError>> {
+        let page =
+            self.get_client(branch).read_page(branch.tenant, branch.name, page_number, None).await;
+        Some(page.map_err(JobError::from))
+    }
+
+    async fn sample_usage(&self) -> anyhow::Result<UsageSample> {
+        let mut sample = UsageSample::default();
+        if let Some(cluster) = &self.cluster {
+            sample.roles = cluster.sample_roles().await?;
+        }
+        for client in &self.admin_clients {
+            sample.page_reads.add_metrics(&client.get_metrics().await?)?;
+        }
+        Ok(sample)
+    }
+}
+
+impl From<ApiError> for JobError {
+    fn from(error: ApiError) -> Self {
+        // Every statement of the job is valid on the expected data, so an error that depends only on
+        // the schema and the data is a wrong answer.
+        const DATA_ERRORS: [&str; 4] =
+            ["SQLITE_ERROR", "SQLITE_CONSTRAINT", "SQLITE_CORRUPT", "SQLITE_NOTADB"];
+        match error.get_code() {
+            Some(code) if code.eq_ignore_ascii_case("branch_not_found") => {
+                Self::BranchNotFound(error.to_string())
+            }
+            Some(code) if DATA_ERRORS.iter().any(|prefix| code.starts_with(prefix)) => {
+                Self::WrongAnswer(format!("{code}: {error}"))
+            }
+            _ => Self::Failure(error.to_string()),
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The seeded data set: tenant sizes, the schema, and the contents of every row.
+//!
+//! Invariant: a row is a pure function of the seed, its tenant, its key and its version. SQLite
+//! evaluates that function for version 0 while loading, and [`TenantData::compute_row`] evaluates
+//! it for the model.
+
+use std::sync::Arc;
+
+use rand::{RngExt, seq::SliceRandom};
+
+use super::backend::{Statement, Value};
+use crate::random::{Random, ScrambledZipf, compute_power_law_shares, create_random};
+
+pub const TABLE_COUNT: usize = 60;
+/// Row `id` refers to row `id / ROWS_PER_REFERENCE` of the next table.
+pub const ROWS_PER_REFERENCE: u32 = 4;
+pub const BACKFILL_ROW_COUNT: u32 = 200;
+pub const COLUMNS: &str =
+    "id, version, amount, status, token, reference_id, created_at, description";
+
+/// The file bytes of a row, with its index entry and its share of unused page space.
+const ROW_BYTES: u64 = 300;
+/// The file bytes of the schema and of the partly filled pages of every table and index.
+const FIXED_BYTES: u64 = 400_000;
+const MIN_TABLE_ROW_COUNT: u32 = 8;
+const CORPUS_BYTES: usize = 32 * 1024;
+/// The number of offsets at which each half of a description can start in the corpus.
+const CORPUS_OFFSET_COUNT: i64 = CORPUS_BYTES as i64 - 256;
+const STATUSES: [&str; 4] = ["active", "closed", "queued", "failed"];
+/// A prime below 2^31, so that SQLite's 64-bit products do not overflow into floating point.
+const MODULUS: i64 = 2_147_483_647;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Data set")]
+pub struct DataSetOptions {
+    /// The number of tenants.
+    #[arg(long = "tenants", default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
+    pub tenant_count: u32,
+    /// The size of all tenants together. A tenant has at least about 1 MB.
+    #[arg(long, default_value_t = 8000, value_parser = clap::value_parser!(u64).range(1..=500_000))]
+    pub data_megabytes: u64,
+    /// The size of the largest tenant [default: a quarter of --data-megabytes]
+    #[arg(long)]
+    pub largest_tenant_megabytes: Option<u64>,
+    /// Make a tenant's size independent of its share of the jobs. By default the largest is the
+    /// busiest.
+    #[arg(long)]
+    pub shuffle_tenant_sizes: bool,
+}
+
+impl DataSetOptions {
+    pub fn is_standard(&self) -> bool {
+        self.tenant_count >= 500
+            && self.data_megabytes >= 8000
+            && self.get_largest_tenant_megabytes() >= 2000.0
+    }
+
+    fn get_largest_tenant_megabytes(&self) -> f64 {
+        self.largest_tenant_megabytes.map_or(self.data_megabytes as f64 / 4.0, |size| size as f64)
+    }
+
+    /// Returns the tenants, busiest first.
+    pub fn generate_tenants(&self, seed: u64) -> Vec<TenantData> {
+        let mut random = create_random(seed, &[]);
+        let corpus = generate_corpus(&mut random);
+        let largest_share = self.get_largest_tenant_megabytes() / self.data_megabytes as f64;
+        let mut shares = compute_power_law_shares(self.tenant_count as usize, largest_share);
+        if self.shuffle_tenant_sizes {
+            shares.shuffle(&mut random);
+        }
+        let create_tenant = |share: f64| {
+            let size_bytes = (share * self.data_megabytes as f64 * 1e6) as u64;
+            TenantData::new(size_bytes, random.random_range(0..MODULUS), corpus.clone())
+        };
+        shares.into_iter().map(create_tenant).collect()
+    }
+}
+
+/// Returns ASCII text whose words have a Zipf distribution, as those of natural language do.
+fn generate_corpus(random: &mut Random) -> Arc<str> {
+    let mut generate_word = |_| -> String {
+        (0..random.random_range(3..11)).map(|_| random.random_range('a'..='z')).collect()
+    };
+    let words: Vec<String> = (0..400).map(&mut generate_word).collect();
+    let word_indexes = ScrambledZipf::new(words.len() as u64);
+    let mut corpus = String::new();
+    while corpus.len() < CORPUS_BYTES {
+        corpus.push_str(&words[word_indexes.sample_value(random) as usize]);
+        corpus.push(' ');
+    }
+    corpus.into()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RowKey {
+    pub table_index: usize,
+    pub id: u32,
+}
+
+impl RowKey {
+    pub fn get_referenced_key(self) -> Self {
+        Self {
+            table_index: (self.table_index + 1).min(TABLE_COUNT - 1),
+            id: self.id / ROWS_PER_REFERENCE,
+        }
+    }
+}
+
+/// 0 for a loaded row. Every write of a run has its own version.
+pub type Version = i64;
+
+pub struct TenantData {
+    salt: i64,
+    corpus: Arc<str>,
+    /// The cumulative row counts of the tables. Table sizes descend.
+    table_ends: Vec<u64>,
+    row_numbers: ScrambledZipf,
+}
+
+impl TenantData {
+    fn new(size_bytes: u64, salt: i64, corpus: Arc<str>) -> Self {
+        let total_row_count = size_bytes.saturating_sub(FIXED_BYTES) / ROW_BYTES;
+        let mut table_ends = Vec::new();
+        let mut end = 0;
+        for (table_index, share) in compute_power_law_shares(TABLE_COUNT, 0.2).iter().enumerate() {
+            let min_count = if table_index == 0 { BACKFILL_ROW_COUNT } else { MIN_TABLE_ROW_COUNT };
+            end += ((share * total_row_count as f64) as u64).max(min_count.into());
+            table_ends.push(end);
+        }
+        Self { salt, corpus, table_ends, row_numbers: ScrambledZipf::new(end) }
+    }
+
+    fn get_table_start(&self, table_index: usize) -> u64 {
+        table_index.checked_sub(1).map_or(0, |index| self.table_ends[index])
+    }
+
+    /// The loaded rows of a table have the IDs below this count.
+    pub fn get_row_count(&self, table_index: usize) -> u32 {
+        (self.table_ends[table_index] - self.get_table_start(table_index)) as u32
+    }
+
+    pub fn get_total_row_count(&self) -> u64 {
+        self.table_ends[TABLE_COUNT - 1]
+    }
+
+    /// Chooses a loaded row, with Zipf skew over all tables.
+    pub fn choose_row(&self, random: &mut Random) -> RowKey {
+        let row_number = self.row_numbers.sample_value(random);
+        let table_index = self.table_ends.partition_point(|&end| end <= row_number);
+        RowKey { table_index, id: (row_number - self.get_table_start(table_index)) as u32 }
+    }
+
+    fn get_table_salt(&self, table_index: usize) -> i64 {
+        (self.salt + table_index as i64 * 35_791_394) % MODULUS
+    }
+
+    fn compute_hash(&self, key: RowKey, version: Version) -> i64 {
+        let salt = self.get_table_salt(key.table_index) + version % MODULUS * 69_621;
+        let base = (salt + i64::from(key.id) * 950_706_376) % MODULUS;
+        base * base % MODULUS * base % MODULUS
+    }
+
+    /// Returns the first `column_count` of [`COLUMNS`]. Only `version`, `amount`, `status` and
+    /// `token` depend on `version`.
+    pub fn compute_row(&self, key: RowKey, version: Version, column_count: usize) -> Vec<Value> {
+        let (id, hash) = (i64::from(key.id), self.compute_hash(key, version));
+        let compute_column = |column_index| match column_index {
+            0 => Value::Integer(id),
+            1 => Value::Integer(version),
+            2 => Value::Integer(hash % 1_000_000),
+            3 => Value::Text(STATUSES[hash as usize % 4].into()),
+            4 => Value::Text(format!("{hash:08x}{:016x}", hash * 4_294_967_291)),
+            5 => Value::Integer(key.get_referenced_key().id.into()),
+            6 => Value::Integer(1_700_000_000 + id * 7),
+            _ => Value::Text(self.compute_description(key)),
+        };
+        (0..column_count).map(compute_column).collect()
+    }
+
+    fn compute_description(&self, key: RowKey) -> String {
+        let hash = self.compute_hash(key, 0);
+        let get_text = |offset: i64, length: i64| {
+            &self.corpus[(offset % CORPUS_OFFSET_COUNT) as usize..][..length as usize]
+        };
+        [get_text(hash, 50 + hash % 121), get_text(hash / CORPUS_OFFSET_COUNT, 110)].concat()
+    }
+
+    /// Returns a statement that generates version 0 of the rows `ids` inside SQLite.
+    pub fn build_load_statement(&self, table_index: usize, ids: std::ops::Range<u32>) -> Statement {
+        let statuses = STATUSES.concat();
+        // The recursion carries each row's hash as a column, so that it is computed once.
+        let build_hash = |id: &str| {
+            let base = format!("((?2 + ({id}) * 950706376) % {MODULUS})");
+            format!("{base} * {base} % {MODULUS} * {base} % {MODULUS}")
+        };
+        let (first_hash, next_hash) = (build_hash("?3"), build_hash("id + 1"));
+        let sql = format!(
+            "WITH RECURSIVE series(id, hash) AS (
+               SELECT ?3, {first_hash} UNION ALL SELECT id + 1, {next_hash} FROM series WHERE id + 1 < ?4)
+             INSERT INTO table_{table_index} ({COLUMNS})
+             SELECT id, 0, hash % 1000000, substr('{statuses}', 1 + hash % 4 * 6, 6),
+               printf('%08x%016x', hash, hash * 4294967291), id / {ROWS_PER_REFERENCE}, 1700000000 + id * 7,
+               substr(CAST(?1 AS BLOB), 1 + hash % {CORPUS_OFFSET_COUNT}, 50 + hash % 121)
+                 || substr(CAST(?1 AS BLOB), 1 + hash / {CORPUS_OFFSET_COUNT} % {CORPUS_OFFSET_COUNT}, 110)
+             FROM series"
+        );
+        let integers = [self.get_table_salt(table_index), ids.start.into(), ids.end.into()];
+        let corpus = Value::Text(self.corpus.to_string());
+        Statement::new(
+            sql,
+            [corpus].into_iter().chain(integers.map(Value::Integer)).collect::<Vec<_>>(),
+        )
+    }
+}
+
+pub fn build_schema_statements() -> impl Iterator<Item = Statement> {
+    (0..TABLE_COUNT).flat_map(|index| {
+        let table = format!(
+            "CREATE TABLE table_{index} (id INTEGER PRIMARY KEY, version INTEGER NOT NULL, \
+             amount INTEGER NOT NULL, status TEXT NOT NULL, token TEXT NOT NULL, \
+             reference_id INTEGER NOT NULL, created_at INTEGER NOT NULL, description TEXT)"
+        );
+        let index = format!("CREATE INDEX table_{index}_reference ON table_{index} (reference_id)");
+        [table, index].map(|sql| Statement::new(sql, Vec::new()))
+    })
+}

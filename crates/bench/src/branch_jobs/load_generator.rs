@@ -1,0 +1,243 @@
+//! Starts jobs in an open loop, and divides the run into measured windows.
+//!
+//! Invariant: arrival times depend only on the seed and the rates, never on a response. A job that
+//! cannot start because too many are active counts as a failure.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use rand::{RngExt, distr::weighted::WeightedIndex, seq::IndexedRandom};
+use rand_distr::{Distribution, Exp1};
+use tokio::time::{self, Instant};
+use tokio_util::task::{AbortOnDropHandle, TaskTracker};
+
+use super::{
+    backend::{BranchRef, JobError, apply_timeout},
+    job::{Job, JobContext},
+    statistics::{SharedStatistics, Statistics, Step},
+};
+use crate::{
+    random::{Random, compute_power_law_shares, create_random},
+    usage::{UsageSample, read_own_usage},
+};
+
+const BUSIEST_TENANT_SHARE: f64 = 0.2;
+const MAX_TENANT_JOBS_PER_SECOND: f64 = 1000.0;
+const PROBE_INTERVAL: Duration = Duration::from_millis(50);
+/// An upper bound on the rows in a page, for choosing pages that exist.
+const ROWS_PER_PAGE: u32 = 16;
+/// The first byte of each kind of SQLite b-tree page.
+const PAGE_TYPES: [u8; 4] = [2, 5, 10, 13];
+/// SQLite never writes the page at 1 GiB.
+const LOCK_PAGE_NUMBER: u32 = (1 << 30) / 4096;
+
+#[derive(Clone, Copy)]
+pub struct Phase {
+    pub rate: f64,
+    pub duration: Duration,
+}
+
+/// The measurements of one [`Phase`]. Its statistics change until its last job has ended.
+pub struct Window {
+    pub phase: Phase,
+    pub start: Instant,
+    pub statistics: SharedStatistics,
+    pub usage_at_start: UsageSample,
+    pub usage_at_end: UsageSample,
+    pub generator_cpu_seconds: f64,
+    /// The jobs that had arrived and not ended at the window's end. Each has one branch.
+    pub live_job_count: usize,
+}
+
+pub struct LoadGenerator {
+    context: Arc<JobContext>,
+    seed: u64,
+    next_job_number: u64,
+    jobs: TaskTracker,
+    all_statistics: Vec<SharedStatistics>,
+}
+
+impl LoadGenerator {
+    pub fn new(context: Arc<JobContext>, seed: u64) -> Self {
+        Self {
+            context,
+            seed,
+            next_job_number: 0,
+            jobs: TaskTracker::new(),
+            all_statistics: Vec::new(),
+        }
+    }
+
+    /// Runs the phases without a gap, and returns when their jobs have reached their lifetimes.
+    pub async fn run_phases(&mut self, phases: &[Phase]) -> Result<Vec<Window>> {
+        let mut usage = self.context.backend.sample_usage().await?;
+        let mut start = Instant::now();
+        let schedule: Vec<_> =
+            phases.iter().map(|&phase| (phase, SharedStatistics::default())).collect();
+        self.all_statistics.extend(schedule.iter().map(|(_, statistics)| statistics.clone()));
+        let arrivals = Arrivals {
+            context: self.context.clone(),
+            jobs: self.jobs.clone(),
+            seed: self.seed,
+            next_job_number: self.next_job_number,
+            schedule: schedule.clone(),
+        };
+        // A thread sleeps more precisely than Tokio's timer, whose resolution is a millisecond.
+        let arrival_thread = tokio::task::spawn_blocking(move || arrivals.spawn_jobs(start));
+
+        let mut windows = Vec::new();
+        for (phase, statistics) in schedule {
+            let random = create_random(self.seed, &[self.next_job_number, windows.len() as u64]);
+            let probes = run_page_probes(self.context.clone(), statistics.clone(), random);
+            let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
+            let cpu_seconds_at_start = read_own_usage()?.cpu_seconds;
+            time::sleep_until(start + phase.duration).await;
+            let usage_at_end = self.context.backend.sample_usage().await?;
+            let window = Window {
+                phase,
+                start,
+                statistics,
+                usage_at_start: std::mem::replace(&mut usage, usage_at_end.clone()),
+                usage_at_end,
+                generator_cpu_seconds: read_own_usage()?.cpu_seconds - cpu_seconds_at_start,
+                live_job_count: self.jobs.len(),
+            };
+            window.print_progress();
+            windows.push(window);
+            start += phase.duration;
+        }
+        self.next_job_number = arrival_thread.await?;
+        let is_active = |window: &Window| {
+            let statistics = window.statistics.lock();
+            statistics.active_end_count < statistics.arrival_count
+        };
+        while windows.iter().any(is_active) {
+            time::sleep(Duration::from_millis(10)).await;
+        }
+        Ok(windows)
+    }
+
+    /// Waits for every job to end.
+    pub async fn wait_for_jobs(&self) {
+        eprintln!("Waiting for {} live jobs to end", self.jobs.len());
+        self.jobs.close();
+        self.jobs.wait().await;
+    }
+
+    /// Returns the sum over all phases, warm-ups and trials included.
+    pub fn sum_statistics(&self) -> Statistics {
+        Statistics::sum_statistics(&self.all_statistics)
+    }
+}
+
+impl Window {
+    fn print_progress(&self) {
+        let statistics = self.statistics.lock();
+        eprintln!(
+            "{:7.1} jobs/s for {:.0?}: p99 first row {:.1} ms, p99 commit {:.1} ms, {} live, {} failed",
+            self.phase.rate,
+            self.phase.duration,
+            statistics.get_latency(Step::FirstRow).p99_ms,
+            statistics.get_latency(Step::Commit).p99_ms,
+            self.live_job_count,
+            statistics.failure_count + statistics.wrong_answer_count,
+        );
+    }
+}
+
+struct Arrivals {
+    context: Arc<JobContext>,
+    jobs: TaskTracker,
+    seed: u64,
+    next_job_number: u64,
+    schedule: Vec<(Phase, SharedStatistics)>,
+}
+
+impl Arrivals {
+    /// Blocks until the end of the schedule, and returns the next unused job number.
+    fn spawn_jobs(mut self, mut start: Instant) -> u64 {
+        for (phase, statistics) in &self.schedule {
+            let busiest_share = BUSIEST_TENANT_SHARE.min(MAX_TENANT_JOBS_PER_SECOND / phase.rate);
+            let shares = compute_power_law_shares(self.context.tenants.len(), busiest_share);
+            let tenant_indexes = WeightedIndex::new(shares).expect("the shares are positive");
+            let mut offset_seconds = 0.0;
+            loop {
+                let number = self.next_job_number;
+                self.next_job_number += 1;
+                let mut random = create_random(self.seed, &[number]);
+                offset_seconds += random.sample::<f64, _>(Exp1) / phase.rate;
+                if offset_seconds >= phase.duration.as_secs_f64() {
+                    break;
+                }
+                let arrival = start + Duration::from_secs_f64(offset_seconds);
+                while let Some(delay) = arrival.checked_duration_since(Instant::now())
+                    && !self.context.early_end.is_cancelled()
+                {
+                    std::thread::sleep(delay.min(Duration::from_millis(100)));
+                }
+                if self.context.early_end.is_cancelled() {
+                    return number;
+                }
+                let tenant_index = tenant_indexes.sample(&mut random);
+                self.spawn_job(tenant_index, number, arrival, statistics.clone(), random);
+            }
+            start += phase.duration;
+        }
+        self.next_job_number
+    }
+
+    fn spawn_job(
+        &self,
+        tenant_index: usize,
+        number: u64,
+        arrival: Instant,
+        statistics: SharedStatistics,
+        mut random: Random,
+    ) {
+        statistics.lock().arrival_count += 1;
+        let Ok(permit) = self.context.active_jobs.clone().try_acquire_owned() else {
+            let mut statistics = statistics.lock();
+            statistics.record_active_end();
+            return statistics
+                .record_error(JobError::Failure("--max-active-jobs is reached".into()));
+        };
+        let context = self.context.clone();
+        self.jobs.spawn(async move {
+            let job = Job::new(&context, tenant_index, number, &statistics, &mut random);
+            job.run_job(arrival, permit, random).await;
+        });
+    }
+}
+
+/// Reads uniformly chosen pages of the parents through the public interface, as a cross-check of the
+/// latency that the query nodes report.
+async fn run_page_probes(
+    context: Arc<JobContext>,
+    statistics: SharedStatistics,
+    mut random: Random,
+) {
+    for node_index in 0.. {
+        time::sleep(PROBE_INTERVAL).await;
+        let tenant = context.tenants.choose(&mut random).expect("there is a tenant");
+        let parent = tenant.parents.choose(&mut random).expect("a tenant has the parent main");
+        let page_count = tenant.data.get_total_row_count() as u32 / ROWS_PER_PAGE;
+        let page_number = random.random_range(1..page_count);
+        let branch = BranchRef { tenant: &tenant.name, name: &parent.name, node_index };
+        let start = Instant::now();
+        let read = async { context.backend.read_raw_page(branch, page_number).await.transpose() };
+        let error = match apply_timeout(context.request_timeout, read).await {
+            Ok(None) => return,
+            Ok(Some(page)) => {
+                statistics.lock().record_latency(Step::PageProbe, start.elapsed());
+                let is_b_tree_page = page.first().is_some_and(|byte| PAGE_TYPES.contains(byte));
+                if is_b_tree_page || page_number == LOCK_PAGE_NUMBER {
+                    continue;
+                }
+                JobError::WrongAnswer("not a b-tree page".into())
+            }
+            Err(error) => error,
+        };
+        let context = format!("page {page_number} of {}/{}", tenant.name, parent.name);
+        statistics.lock().record_error(error.add_context(context));
+    }
+}

@@ -1,0 +1,90 @@
+//! Creates the tenants, their rows and their chains of parents.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+
+use super::{
+    backend::{Answer, Backend, BranchRef, JobError, Statement, Value, apply_timeout},
+    data_set::{TABLE_COUNT, build_schema_statements},
+    model::{Tenant, get_level_version},
+    queries::Query,
+};
+
+const MAX_CONCURRENT_TENANT_COUNT: usize = 12;
+const MAX_ROWS_PER_TRANSACTION: u32 = 40_000;
+/// Each statement carries the text corpus, so this bounds the size of a request.
+const MAX_STATEMENTS_PER_TRANSACTION: usize = 16;
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Returns the total size of the databases, in bytes.
+pub async fn load_tenants(backend: &dyn Backend, tenants: &[Tenant]) -> Result<u64, JobError> {
+    let progress = indicatif::ProgressBar::new(tenants.len() as u64);
+    let mut order: Vec<_> = (0..tenants.len()).collect();
+    order.sort_by_key(|&index| std::cmp::Reverse(tenants[index].data.get_row_count(0)));
+    let loads = stream::iter(order).map(|node_index| async move {
+        let tenant = &tenants[node_index];
+        let result = load_tenant(backend, tenant, node_index).await;
+        result.map_err(|error| error.add_context(format_args!("loading {}", tenant.name)))
+    });
+    let sizes = loads.buffer_unordered(MAX_CONCURRENT_TENANT_COUNT).inspect(|_| progress.inc(1));
+    Ok(sizes.try_collect::<Vec<_>>().await?.into_iter().sum())
+}
+
+async fn load_tenant(
+    backend: &dyn Backend,
+    tenant: &Tenant,
+    node_index: usize,
+) -> Result<u64, JobError> {
+    backend.create_tenant(&tenant.name).await?;
+    let main = BranchRef { tenant: &tenant.name, name: &tenant.parents[0].name, node_index };
+    run_transaction(backend, tenant, main, build_schema_statements().collect()).await?;
+
+    let (mut statements, mut pending_row_count) = (Vec::new(), 0);
+    for table_index in 0..TABLE_COUNT {
+        let (mut first_id, row_count) = (0, tenant.data.get_row_count(table_index));
+        while first_id < row_count {
+            let count = (row_count - first_id).min(MAX_ROWS_PER_TRANSACTION - pending_row_count);
+            statements
+                .push(tenant.data.build_load_statement(table_index, first_id..first_id + count));
+            first_id += count;
+            pending_row_count += count;
+            if pending_row_count == MAX_ROWS_PER_TRANSACTION
+                || statements.len() == MAX_STATEMENTS_PER_TRANSACTION
+            {
+                run_transaction(backend, tenant, main, std::mem::take(&mut statements)).await?;
+                pending_row_count = 0;
+            }
+        }
+    }
+    let size_sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
+    statements.push(Statement::new(size_sql, Vec::new()));
+    let size_index = statements.len();
+    let answer = run_transaction(backend, tenant, main, statements).await?;
+    let size_rows = answer.results.get(size_index).map(|result| result.rows.concat());
+    let Some([Value::Integer(size_bytes)]) = size_rows.as_deref() else {
+        return Err(JobError::WrongAnswer(format!("the database size is {size_rows:?}")));
+    };
+
+    for (level, parent) in tenant.parents.iter().enumerate() {
+        let branch = BranchRef { name: &parent.name, ..main };
+        if level > 0 {
+            backend.fork_branch(branch, &tenant.parents[level - 1].name, None).await?;
+        }
+        let updates = parent.level_rows.map(|key| Query::Update(key, get_level_version(level)));
+        let statements = updates.map(|update| update.build_statement(&tenant.data));
+        run_transaction(backend, tenant, branch, statements.into()).await?;
+    }
+    Ok(*size_bytes as u64)
+}
+
+async fn run_transaction(
+    backend: &dyn Backend,
+    tenant: &Tenant,
+    branch: BranchRef<'_>,
+    mut statements: Vec<Statement>,
+) -> Result<Answer, JobError> {
+    statements.insert(0, Query::Begin.build_statement(&tenant.data));
+    statements.push(Query::Commit.build_statement(&tenant.data));
+    apply_timeout(TRANSACTION_TIMEOUT, backend.execute_statements(branch, statements, None)).await
+}

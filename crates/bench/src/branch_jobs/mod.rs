@@ -1,0 +1,229 @@
+//! `pagefork bench branch-jobs`: the main job, from the load of its data set to its report.
+
+mod backend;
+mod cluster_backend;
+mod copy_backend;
+mod data_set;
+mod job;
+mod load_generator;
+mod loader;
+mod model;
+mod options;
+mod queries;
+mod rate_search;
+mod report;
+mod statistics;
+#[cfg(test)]
+mod tests;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use tokio::{sync::Semaphore, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+use self::{
+    backend::Backend,
+    cluster_backend::ClusterBackend,
+    copy_backend::CopyBackend,
+    job::JobContext,
+    load_generator::{LoadGenerator, Phase, Window},
+    model::Tenant,
+    options::{BackendKind, Profile},
+    rate_search::RateSearch,
+    report::{Measurement, Trial},
+};
+pub use self::{options::BranchJobsOptions, report::Report, statistics::Step};
+use crate::{harness::Interrupt, random::create_random, temporary_cluster::TemporaryCluster};
+
+const PEAK_RATE: f64 = 500.0;
+const RATE_BEFORE_PEAK: f64 = 17.0;
+/// A rate that passed its trial can fail the longer run. The next attempt uses this share of it.
+const CONFIRMATION_BACKOFF: f64 = 0.85;
+const MAX_CONFIRMATION_COUNT: usize = 4;
+
+pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -> Result<Report> {
+    if options.backend == BackendKind::Copy {
+        let max_copied_bytes = u64::from(options.max_copied_megabytes) * 1_000_000;
+        let backend = CopyBackend::new(options.cluster.create_directory()?, max_copied_bytes);
+        return interrupt.run_until_set(measure_backend(&options, Arc::new(backend))).await;
+    }
+    if let (Some(token), false) = (&options.token, options.url.is_empty()) {
+        let backend =
+            Arc::new(ClusterBackend::new(&options.url, token, options.retention_seconds, None)?);
+        let result = interrupt.run_until_set(measure_backend(&options, backend.clone())).await;
+        if let Err(error) = backend.delete_tenants().await {
+            eprintln!("The benchmark's tenants may remain: {error:#}");
+        }
+        return result;
+    }
+    let measure_cluster = async {
+        let cluster =
+            Arc::new(TemporaryCluster::start(&options.get_cluster_options(), |_| ()).await?);
+        let description = cluster.nodes.get_description();
+        let backend = ClusterBackend::new(
+            &description.query_urls,
+            &description.admin_token,
+            options.retention_seconds,
+            Some(cluster.clone()),
+        )?;
+        let result = measure_backend(&options, Arc::new(backend)).await;
+        if !result.as_ref().is_ok_and(|report| report.wrong_answers == 0) {
+            cluster.print_log_tails();
+        }
+        result
+    };
+    interrupt.run_until_set(measure_cluster).await
+}
+
+fn create_tenants(options: &BranchJobsOptions) -> Vec<Tenant> {
+    // Runs that share a cluster at --url must not share names, even with the same seed.
+    let run_id: u32 = rand::random();
+    let mut random = create_random(options.generator.seed, &[u64::MAX]);
+    let tenants = options.data_set.generate_tenants(options.generator.seed).into_iter().enumerate();
+    let create_tenant = |(index, data)| {
+        Tenant::new(format!("bench-{run_id:08x}-{index}"), data, options.get_depth(), &mut random)
+    };
+    tenants.map(create_tenant).collect()
+}
+
+async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>) -> Result<Report> {
+    let mut unmet_conditions = options.list_unmet_conditions()?;
+    let tenants = create_tenants(options);
+    eprintln!(
+        "Loading {} tenants, with parents 0 to {} levels deep",
+        tenants.len(),
+        options.get_depth()
+    );
+    let load_start = Instant::now();
+    let data_bytes = loader::load_tenants(&*backend, &tenants).await?;
+    let load_seconds = load_start.elapsed().as_secs_f64();
+    eprintln!("Loaded {} MB in {load_seconds:.1} s", data_bytes / 1_000_000);
+
+    let early_end = CancellationToken::new();
+    let _stop_arrivals_on_drop = early_end.clone().drop_guard();
+    let context = JobContext {
+        backend,
+        request_timeout: options.request_timeout,
+        tenants,
+        lifetime_scale: options.get_lifetime_scale(),
+        active_jobs: Arc::new(Semaphore::new(options.max_active_jobs as usize)),
+        early_end: early_end.clone(),
+    };
+    let generator = LoadGenerator::new(Arc::new(context), options.generator.seed);
+    let mut run = Run { options, generator, trials: Vec::new() };
+    let windows = match (options.profile, options.rate) {
+        (Profile::Peak, rate) => {
+            let windows = run.run_peak(rate.unwrap_or(PEAK_RATE)).await?;
+            early_end.cancel();
+            windows
+        }
+        (Profile::Steady, Some(rate)) => run.run_steady_state(rate).await?,
+        (Profile::Steady, None) => run.search_highest_rate().await?,
+    };
+    run.generator.wait_for_jobs().await;
+
+    let mut measurement = Measurement::new(&windows, options.latency_limit_ms);
+    match options.profile {
+        Profile::Steady => unmet_conditions.extend(measurement.describe_disk_growth()),
+        Profile::Peak => {
+            measurement.apply_limits_to_each_window(&windows, options.latency_limit_ms)
+        }
+    }
+    unmet_conditions.extend(measurement.list_unmet_conditions());
+    let totals = run.generator.sum_statistics();
+    Ok(Report {
+        benchmark: "branch-jobs",
+        backend: options.backend,
+        profile: options.profile,
+        seed: options.generator.seed,
+        limits_met: measurement.exceeded_limits.is_empty() && totals.wrong_answer_count == 0,
+        measurement,
+        latency_limit_ms: options.latency_limit_ms,
+        wrong_answers: totals.wrong_answer_count,
+        first_wrong_answer: totals.first_wrong_answer,
+        unmet_conditions,
+        tenants: options.data_set.tenant_count as usize,
+        depth: options.get_depth(),
+        data_bytes,
+        load_seconds,
+        trials: run.trials,
+    })
+}
+
+struct Run<'a> {
+    options: &'a BranchJobsOptions,
+    generator: LoadGenerator,
+    trials: Vec<Trial>,
+}
+
+impl Run<'_> {
+    /// Returns the phases of a warm-up, and of `duration` divided into retention windows.
+    fn list_phases(&self, warm_up: Phase, rate: f64, duration: Duration) -> Vec<Phase> {
+        let window_count = (duration.as_secs() / self.options.retention_seconds).max(1) as u32;
+        let window = Phase { rate, duration: duration / window_count };
+        [warm_up].into_iter().chain((0..window_count).map(|_| window)).collect()
+    }
+
+    /// Returns the windows after the warm-up.
+    async fn run_at_rate(
+        &mut self,
+        rate: f64,
+        warm_up: Duration,
+        duration: Duration,
+    ) -> Result<Vec<Window>> {
+        let phases = self.list_phases(Phase { rate, duration: warm_up }, rate, duration);
+        Ok(self.generator.run_phases(&phases).await?.split_off(1))
+    }
+
+    async fn run_steady_state(&mut self, rate: f64) -> Result<Vec<Window>> {
+        self.run_at_rate(rate, self.options.get_warm_up(), self.options.get_duration()).await
+    }
+
+    /// Returns the windows from the step on.
+    async fn run_peak(&mut self, rate: f64) -> Result<Vec<Window>> {
+        let warm_up = Phase {
+            rate: rate * RATE_BEFORE_PEAK / PEAK_RATE,
+            duration: self.options.get_warm_up(),
+        };
+        let phases = self.list_phases(warm_up, rate, self.options.get_duration());
+        Ok(self.generator.run_phases(&phases).await?.split_off(1))
+    }
+
+    /// Returns the windows of the last steady-state run, or of the last trial if none passed.
+    async fn search_highest_rate(&mut self) -> Result<Vec<Window>> {
+        let duration = self.options.trial_duration;
+        let mut search = RateSearch::new(self.options.first_trial_rate);
+        let (mut windows, mut warm_up) = (Vec::new(), duration);
+        while let Some(rate) = search.get_next_rate() {
+            windows = self.run_at_rate(rate, warm_up, duration).await?;
+            warm_up = duration / 3;
+            search.record_trial(rate, self.record_trial(&windows));
+            if self.generator.sum_statistics().wrong_answer_count > 0 {
+                return Ok(windows);
+            }
+        }
+        let Some(mut rate) = search.get_highest_passed_rate() else { return Ok(windows) };
+        for _ in 0..MAX_CONFIRMATION_COUNT {
+            eprintln!("Confirming {rate:.1} jobs/s");
+            windows = self.run_steady_state(rate).await?;
+            if self.record_trial(&windows) {
+                break;
+            }
+            rate *= CONFIRMATION_BACKOFF;
+        }
+        Ok(windows)
+    }
+
+    /// Returns whether the windows have kept the limits so far.
+    fn record_trial(&mut self, windows: &[Window]) -> bool {
+        let Measurement { offered_rate: rate, seconds, exceeded_limits, .. } =
+            Measurement::new(windows, self.options.latency_limit_ms);
+        let has_passed = exceeded_limits.is_empty();
+        let verdict =
+            if has_passed { "within the limits".into() } else { exceeded_limits.join(", ") };
+        eprintln!("{rate:7.1} jobs/s: {verdict}");
+        self.trials.push(Trial { rate, seconds, exceeded_limits });
+        has_passed
+    }
+}

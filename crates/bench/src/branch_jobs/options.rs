@@ -1,0 +1,195 @@
+//! The flags of `branch-jobs`, and the values and conditions that follow from them.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use serde::Serialize;
+
+use super::data_set::DataSetOptions;
+use crate::{
+    harness::{GeneratorOptions, parse_positive_number, parse_seconds},
+    temporary_cluster::ClusterOptions,
+};
+
+const STANDARD_DEPTH: u16 = 30;
+const STANDARD_RETENTION_SECONDS: u64 = 60;
+const STANDARD_LATENCY_LIMIT_MS: f64 = 20.0;
+const STANDARD_REPLICA_COUNT: usize = 3;
+const STEADY_STATE_WINDOW_COUNT: u32 = 3;
+const PEAK_LIFETIME_SCALE: f64 = 30.0;
+/// At 500 jobs/s, the number of live branches reaches 150,000 after this long.
+const PEAK_DURATION: Duration = Duration::from_secs(480);
+const MIN_MEMORY_MEGABYTES: u64 = 256;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum BackendKind {
+    Pagefork,
+    /// Local SQLite files; a fork copies its parent's file.
+    Copy,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Profile {
+    /// One arrival rate throughout.
+    Steady,
+    /// A step from 17 to 500 jobs/s, with lifetimes and TTL 30 times longer.
+    Peak,
+}
+
+#[derive(Clone, Debug, clap::Parser)]
+pub struct BranchJobsOptions {
+    /// The arrival rate in jobs per second [default: the highest that keeps the limits]
+    #[arg(long, value_parser = parse_positive_number)]
+    pub rate: Option<f64>,
+    #[arg(long, value_enum, default_value_t = Profile::Steady)]
+    pub profile: Profile,
+    #[arg(long, value_enum, default_value_t = BackendKind::Pagefork)]
+    pub backend: BackendKind,
+    /// Use the cluster with these query nodes instead of a temporary one.
+    #[arg(long, value_delimiter = ',', requires = "token", conflicts_with = "backend")]
+    pub url: Vec<String>,
+    /// The admin token for --url.
+    #[arg(long, env = "PAGEFORK_TOKEN", hide_env_values = true)]
+    pub token: Option<String>,
+    /// The measured time [default: three retention windows; 480 for --profile peak]
+    #[arg(long, value_parser = parse_seconds, value_name = "SECONDS")]
+    duration: Option<Duration>,
+    /// The unmeasured time before it [default: a third of --duration, at most 60]
+    #[arg(long, value_parser = parse_seconds, value_name = "SECONDS")]
+    warm_up: Option<Duration>,
+    /// The tenants' retention, and the length of a measured window.
+    #[arg(long, default_value_t = STANDARD_RETENTION_SECONDS, value_parser = clap::value_parser!(u64).range(1..=1_000_000))]
+    pub retention_seconds: u64,
+    /// Multiplies lifetimes and the TTL [default: 1; 30 for --profile peak]
+    #[arg(long, value_parser = parse_positive_number, value_name = "FACTOR")]
+    lifetime_scale: Option<f64>,
+    /// The deepest parent [default: 30; 0 for --backend copy, where each level is a full copy]
+    #[arg(long)]
+    depth: Option<u16>,
+    /// The limit on the p99 of first rows, commits and page reads.
+    #[arg(long, default_value_t = STANDARD_LATENCY_LIMIT_MS, value_parser = parse_positive_number)]
+    pub latency_limit_ms: f64,
+    /// The rate of the search's first trial.
+    #[arg(long, default_value_t = 250.0, value_parser = parse_positive_number, value_name = "RATE")]
+    pub first_trial_rate: f64,
+    /// The measured time of each trial of the search.
+    #[arg(long, default_value = "10", value_parser = parse_seconds, value_name = "SECONDS")]
+    pub trial_duration: Duration,
+    #[arg(long, default_value = "10", value_parser = parse_seconds, value_name = "SECONDS")]
+    pub request_timeout: Duration,
+    /// A job that arrives while this many are sending requests counts as refused.
+    #[arg(long, default_value_t = 1024, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    pub max_active_jobs: u32,
+    /// With --backend copy, a fork that would take the live copies past this size is refused.
+    #[arg(long, default_value_t = 16_000, value_name = "MEGABYTES")]
+    pub max_copied_megabytes: u32,
+    #[command(flatten)]
+    pub data_set: DataSetOptions,
+    #[command(flatten)]
+    pub cluster: ClusterOptions,
+    #[command(flatten)]
+    pub generator: GeneratorOptions,
+}
+
+impl BranchJobsOptions {
+    pub fn get_duration(&self) -> Duration {
+        self.duration.unwrap_or(match self.profile {
+            Profile::Steady => {
+                Duration::from_secs(self.retention_seconds) * STEADY_STATE_WINDOW_COUNT
+            }
+            Profile::Peak => PEAK_DURATION,
+        })
+    }
+
+    pub fn get_warm_up(&self) -> Duration {
+        self.warm_up.unwrap_or((self.get_duration() / 3).min(Duration::from_secs(60)))
+    }
+
+    pub fn get_lifetime_scale(&self) -> f64 {
+        self.lifetime_scale.unwrap_or(self.get_standard_lifetime_scale())
+    }
+
+    fn get_standard_lifetime_scale(&self) -> f64 {
+        if self.profile == Profile::Peak { PEAK_LIFETIME_SCALE } else { 1.0 }
+    }
+
+    pub fn get_depth(&self) -> usize {
+        self.depth
+            .unwrap_or(if self.backend == BackendKind::Copy { 0 } else { STANDARD_DEPTH })
+            .into()
+    }
+
+    /// Returns a quarter of the data that one storage node and one query node serve, in megabytes.
+    fn get_max_cache_megabytes(&self) -> (u64, u64) {
+        let node_count = self.cluster.storage_nodes.max(STANDARD_REPLICA_COUNT) as u64;
+        let quarter = self.data_set.data_megabytes / 4;
+        (quarter * STANDARD_REPLICA_COUNT as u64 / node_count, quarter)
+    }
+
+    /// By default a node's whole memory budget, which contains its cache, is a quarter of its data.
+    pub fn get_cluster_options(&self) -> ClusterOptions {
+        let (storage_megabytes, query_megabytes) = self.get_max_cache_megabytes();
+        let mut options = self.cluster.clone();
+        options.storage_memory_megabytes.get_or_insert(storage_megabytes.max(MIN_MEMORY_MEGABYTES));
+        options.query_memory_megabytes.get_or_insert(query_megabytes.max(MIN_MEMORY_MEGABYTES));
+        options
+    }
+
+    /// Returns the conditions of the standard benchmark that the flags do not meet.
+    pub fn list_unmet_conditions(&self) -> Result<Vec<String>> {
+        let (cluster, (storage_megabytes, query_megabytes)) =
+            (self.get_cluster_options(), self.get_max_cache_megabytes());
+        let is_external = !self.url.is_empty();
+        let is_temporary = !is_external && self.backend == BackendKind::Pagefork;
+        let steady_state =
+            Duration::from_secs(STANDARD_RETENTION_SECONDS) * STEADY_STATE_WINDOW_COUNT;
+        let conditions = [
+            (!self.data_set.is_standard(), "the data set is smaller than the standard one"),
+            (
+                self.get_depth() < STANDARD_DEPTH.into(),
+                "the deepest parent is less than 30 levels deep",
+            ),
+            (
+                self.get_lifetime_scale() != self.get_standard_lifetime_scale(),
+                "lifetimes and the TTL are scaled",
+            ),
+            (
+                self.retention_seconds != STANDARD_RETENTION_SECONDS
+                    || self.get_duration() < steady_state,
+                "the measured time is not three retention windows of 60 s",
+            ),
+            (self.latency_limit_ms > STANDARD_LATENCY_LIMIT_MS, "the latency limit is above 20 ms"),
+            (
+                !is_external && cluster.is_directory_in_memory()?,
+                "the data directory is on tmpfs, where fsync does nothing",
+            ),
+            (
+                is_external,
+                "the CPU, memory, disk use, replicas and caches of a cluster at --url are not checked",
+            ),
+            (
+                self.backend == BackendKind::Copy,
+                "the copy backend has one replica, no network, no authentication, and the kernel's \
+                 page cache; its CPU time includes the load generator's",
+            ),
+            (
+                is_temporary
+                    && cluster.log_nodes.min(cluster.storage_nodes) < STANDARD_REPLICA_COUNT,
+                "there are fewer than three log or storage replicas",
+            ),
+            (
+                is_temporary
+                    && (cluster.storage_memory_megabytes > Some(storage_megabytes)
+                        || cluster.query_memory_megabytes > Some(query_megabytes)),
+                "a node's cache may hold more than a quarter of its data",
+            ),
+        ];
+        Ok(conditions
+            .into_iter()
+            .filter(|(is_unmet, _)| *is_unmet)
+            .map(|(_, text)| text.into())
+            .collect())
+    }
+}

@@ -1,0 +1,78 @@
+//! What every benchmark shares: its runtime, its interruption and its last line of output.
+
+use std::{num::NonZeroUsize, time::Duration};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use serde::Serialize;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio_util::sync::CancellationToken;
+
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "Load generator")]
+pub struct GeneratorOptions {
+    /// Determines the data and every random choice.
+    #[arg(long, default_value_t = 1)]
+    pub seed: u64,
+    /// The load generator's threads [default: a quarter of the cores, at most 6]
+    #[arg(long, value_name = "COUNT")]
+    pub generator_threads: Option<NonZeroUsize>,
+}
+
+/// Set by SIGINT or SIGTERM.
+#[derive(Clone, Default)]
+pub struct Interrupt(CancellationToken);
+
+impl Interrupt {
+    pub async fn run_until_set<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+        self.0.run_until_cancelled(future).await.context("interrupted")?
+    }
+}
+
+/// Runs `benchmark` on its own runtime, and returns once that runtime's tasks have been dropped, which
+/// stops their cluster and removes their files.
+pub async fn run_benchmark<T, F>(
+    options: &GeneratorOptions,
+    benchmark: impl FnOnce(Interrupt) -> F,
+) -> Result<T>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T>> + Send + 'static,
+{
+    let file_limit = getrlimit(Resource::Nofile);
+    setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
+    let (mut sigint, mut sigterm) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    let default_thread_count = (std::thread::available_parallelism()?.get() / 4).clamp(1, 6);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(options.generator_threads.map_or(default_thread_count, NonZeroUsize::get))
+        .thread_name("load-generator")
+        .enable_all()
+        .build()?;
+    let interrupt = Interrupt::default();
+    let mut task = runtime.spawn(benchmark(interrupt.clone()));
+    let result = loop {
+        tokio::select! {
+            result = &mut task => break result,
+            _ = sigint.recv() => interrupt.0.cancel(),
+            _ = sigterm.recv() => interrupt.0.cancel(),
+        }
+    };
+    tokio::task::spawn_blocking(move || drop(runtime)).await?;
+    result?
+}
+
+pub fn print_json_line(report: &impl Serialize) -> Result<()> {
+    println!("{}", serde_json::to_string(report)?);
+    Ok(())
+}
+
+/// Parses a flag's value, a number from 0.001 to a billion.
+pub fn parse_positive_number(text: &str) -> Result<f64, String> {
+    let number = text.parse().ok().filter(|number| (1e-3..=1e9).contains(number));
+    number.ok_or_else(|| "expected a number from 0.001 to 1e9".to_owned())
+}
+
+pub fn parse_seconds(text: &str) -> Result<Duration, String> {
+    parse_positive_number(text).map(Duration::from_secs_f64)
+}

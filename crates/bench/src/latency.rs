@@ -1,0 +1,49 @@
+//! Latency histograms and their summaries.
+
+use std::time::Duration;
+
+use hdrhistogram::Histogram;
+use serde::Serialize;
+
+const MAX_MICROSECONDS: u64 = 3_600_000_000;
+const SIGNIFICANT_DIGITS: u8 = 3;
+
+#[derive(Clone)]
+pub struct LatencyHistogram(Histogram<u32>);
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct LatencySummary {
+    pub count: u64,
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub max_ms: f64,
+}
+
+impl Default for LatencyHistogram {
+    fn default() -> Self {
+        Self(
+            Histogram::new_with_max(MAX_MICROSECONDS, SIGNIFICANT_DIGITS)
+                .expect("the bounds are valid"),
+        )
+    }
+}
+
+impl LatencyHistogram {
+    pub fn record_latency(&mut self, latency: Duration) {
+        self.0.saturating_record(latency.as_micros() as u64);
+    }
+
+    pub fn add_histogram(&mut self, other: &Self) {
+        self.0.add(&other.0).expect("all histograms have the same bounds");
+    }
+
+    pub fn get_summary(&self) -> LatencySummary {
+        let get_milliseconds = |quantile| self.0.value_at_quantile(quantile) as f64 / 1000.0;
+        LatencySummary {
+            count: self.0.len(),
+            p50_ms: get_milliseconds(0.5),
+            p99_ms: get_milliseconds(0.99),
+            max_ms: get_milliseconds(1.0),
+        }
+    }
+}

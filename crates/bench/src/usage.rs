@@ -1,0 +1,161 @@
+//! Cumulative resource use of the server, and of the benchmark's own process.
+
+use std::{collections::BTreeMap, os::unix::fs::MetadataExt, path::PathBuf};
+
+use anyhow::{Context, Result};
+use pagefork_launcher::ResourceUsage;
+use serde::Serialize;
+
+const PAGE_READ_BUCKET_PREFIX: &str = "pagefork_storage_read_seconds_bucket{";
+
+#[derive(Clone, Default)]
+pub struct UsageSample {
+    /// Empty if the server's processes are not visible.
+    pub roles: BTreeMap<&'static str, RoleUsage>,
+    pub page_reads: PageReadHistogram,
+    pub maintenance: Option<MaintenanceCounts>,
+}
+
+/// The sum over the processes of one role.
+#[derive(Clone, Copy, Default)]
+pub struct RoleUsage {
+    pub cpu_seconds: f64,
+    pub resident_bytes: u64,
+    pub peak_resident_bytes: u64,
+    pub disk_read_bytes: u64,
+    pub disk_written_bytes: u64,
+    /// The space that the files occupy.
+    pub disk_bytes: u64,
+}
+
+impl RoleUsage {
+    pub fn add_process(&mut self, usage: ResourceUsage) {
+        self.cpu_seconds += usage.cpu_time.as_secs_f64();
+        self.resident_bytes += usage.resident_bytes;
+        self.peak_resident_bytes += usage.peak_resident_bytes;
+        self.disk_read_bytes += usage.disk_read_bytes;
+        self.disk_written_bytes += usage.disk_written_bytes;
+    }
+}
+
+pub fn read_own_usage() -> Result<RoleUsage> {
+    let process = procfs::process::Process::myself()?;
+    let (times, counters) = (process.stat()?, process.io()?);
+    Ok(RoleUsage {
+        cpu_seconds: (times.utime + times.stime) as f64 / procfs::ticks_per_second() as f64,
+        peak_resident_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
+        disk_read_bytes: counters.read_bytes,
+        disk_written_bytes: counters.write_bytes,
+        ..RoleUsage::default()
+    })
+}
+
+/// Returns the allocated size of the files under `directory`. Skips a file that is removed meanwhile.
+pub async fn measure_directory_bytes(directory: PathBuf) -> Result<u64> {
+    let measure_files = move || {
+        let entries = walkdir::WalkDir::new(directory).into_iter().flatten();
+        entries.flat_map(|entry| entry.metadata()).map(|metadata| metadata.blocks() * 512).sum()
+    };
+    Ok(tokio::task::spawn_blocking(measure_files).await?)
+}
+
+/// The background work of all storage nodes.
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct MaintenanceCounts {
+    pub flushes: u64,
+    pub compactions: u64,
+    pub collected_versions: u64,
+}
+
+impl MaintenanceCounts {
+    pub fn subtract_counts(self, earlier: Self) -> Self {
+        Self {
+            flushes: self.flushes - earlier.flushes,
+            compactions: self.compactions - earlier.compactions,
+            collected_versions: self.collected_versions - earlier.collected_versions,
+        }
+    }
+
+    pub fn list_idle_tasks(&self) -> Vec<&'static str> {
+        let counts = [
+            ("flush", self.flushes),
+            ("compaction", self.compactions),
+            ("garbage collection", self.collected_versions),
+        ];
+        counts.into_iter().filter(|&(_, count)| count == 0).map(|(task, _)| task).collect()
+    }
+}
+
+/// The query nodes' histogram of reads that reach a storage node: cumulative counts, by upper bound in
+/// nanoseconds.
+#[derive(Clone, Default)]
+pub struct PageReadHistogram(BTreeMap<u64, u64>);
+
+impl PageReadHistogram {
+    /// Adds the buckets in one node's `/metrics` text.
+    pub fn add_metrics(&mut self, metrics: &str) -> Result<()> {
+        let mut buckets = metrics
+            .lines()
+            .filter_map(|line| line.strip_prefix(PAGE_READ_BUCKET_PREFIX))
+            .peekable();
+        buckets.peek().context("/metrics has no histogram pagefork_storage_read_seconds")?;
+        for bucket in buckets {
+            let parse_bucket = || {
+                let bound: f64 = bucket.split_once("le=\"")?.1.split_once('"')?.0.parse().ok()?;
+                Some((
+                    (bound * 1e9).round() as u64,
+                    bucket.rsplit_once(' ')?.1.parse::<u64>().ok()?,
+                ))
+            };
+            let (bound, count) =
+                parse_bucket().with_context(|| format!("invalid bucket {bucket:?}"))?;
+            *self.0.entry(bound).or_default() += count;
+        }
+        Ok(())
+    }
+
+    pub fn subtract_histogram(&self, earlier: &Self) -> Self {
+        let pairs = self.0.iter().zip(earlier.0.values());
+        Self(
+            pairs
+                .map(|((&bound, count), earlier)| (bound, count.saturating_sub(*earlier)))
+                .collect(),
+        )
+    }
+
+    pub fn get_count(&self) -> u64 {
+        self.0.values().copied().max().unwrap_or(0)
+    }
+
+    /// Returns the upper bound, in seconds, of the bucket that holds `quantile`.
+    pub fn get_quantile_bound(&self, quantile: f64) -> Option<f64> {
+        let rank = (self.get_count() as f64 * quantile).ceil().max(1.0) as u64;
+        self.0.iter().find(|&(_, &count)| count >= rank).map(|(&bound, _)| bound as f64 / 1e9)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_histogram(counts: [u64; 3]) -> PageReadHistogram {
+        let lines = ["0.001", "0.02", "+Inf"].into_iter().zip(counts);
+        let metrics: String = lines
+            .map(|(bound, count)| format!("{PAGE_READ_BUCKET_PREFIX}le=\"{bound}\"}} {count}\n"))
+            .collect();
+        let mut histogram = PageReadHistogram::default();
+        histogram.add_metrics(&metrics).unwrap();
+        histogram
+    }
+
+    #[test]
+    fn compute_quantile_of_reads_between_two_samples() {
+        let earlier = create_histogram([0, 0, 500]);
+        let difference = create_histogram([98, 100, 600]).subtract_histogram(&earlier);
+        assert_eq!(difference.get_count(), 100);
+        assert_eq!(difference.get_quantile_bound(0.5), Some(0.001));
+        assert_eq!(difference.get_quantile_bound(0.99), Some(0.02));
+        assert_eq!(earlier.subtract_histogram(&earlier).get_quantile_bound(0.99), None);
+        assert!(PageReadHistogram::default().add_metrics("other 1\n").is_err());
+    }
+}
