@@ -1,1 +1,96 @@
-//! The query node and its REST API.
+//! The query node: the REST API and the SQL endpoints on one HTTP listener.
+//!
+//! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
+
+mod readiness;
+mod rest;
+mod server;
+
+use std::sync::Arc;
+
+use axum::http::Uri;
+use pagefork_auth::Authenticator;
+use pagefork_client::Client;
+use pagefork_hrana::{HranaConfig, create_hrana_router};
+use pagefork_membership::NodeContext;
+use pagefork_rpc::{JoinSecret, Router};
+use pagefork_sqlite::{EngineConfig, SqliteEngine};
+use pagefork_types::{Result, ensure};
+use prometheus_client::registry::Registry;
+use tokio::net::TcpListener;
+
+use crate::{readiness::Readiness, rest::RestState, server::HttpMetrics};
+
+/// Half of the memory budget caches pages, and a quarter pools idle SQLite connections. The rest is
+/// left for open transactions and requests.
+const PAGE_CACHE_BUDGET_DIVISOR: u64 = 2;
+const CONNECTION_POOL_BUDGET_DIVISOR: u64 = 4;
+
+pub struct QueryConfig {
+    pub http_listener: TcpListener,
+    /// The base of every `url` in a response. `None` uses each request's `Host` header, which is
+    /// right for a wildcard listener and for port mappings, but not behind a TLS proxy.
+    pub public_url: Option<String>,
+    pub join_secret: JoinSecret,
+    /// Replaces the page cache's share of the memory budget.
+    pub page_cache_bytes: Option<u64>,
+}
+
+/// Registers the node's RPC routes and starts to serve HTTP. Requires a multi-threaded runtime.
+pub async fn start_query_node(
+    context: NodeContext,
+    config: QueryConfig,
+    router: &mut Router,
+) -> Result<()> {
+    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } = context;
+    let QueryConfig { http_listener, public_url, join_secret, page_cache_bytes } = config;
+    let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
+
+    let mut registry = Registry::default();
+    let http_metrics = HttpMetrics::register(&mut registry);
+    let cache_bytes = page_cache_bytes.unwrap_or(memory_budget_bytes / PAGE_CACHE_BUDGET_DIVISOR);
+    let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
+    let pool_bytes = memory_budget_bytes / CONNECTION_POOL_BUDGET_DIVISOR;
+    let engine_config = EngineConfig::new(data_directory.join("tmp"), pool_bytes);
+    let authenticator = Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
+
+    let hrana_config = HranaConfig {
+        engine: SqliteEngine::new(client.clone(), engine_config)?,
+        authenticator: authenticator.clone(),
+        cluster: cluster.clone(),
+        address,
+        join_secret,
+    };
+    let readiness = Readiness::start(cluster.clone());
+    let state =
+        RestState { environment, cluster, client, authenticator, public_url, registry, readiness };
+    let routes = rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
+    tokio::spawn(server::serve_http(http_listener, routes, http_metrics));
+    Ok(())
+}
+
+/// Returns `url` without a trailing slash.
+fn normalize_public_url(url: &str) -> Result<String> {
+    let is_valid = url.parse().is_ok_and(|uri: Uri| {
+        matches!(uri.scheme_str(), Some("http" | "https")) && !url.contains(['@', '?', '#'])
+    });
+    ensure!(
+        is_valid,
+        InvalidArgument,
+        "public_url={url:?} must have the form http[s]://HOST[:PORT][/PATH], without credentials"
+    );
+    Ok(url.trim_end_matches('/').to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn validate_public_url() {
+        assert_eq!(normalize_public_url("https://db.test/x/").unwrap(), "https://db.test/x");
+        for url in ["db.test:80", "ftp://db.test", "http://a:b@db.test", "http://db.test/?a", ""] {
+            assert!(normalize_public_url(url).is_err(), "url={url:?}");
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! The REST API. The catalog makes every decision about branches, scopes and revocation, so a
+//! handler only translates between JSON and one or two requests to it.
+
+mod branches;
+mod error;
+mod idempotency;
+mod operations;
+mod paging;
+mod request;
+mod tenants;
+mod time;
+mod tokens;
+mod usage;
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::Bytes,
+    http::{Method, StatusCode, Uri, header},
+    routing::get,
+};
+use pagefork_api::ErrorBody;
+use pagefork_auth::Authenticator;
+use pagefork_client::Client;
+use pagefork_membership::Cluster;
+use pagefork_platform::Environment;
+use prometheus_client::registry::Registry;
+use utoipa::{
+    OpenApi,
+    openapi::{
+        self, Content, Ref, ResponseBuilder,
+        path::{ParameterBuilder, ParameterIn},
+        security::{Http, HttpAuthScheme, SecurityScheme},
+    },
+};
+use utoipa_axum::{router::OpenApiRouter, routes};
+
+use self::error::RestError;
+use crate::readiness::Readiness;
+
+pub(crate) struct RestState {
+    pub environment: Environment,
+    pub cluster: Cluster,
+    pub client: Client,
+    pub authenticator: Authenticator,
+    /// Without a trailing slash.
+    pub public_url: Option<String>,
+    pub registry: Registry,
+    pub readiness: Readiness,
+}
+
+#[derive(OpenApi)]
+#[openapi(
+    info(title = "Pagefork", description = "Tenants, branches and tokens of a Pagefork cluster"),
+    components(schemas(ErrorBody)),
+    security(("bearer" = []))
+)]
+struct ApiDocument;
+
+pub(crate) fn create_router(state: Arc<RestState>) -> Router {
+    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+        .routes(routes!(tenants::create_tenant, tenants::list_tenants))
+        .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
+        .routes(routes!(tenants::undelete_tenant))
+        .routes(routes!(usage::get_usage))
+        .routes(routes!(tokens::create_token))
+        .routes(routes!(tokens::revoke_token))
+        .routes(routes!(branches::create_branch, branches::list_branches))
+        .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
+        .routes(routes!(branches::reset_branch))
+        .routes(routes!(branches::undelete_branch))
+        .routes(routes!(branches::read_page))
+        .routes(routes!(operations::get_cluster_status))
+        .routes(routes!(operations::get_metrics))
+        .routes(routes!(operations::check_health))
+        .split_for_parts();
+    add_common_definitions(&mut document);
+    let document = Bytes::from(document.to_pretty_json().expect("the document is valid JSON"));
+    router
+        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
+        .method_not_allowed_fallback(reject_method)
+        .fallback(reject_path)
+        .with_state(state)
+}
+
+/// Adds what applies to every operation: authentication, errors and `Idempotency-Key`.
+fn add_common_definitions(document: &mut openapi::OpenApi) {
+    document.info.license = None;
+    let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("bearer", scheme);
+    let error_response = ResponseBuilder::new()
+        .description("An error")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("ErrorBody"))))
+        .build();
+    let idempotency_key = ParameterBuilder::new()
+        .name("Idempotency-Key")
+        .parameter_in(ParameterIn::Header)
+        .description(Some("A request repeated with this key within ten minutes is applied once."))
+        .schema(Some(<String as utoipa::PartialSchema>::schema()))
+        .build();
+    for path in document.paths.paths.values_mut() {
+        for operation in [&mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten() {
+            operation.parameters.get_or_insert_default().push(idempotency_key.clone().into());
+        }
+        let operations = [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete];
+        for operation in operations.into_iter().flatten() {
+            operation.responses.responses.insert("default".into(), error_response.clone().into());
+        }
+    }
+}
+
+async fn reject_method(method: Method, uri: Uri) -> RestError {
+    let message = format!("{} does not support {method}; see the Allow header", uri.path());
+    RestError::new(StatusCode::METHOD_NOT_ALLOWED, "method_not_allowed", message)
+}
+
+async fn reject_path(uri: Uri) -> RestError {
+    let message = format!(
+        "no route has the path {:.500}; /openapi.json lists the routes, and a '/' in a branch name \
+         must be written as %2F",
+        uri.path()
+    );
+    RestError::new(StatusCode::NOT_FOUND, "route_not_found", message)
+}

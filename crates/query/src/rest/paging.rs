@@ -1,0 +1,45 @@
+//! Keyset paging. A cursor is the name and ID of the last entry of a page, encoded so that it needs
+//! no escaping in a URL. Changes between pages never repeat or skip an entry that stays.
+
+use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
+use pagefork_api::{ListOptions, MAX_LIST_LIMIT};
+use pagefork_types::{Result, codec, ensure, error};
+
+pub(super) struct PageRequest {
+    pub after: Option<(String, u64)>,
+    limit: u32,
+}
+
+impl PageRequest {
+    pub fn parse(options: &ListOptions) -> Result<Self> {
+        let limit = options.limit.unwrap_or(MAX_LIST_LIMIT);
+        ensure!(
+            (1..=MAX_LIST_LIMIT).contains(&limit),
+            InvalidArgument,
+            "limit={limit} must be from 1 to {MAX_LIST_LIMIT}"
+        );
+        let decode_cursor = |cursor: &str| {
+            (URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| codec::decode(&bytes).ok()))
+                .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
+        };
+        let cursor = options.cursor.as_deref().filter(|cursor| !cursor.is_empty());
+        Ok(Self { after: cursor.map(decode_cursor).transpose()?, limit })
+    }
+
+    /// One more than a page holds, which shows whether another page follows.
+    pub fn get_fetch_limit(&self) -> u32 {
+        self.limit + 1
+    }
+
+    /// Cuts `entries` to one page, and returns the cursor of the next.
+    pub fn truncate_to_page<T>(
+        &self,
+        entries: &mut Vec<T>,
+        get_key: fn(&T) -> (&str, u64),
+    ) -> Option<String> {
+        let has_next_page = entries.len() > self.limit as usize;
+        entries.truncate(self.limit as usize);
+        let last_entry = entries.last().filter(|_| has_next_page)?;
+        Some(URL_SAFE_NO_PAD.encode(codec::encode(&get_key(last_entry))))
+    }
+}

@@ -1,0 +1,158 @@
+//! Parses a request. It is rejected without a valid token before anything else is read.
+
+use std::sync::Arc;
+
+use axum::{
+    body::{Body, Bytes},
+    extract::{FromRequest, FromRequestParts, Path, Request},
+    http::{HeaderMap, header, uri::Authority},
+};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use pagefork_auth::{Access, parse_bearer_token};
+use pagefork_hrana::format_branch_path;
+use pagefork_protocol::{
+    lookup::{GetBranch, GetTenant, SegmentInfo},
+    record::{Record, RecordOutcome},
+    tenant::{BranchInfo, TenantInfo},
+};
+use pagefork_types::{Result, ensure, error, validate_branch_name};
+use serde::{Deserialize, de::DeserializeOwned};
+
+use super::{RestState, error::RestError, idempotency};
+
+const MAX_BODY_BYTES: usize = 64 * 1024;
+
+/// The query string or body of a route that takes none.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct NoFields {}
+
+pub(super) struct RestRequest<P = (), B = NoFields, Q = NoFields> {
+    pub context: RequestContext,
+    pub path: P,
+    pub body: B,
+    pub query: Q,
+}
+
+impl<P, B, Q> FromRequest<Arc<RestState>> for RestRequest<P, B, Q>
+where
+    P: DeserializeOwned + Send,
+    B: DeserializeOwned,
+    Q: DeserializeOwned + Send,
+{
+    type Rejection = RestError;
+
+    async fn from_request(request: Request, state: &Arc<RestState>) -> Result<Self, RestError> {
+        let (mut parts, body) = request.into_parts();
+        let headers = std::mem::take(&mut parts.headers);
+        let context = RequestContext { state: state.clone(), headers };
+        state.authenticator.check_token(context.get_token())?;
+        context.get_host()?;
+        let Path(path) = Path::from_request_parts(&mut parts, state)
+            .await
+            .map_err(|rejection| error!(InvalidArgument, "{}", rejection.body_text()))?;
+        let query = parse_query(parts.uri.query().unwrap_or_default())?;
+        let body = parse_body(&read_body(&context.headers, body).await?)?;
+        Ok(Self { context, path, body, query })
+    }
+}
+
+fn parse_query<Q: DeserializeOwned>(query: &str) -> Result<Q> {
+    let pairs = form_urlencoded::parse(query.as_bytes());
+    serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs))
+        .map_err(|cause| error!(InvalidArgument, "invalid query string: {cause}"))
+}
+
+async fn read_body(headers: &HeaderMap, body: Body) -> Result<Bytes> {
+    let create_limit_error = || error!(TooLarge, "the request body exceeds {MAX_BODY_BYTES} bytes");
+    let declared_length: Option<u64> =
+        headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
+    if declared_length > Some(MAX_BODY_BYTES as u64) {
+        return Err(create_limit_error());
+    }
+    match Limited::new(body, MAX_BODY_BYTES).collect().await {
+        Ok(body) => Ok(body.to_bytes()),
+        Err(cause) if cause.is::<LengthLimitError>() => Err(create_limit_error()),
+        Err(cause) => Err(error!(InvalidArgument, "cannot read the request body: {cause}")),
+    }
+}
+
+/// Reads any `Content-Type` as JSON, and an empty body as `{}`.
+fn parse_body<B: DeserializeOwned>(body: &[u8]) -> Result<B> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let body = if body.trim_ascii().is_empty() { b"{}" } else { body };
+    // serde would accept an array of the fields' values too.
+    let is_object = body.trim_ascii_start().starts_with(b"{");
+    ensure!(is_object, InvalidArgument, "the request body must be a JSON object");
+    serde_json::from_slice(body).map_err(|cause| {
+        // Tracking the field's path allocates, so only a second pass after an error does it.
+        let deserializer = &mut serde_json::Deserializer::from_slice(body);
+        let tracked_error = serde_path_to_error::deserialize::<_, B>(deserializer).err();
+        let cause = tracked_error.map_or_else(|| cause.to_string(), |cause| cause.to_string());
+        error!(InvalidArgument, "invalid request body: {cause}")
+    })
+}
+
+pub(super) struct RequestContext {
+    pub state: Arc<RestState>,
+    pub headers: HeaderMap,
+}
+
+impl RequestContext {
+    fn get_token(&self) -> Option<&str> {
+        parse_bearer_token(self.headers.get(header::AUTHORIZATION)?.as_bytes())
+    }
+
+    fn get_host(&self) -> Result<&str> {
+        (self.headers.get(header::HOST).and_then(|host| host.to_str().ok()))
+            .filter(|host| !host.contains('@') && Authority::try_from(*host).is_ok())
+            .ok_or_else(|| error!(InvalidArgument, "the Host header must be HOST or HOST:PORT"))
+    }
+
+    pub fn format_branch_url(&self, tenant: &str, branch: &str) -> String {
+        let path = format_branch_path(tenant, branch);
+        match &self.state.public_url {
+            Some(public_url) => [public_url.as_str(), &path].concat(),
+            None => {
+                let host = self.get_host().expect("RestRequest validates the Host header");
+                ["http://", host, &path].concat()
+            }
+        }
+    }
+
+    pub fn require_admin(&self, tenant: Option<&str>) -> Result<()> {
+        self.state.authenticator.authenticate_admin(self.get_token(), tenant)
+    }
+
+    /// See [`pagefork_auth::Authenticator::run_with_access`].
+    pub async fn run_with_access<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: &str,
+        operation: impl Fn(Access) -> F,
+    ) -> Result<T> {
+        self.state.authenticator.run_with_access(self.get_token(), tenant, operation).await
+    }
+
+    /// Appends `record` to the tenant's log, under the request's `Idempotency-Key`.
+    pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
+        let key = idempotency::create_record_key(&self.headers, &record)?;
+        self.run_with_access(tenant, |access| {
+            self.state.client.append_record(access.tenant_id, access.principal, record.clone(), key)
+        })
+        .await
+    }
+
+    /// Fails unless `access` is that of the admin token or of a tenant token that is not revoked.
+    pub async fn fetch_tenant(&self, access: Access) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
+        let Access { tenant_id, principal, .. } = access;
+        let request = GetTenant { tenant_id, principal };
+        self.state.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+    }
+
+    pub async fn fetch_branch(&self, access: Access, name: &str) -> Result<BranchInfo> {
+        validate_branch_name(name)?;
+        let Access { tenant_id, principal, .. } = access;
+        let request = GetBranch { tenant_id, principal, name: name.to_owned() };
+        self.state.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+    }
+}

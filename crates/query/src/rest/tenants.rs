@@ -1,0 +1,153 @@
+use axum::{Json, http::StatusCode};
+use pagefork_api::{
+    CreateTenantRequest, CreatedTenant, DeleteOptions, Engine, ListOptions, Tenant, TenantList,
+    TenantSummary, UndeleteTenantRequest, UpdateTenantRequest,
+};
+use pagefork_auth::Access;
+use pagefork_protocol::{
+    directory::{CreateTenant, DeleteTenant, DirectoryEntry, ListTenants, RestoreTenant},
+    record::{Record, RecordOutcome},
+    tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
+};
+use pagefork_types::{MAIN_BRANCH, Result, TenantId, error, validate_tenant_name};
+
+use super::{
+    error::{RestResult, create_outcome_error},
+    idempotency::create_request_key,
+    paging::PageRequest,
+    request::{NoFields, RequestContext, RestRequest},
+    time::convert_to_api_time,
+    tokens::create_initial_token,
+};
+
+/// Create a tenant with a protected, empty branch `main` (admin)
+#[utoipa::path(post, path = "/v1/tenants", request_body = CreateTenantRequest,
+    responses((status = 201, description = "The tenant and its token", body = CreatedTenant)))]
+pub(super) async fn create_tenant(
+    RestRequest { context, body, .. }: RestRequest<(), CreateTenantRequest>,
+) -> RestResult<(StatusCode, Json<CreatedTenant>)> {
+    context.require_admin(None)?;
+    let CreateTenantRequest { name, engine, retention_seconds, default_ttl_seconds } = body;
+    validate_tenant_name(&name)?;
+    let engine = match engine.unwrap_or_default() {
+        Engine::Sqlite => tenant::Engine::Sqlite,
+    };
+    let retention_seconds = retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
+    let settings = TenantSettings { retention_seconds, default_ttl_seconds };
+    let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
+    let request = CreateTenant { request_key, name, engine, settings };
+    let entry = context.state.cluster.submit_to_controller(&request).await?;
+    let (token_id, token) = create_initial_token(&context, &entry);
+    let tenant = describe_changed_tenant(&context, entry).await?;
+    Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, token, token_id })))
+}
+
+/// List live or restorable tenants (admin)
+#[utoipa::path(get, path = "/v1/tenants", params(ListOptions),
+    responses((status = 200, description = "One page", body = TenantList)))]
+pub(super) async fn list_tenants(
+    RestRequest { context, query, .. }: RestRequest<(), NoFields, ListOptions>,
+) -> RestResult<Json<TenantList>> {
+    context.require_admin(None)?;
+    let page = PageRequest::parse(&query)?;
+    let after = page.after.clone().map(|(name, id)| (name, TenantId(id)));
+    let request = ListTenants { deleted: query.deleted, after, limit: page.get_fetch_limit() };
+    let mut entries = context.state.cluster.query_controller(&request).await?;
+    let next_cursor = page.truncate_to_page(&mut entries, |entry| (&entry.name, entry.id.0));
+    let tenants = entries.into_iter().map(|entry| TenantSummary {
+        id: entry.id.0,
+        name: entry.name,
+        engine: convert_engine(entry.engine),
+        created_at: convert_to_api_time(entry.created_at),
+        restorable_until: entry.restorable_until.map(convert_to_api_time),
+    });
+    Ok(Json(TenantList { tenants: tenants.collect(), next_cursor }))
+}
+
+/// Get a tenant (admin)
+#[utoipa::path(get, path = "/v1/tenants/{tenant}", params(("tenant" = String, Path)),
+    responses((status = 200, description = "The tenant", body = Tenant)))]
+pub(super) async fn get_tenant(
+    RestRequest { context, path: name, .. }: RestRequest<String>,
+) -> RestResult<Json<Tenant>> {
+    context.require_admin(Some(&name))?;
+    let (info, _) = context.run_with_access(&name, |access| context.fetch_tenant(access)).await?;
+    Ok(Json(describe_tenant(&context, name, info)))
+}
+
+/// Change a tenant's settings (admin)
+#[utoipa::path(patch, path = "/v1/tenants/{tenant}", params(("tenant" = String, Path)),
+    request_body = UpdateTenantRequest,
+    responses((status = 200, description = "The tenant", body = Tenant)))]
+pub(super) async fn update_tenant(
+    RestRequest { context, path: name, body, .. }: RestRequest<String, UpdateTenantRequest>,
+) -> RestResult<Json<Tenant>> {
+    context.require_admin(Some(&name))?;
+    let UpdateTenantRequest { retention_seconds, default_ttl_seconds } = body;
+    let update = TenantSettingsUpdate { retention_seconds, default_ttl_seconds };
+    match context.append_record(&name, Record::UpdateTenant(update)).await? {
+        RecordOutcome::Tenant(info) => Ok(Json(describe_tenant(&context, name, *info))),
+        outcome => Err(create_outcome_error(&outcome).into()),
+    }
+}
+
+/// Delete a tenant (admin)
+///
+/// Its name is free at once. It stays restorable for its `retention_seconds`.
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}",
+    params(("tenant" = String, Path), DeleteOptions),
+    responses((status = 204, description = "Deleted")))]
+pub(super) async fn delete_tenant(
+    RestRequest { context, path: name, query, .. }: RestRequest<String, NoFields, DeleteOptions>,
+) -> RestResult<StatusCode> {
+    context.require_admin(Some(&name))?;
+    validate_tenant_name(&name)?;
+    let request_key = create_request_key(&context, &("delete", &name, query.purge))?;
+    let request = DeleteTenant { request_key, name, purge: query.purge };
+    context.state.cluster.submit_to_controller(&request).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Restore a deleted tenant with its branches and tokens (admin)
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/undelete", params(("tenant" = String, Path)),
+    request_body = Option<UndeleteTenantRequest>,
+    responses((status = 200, description = "The tenant", body = Tenant)))]
+pub(super) async fn undelete_tenant(
+    RestRequest { context, path: name, body, .. }: RestRequest<String, UndeleteTenantRequest>,
+) -> RestResult<Json<Tenant>> {
+    context.require_admin(Some(&name))?;
+    validate_tenant_name(&name)?;
+    let request_key = create_request_key(&context, &("undelete", &name, body.id))?;
+    let request = RestoreTenant { request_key, name, tenant_id: body.id.map(TenantId) };
+    let entry = context.state.cluster.submit_to_controller(&request).await?;
+    Ok(Json(describe_changed_tenant(&context, entry).await?))
+}
+
+/// Fails only with `OutcomeUnknown`, because any other error would state that nothing was applied.
+async fn describe_changed_tenant(context: &RequestContext, entry: DirectoryEntry) -> Result<Tenant> {
+    let access = Access { tenant_id: entry.id, principal: Principal::Admin, expires_at: None };
+    let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
+        error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")
+    })?;
+    Ok(describe_tenant(context, entry.name, info))
+}
+
+fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
+    Tenant {
+        id: info.id.0,
+        url: context.format_branch_url(&name, MAIN_BRANCH),
+        name,
+        engine: convert_engine(info.engine),
+        page_size: info.layout.page_size,
+        retention_seconds: info.settings.retention_seconds,
+        default_ttl_seconds: info.settings.default_ttl_seconds,
+        last_lsn: info.last_lsn.0,
+        created_at: convert_to_api_time(info.created_at),
+    }
+}
+
+fn convert_engine(engine: tenant::Engine) -> Engine {
+    match engine {
+        tenant::Engine::Sqlite => Engine::Sqlite,
+    }
+}

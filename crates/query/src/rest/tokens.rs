@@ -1,0 +1,126 @@
+//! Tokens are signed, not stored: only a revocation is a log record.
+//!
+//! A token's public ID is the hexadecimal form of its `TokenId` and a 32-bit checksum that includes
+//! the tenant ID. Without it, revoking a mistyped ID would report success and leave the token valid.
+
+use std::time::Duration;
+
+use axum::{Json, http::StatusCode};
+use pagefork_api::{CreateTokenRequest, Token, TokenAccess};
+use pagefork_auth::{Access, TenantGrant};
+use pagefork_protocol::{directory::DirectoryEntry, record::Record, tenant::TokenScope};
+use pagefork_types::{Result, TenantId, TokenId, ensure};
+
+use super::{
+    error::{RestError, RestResult},
+    idempotency::{compute_hash, create_request_key},
+    request::{RequestContext, RestRequest},
+    time::convert_to_api_time,
+};
+
+const MAX_TTL_SECONDS: u64 = 100 * 365 * 24 * 60 * 60;
+
+/// Create a token
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(("tenant" = String, Path)),
+    request_body = CreateTokenRequest,
+    responses((status = 201, description = "The token", body = Token)))]
+pub(super) async fn create_token(
+    RestRequest { context, path: tenant, body, .. }: RestRequest<String, CreateTokenRequest>,
+) -> RestResult<(StatusCode, Json<Token>)> {
+    validate_request(&body)?;
+    let (access, scope) =
+        context.run_with_access(&tenant, |access| resolve_scope(&context, access, &body)).await?;
+    let Access { tenant_id, principal, expires_at: creator_expires_at } = access;
+    let request_key = create_request_key(&context, &(tenant_id, principal, scope, body.ttl_seconds))?;
+    let token_id = TokenId(request_key as u64);
+
+    let now = context.state.environment.clock.get_time();
+    let expires_at = body.ttl_seconds.map(|ttl_seconds| now + Duration::from_secs(ttl_seconds));
+    let expires_at = expires_at.into_iter().chain(creator_expires_at).min();
+    let grant = TenantGrant { tenant_id, tenant_name: tenant, token_id, scope };
+    let (token, expires_at) =
+        context.state.authenticator.get_signer().create_tenant_token(grant, expires_at);
+    let token = Token {
+        id: format_token_id(tenant_id, token_id),
+        token,
+        access: body.access,
+        branch: body.branch,
+        expires_at: expires_at.map(convert_to_api_time),
+    };
+    Ok((StatusCode::CREATED, Json(token)))
+}
+
+fn validate_request(request: &CreateTokenRequest) -> Result<()> {
+    if let Some(ttl_seconds) = request.ttl_seconds {
+        ensure!(
+            (1..=MAX_TTL_SECONDS).contains(&ttl_seconds),
+            InvalidArgument,
+            "ttl_seconds={ttl_seconds} must be from 1 to {MAX_TTL_SECONDS}"
+        );
+    }
+    ensure!(
+        request.access != TokenAccess::Tenant || request.branch.is_none(),
+        InvalidArgument,
+        "access=tenant covers every branch, so branch must be absent"
+    );
+    Ok(())
+}
+
+/// Fails unless `access` may manage tokens.
+async fn resolve_scope(
+    context: &RequestContext,
+    access: Access,
+    request: &CreateTokenRequest,
+) -> Result<(Access, TokenScope)> {
+    context.fetch_tenant(access).await?;
+    let branch_id = match &request.branch {
+        Some(name) => Some(context.fetch_branch(access, name).await?.id),
+        None => None,
+    };
+    let scope = match request.access {
+        TokenAccess::Read => TokenScope::Read(branch_id),
+        TokenAccess::Write => TokenScope::Write(branch_id),
+        TokenAccess::Fork => TokenScope::Fork(branch_id),
+        TokenAccess::Tenant => TokenScope::Tenant,
+    };
+    Ok((access, scope))
+}
+
+/// Returns the public ID and the token of a new tenant. Both depend only on `entry`, so a repeated
+/// request gets the same ones.
+pub(super) fn create_initial_token(
+    context: &RequestContext,
+    entry: &DirectoryEntry,
+) -> (String, String) {
+    let (tenant_id, tenant_name) = (entry.id, entry.name.clone());
+    let token_id = TokenId(compute_hash(&tenant_id) as u64);
+    let grant = TenantGrant { tenant_id, tenant_name, token_id, scope: TokenScope::Tenant };
+    let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
+    (format_token_id(tenant_id, token_id), token)
+}
+
+/// Revoke a token
+#[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens/{id}",
+    params(("tenant" = String, Path), ("id" = String, Path)),
+    responses((status = 204, description = "Revoked")))]
+pub(super) async fn revoke_token(
+    RestRequest { context, path: (tenant, public_id), .. }: RestRequest<(String, String)>,
+) -> RestResult<StatusCode> {
+    let (info, _) = context.run_with_access(&tenant, |access| context.fetch_tenant(access)).await?;
+    let token_id = parse_token_id(info.id, &public_id).ok_or_else(|| {
+        // The message omits the ID, in case the caller passed the token itself.
+        let message = format!("tenant {tenant:?} has no token with this id");
+        RestError::new(StatusCode::NOT_FOUND, "token_not_found", message)
+    })?;
+    context.append_record(&tenant, Record::RevokeToken { token_id }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
+    format!("{:016x}{:08x}", token_id.0, compute_hash(&(tenant_id, token_id)) as u32)
+}
+
+fn parse_token_id(tenant_id: TenantId, public_id: &str) -> Option<TokenId> {
+    let token_id = TokenId(u64::from_str_radix(public_id.get(..16)?, 16).ok()?);
+    format_token_id(tenant_id, token_id).eq_ignore_ascii_case(public_id).then_some(token_id)
+}
