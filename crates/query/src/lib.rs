@@ -42,7 +42,8 @@ pub async fn start_query_node(
     config: QueryConfig,
     router: &mut Router,
 ) -> Result<()> {
-    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } = context;
+    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } =
+        context;
     let QueryConfig { http_listener, public_url, join_secret, page_cache_bytes } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
@@ -52,7 +53,8 @@ pub async fn start_query_node(
     let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
     let pool_bytes = memory_budget_bytes / CONNECTION_POOL_BUDGET_DIVISOR;
     let engine_config = EngineConfig::new(data_directory.join("tmp"), pool_bytes);
-    let authenticator = Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
+    let authenticator =
+        Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
 
     let hrana_config = HranaConfig {
         engine: SqliteEngine::new(client.clone(), engine_config)?,
@@ -64,7 +66,8 @@ pub async fn start_query_node(
     let readiness = Readiness::start(cluster.clone());
     let state =
         RestState { environment, cluster, client, authenticator, public_url, registry, readiness };
-    let routes = rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
+    let routes =
+        rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
     tokio::spawn(server::serve_http(http_listener, routes, http_metrics));
     Ok(())
 }

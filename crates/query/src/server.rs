@@ -52,7 +52,11 @@ impl HttpMetrics {
     }
 }
 
-pub(crate) async fn serve_http(mut listener: TcpListener, router: Router, metrics: Arc<HttpMetrics>) {
+pub(crate) async fn serve_http(
+    mut listener: TcpListener,
+    router: Router,
+    metrics: Arc<HttpMetrics>,
+) {
     // Builds each handler's service once instead of once per request.
     let router = router.with_state(());
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));

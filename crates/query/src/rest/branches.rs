@@ -79,7 +79,10 @@ async fn fetch_branches(
         let after = after.map(|(name, _)| name);
         let request = ListBranches { tenant_id, principal, after, limit };
         let branches = cluster.query_partition(partition_id, &request).await?;
-        return Ok(branches.into_iter().map(|info| describe_branch(context, tenant, info)).collect());
+        return Ok(branches
+            .into_iter()
+            .map(|info| describe_branch(context, tenant, info))
+            .collect());
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
@@ -101,7 +104,8 @@ async fn fetch_branches(
 pub(super) async fn get_branch(
     RestRequest { context, path: (tenant, name), .. }: RestRequest<BranchPath>,
 ) -> RestResult<Json<Branch>> {
-    let info = context.run_with_access(&tenant, |access| context.fetch_branch(access, &name)).await?;
+    let info =
+        context.run_with_access(&tenant, |access| context.fetch_branch(access, &name)).await?;
     Ok(Json(describe_branch(&context, &tenant, info)))
 }
 
@@ -188,7 +192,10 @@ pub(super) async fn read_page(
     let page_number =
         page_number.parse().ok().filter(|&number| number < PageNumber::MAX).ok_or_else(|| {
             let max_page_number = PageNumber::MAX - 1;
-            error!(InvalidArgument, "page_number={page_number:.30} must be from 0 to {max_page_number}")
+            error!(
+                InvalidArgument,
+                "page_number={page_number:.30} must be from 0 to {max_page_number}"
+            )
         })?;
     let client = &context.state.client;
     let open_snapshot = |Access { tenant_id, principal, .. }| {
@@ -210,7 +217,9 @@ fn parse_position(lsn: Option<u64>, timestamp: Option<jiff::Timestamp>) -> Resul
         (None, None) => Ok(Position::Head),
         (Some(lsn), None) => Ok(Position::Lsn(Lsn(lsn))),
         (None, Some(time)) => Ok(Position::Timestamp(convert_from_api_time(time))),
-        (Some(_), Some(_)) => Err(error!(InvalidArgument, "give either lsn or timestamp, not both")),
+        (Some(_), Some(_)) => {
+            Err(error!(InvalidArgument, "give either lsn or timestamp, not both"))
+        }
     }
 }
 

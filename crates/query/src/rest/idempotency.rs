@@ -40,7 +40,10 @@ pub(super) fn create_record_key(
 }
 
 /// Returns a hash of the header and `request`, or a random number if there is no header.
-pub(super) fn create_request_key(context: &RequestContext, request: &impl Serialize) -> Result<u128> {
+pub(super) fn create_request_key(
+    context: &RequestContext,
+    request: &impl Serialize,
+) -> Result<u128> {
     let generate_half = || u128::from(context.state.environment.random.generate_u64());
     Ok(match get_key(&context.headers)? {
         Some(key) => compute_hash(&(key, request)),

@@ -32,7 +32,8 @@ pub(super) async fn create_tenant(
     let engine = match engine.unwrap_or_default() {
         Engine::Sqlite => tenant::Engine::Sqlite,
     };
-    let retention_seconds = retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
+    let retention_seconds =
+        retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
     let settings = TenantSettings { retention_seconds, default_ttl_seconds };
     let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
     let request = CreateTenant { request_key, name, engine, settings };
@@ -124,7 +125,10 @@ pub(super) async fn undelete_tenant(
 }
 
 /// Fails only with `OutcomeUnknown`, because any other error would state that nothing was applied.
-async fn describe_changed_tenant(context: &RequestContext, entry: DirectoryEntry) -> Result<Tenant> {
+async fn describe_changed_tenant(
+    context: &RequestContext,
+    entry: DirectoryEntry,
+) -> Result<Tenant> {
     let access = Access { tenant_id: entry.id, principal: Principal::Admin, expires_at: None };
     let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
         error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")

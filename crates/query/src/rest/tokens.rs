@@ -31,7 +31,8 @@ pub(super) async fn create_token(
     let (access, scope) =
         context.run_with_access(&tenant, |access| resolve_scope(&context, access, &body)).await?;
     let Access { tenant_id, principal, expires_at: creator_expires_at } = access;
-    let request_key = create_request_key(&context, &(tenant_id, principal, scope, body.ttl_seconds))?;
+    let request_key =
+        create_request_key(&context, &(tenant_id, principal, scope, body.ttl_seconds))?;
     let token_id = TokenId(request_key as u64);
 
     let now = context.state.environment.clock.get_time();

@@ -48,7 +48,8 @@ async fn sum_physical_bytes(
     }
     let responses = segments_by_node.into_iter().map(|(node_id, segments)| async move {
         let request = GetSegmentStatus { segments, request_flush: false };
-        let response = tokio::time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));
+        let response =
+            tokio::time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));
         let statuses = response.await.ok()?.ok()?.statuses;
         Some(request.segments.into_iter().zip(statuses))
     });

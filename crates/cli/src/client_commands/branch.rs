@@ -1,0 +1,176 @@
+use anyhow::Result;
+use clap::{ArgGroup, Args, Subcommand};
+use pagefork_sdk::{
+    ApiClient, CreateBranchRequest, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
+};
+use serde_json::json;
+
+use super::{
+    branch_tree::print_tree,
+    duration::{create_update, parse_seconds},
+    output::Output,
+};
+
+pub const EXAMPLES: &str = "\
+Examples:
+  pagefork branch create acme feature/login --ttl 2h
+  pagefork branch create acme before-outage --timestamp 2027-01-06T08:00:00Z
+  pagefork branch tree acme
+  pagefork branch reset acme staging --source main
+  pagefork branch undelete acme staging --new-name staging-before-reset";
+
+const BRANCH_FIELDS: &[&str] = &[
+    "name",
+    "parent",
+    "fork_lsn",
+    "head_lsn",
+    "logical_bytes",
+    "protected",
+    "created_at",
+    "expires_at",
+    "url",
+];
+const LIST_FIELDS: &[&str] =
+    &["name", "parent", "fork_lsn", "head_lsn", "logical_bytes", "protected", "expires_at"];
+const DELETED_LIST_FIELDS: &[&str] = &[
+    "name",
+    "timeline_id",
+    "head_lsn",
+    "deletion/replaced",
+    "deletion/deleted_at",
+    "deletion/restorable_until",
+];
+
+#[derive(Args)]
+pub struct PositionOptions {
+    /// Use this position of the history instead of the head.
+    #[arg(long)]
+    lsn: Option<u64>,
+    /// Use the position at this RFC 3339 time, such as 2027-01-06T08:00:00Z.
+    #[arg(long, conflicts_with = "lsn")]
+    timestamp: Option<jiff::Timestamp>,
+}
+
+#[derive(Subcommand)]
+pub enum BranchCommand {
+    /// Fork a branch, without copying data.
+    Create {
+        tenant: String,
+        /// Any Git branch name [default: a generated name].
+        branch: Option<String>,
+        /// The branch to fork.
+        #[arg(long, default_value = "main")]
+        parent: String,
+        #[command(flatten)]
+        position: PositionOptions,
+        /// Delete the fork permanently after this time, such as 3600 or 1h.
+        #[arg(long, alias = "ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        ttl: Option<u64>,
+        /// If the branch exists with this parent, renew its TTL instead of failing.
+        #[arg(long)]
+        if_not_exists: bool,
+    },
+    /// List a tenant's branches.
+    List {
+        tenant: String,
+        /// List the deleted branches and replaced timelines that can be restored instead.
+        #[arg(long)]
+        deleted: bool,
+    },
+    /// Show a tenant's branches under their parents.
+    Tree { tenant: String },
+    /// Show a branch and its URL.
+    Show { tenant: String, branch: String },
+    /// Change a branch's TTL or protection.
+    #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
+    Update {
+        tenant: String,
+        branch: String,
+        /// Delete the branch permanently this long from now, such as 3600 or 1h.
+        #[arg(long, alias = "ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        #[arg(group = "changes")]
+        ttl: Option<u64>,
+        /// Remove the TTL.
+        #[arg(long, group = "changes", conflicts_with = "ttl")]
+        no_ttl: bool,
+        /// Protect the branch from deletion and reset, which also removes its TTL.
+        #[arg(long, group = "changes", num_args = 0..=1, default_missing_value = "true")]
+        protected: Option<bool>,
+    },
+    /// Replace a branch's data, and keep its name, URL and tokens. `undelete` restores the old data.
+    Reset {
+        tenant: String,
+        branch: String,
+        /// The branch to take the data from [default with --lsn or --timestamp: BRANCH itself].
+        #[arg(long, required_unless_present_any = ["lsn", "timestamp"])]
+        source: Option<String>,
+        #[command(flatten)]
+        position: PositionOptions,
+    },
+    /// Delete a branch. Unless it has a TTL, it can be restored for the retention period.
+    Delete {
+        tenant: String,
+        branch: String,
+        /// Delete it permanently.
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Restore a deleted branch, or the data that a reset replaced.
+    Undelete {
+        tenant: String,
+        branch: String,
+        /// Restore it under this name. Required while BRANCH exists, as after a reset.
+        #[arg(long)]
+        new_name: Option<String>,
+        /// An ID from `branch list --deleted` [default: the last deleted with this name].
+        #[arg(long)]
+        timeline_id: Option<u64>,
+    },
+}
+
+impl BranchCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let branch = match self {
+            Self::Create { tenant, branch, parent, position, ttl, if_not_exists } => {
+                let request = CreateBranchRequest {
+                    name: branch,
+                    parent: Some(parent),
+                    lsn: position.lsn,
+                    timestamp: position.timestamp,
+                    ttl_seconds: ttl,
+                    if_not_exists,
+                };
+                client.create_branch(&tenant, &request).await?
+            }
+            Self::List { tenant, deleted } => {
+                let fields = if deleted { DELETED_LIST_FIELDS } else { LIST_FIELDS };
+                let branches = client.list_all_branches(&tenant, deleted).await?;
+                return Ok(output.print_list(&branches, fields)?);
+            }
+            Self::Tree { tenant } => {
+                return Ok(print_tree(&client.list_all_branches(&tenant, false).await?, output)?);
+            }
+            Self::Show { tenant, branch } => client.get_branch(&tenant, &branch).await?,
+            Self::Update { tenant, branch, ttl, no_ttl, protected } => {
+                let request = UpdateBranchRequest { ttl_seconds: create_update(ttl, no_ttl), protected };
+                client.update_branch(&tenant, &branch, &request).await?
+            }
+            Self::Reset { tenant, branch, source, position: PositionOptions { lsn, timestamp } } => {
+                let source = source.unwrap_or_else(|| branch.clone());
+                let request = ResetBranchRequest { source, lsn, timestamp };
+                client.reset_branch(&tenant, &branch, &request).await?
+            }
+            Self::Delete { tenant, branch, purge } => {
+                client.delete_branch(&tenant, &branch, purge).await?;
+                let message = format!("Deleted branch {branch}.");
+                let result = json!({ "name": branch, "deleted": true });
+                return Ok(output.print_message(&result, &message)?);
+            }
+            Self::Undelete { tenant, branch, new_name, timeline_id } => {
+                let request = UndeleteBranchRequest { timeline_id, new_name };
+                client.undelete_branch(&tenant, &branch, &request).await?
+            }
+        };
+        Ok(output.print_object(&branch, BRANCH_FIELDS)?)
+    }
+}

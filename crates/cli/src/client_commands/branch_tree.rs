@@ -1,0 +1,83 @@
+//! `branch tree`. A branch's `parent` is a name as of its fork or last reset, so it can name a deleted
+//! branch or a newer one with the same name, and resets can form a cycle. Each branch appears once.
+
+use std::{
+    collections::{HashMap, HashSet},
+    io::{self, Write},
+};
+
+use pagefork_sdk::Branch;
+use serde::Serialize;
+
+use super::output::{Output, escape_text};
+
+#[derive(Serialize)]
+struct TreeEntry<'a> {
+    #[serde(flatten)]
+    branch: &'a Branch,
+    depth: usize,
+    #[serde(skip)]
+    is_last_child: bool,
+}
+
+/// The JSON form is a list in the printed order, because parsers limit how deeply objects nest.
+pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
+    let entries = order_depth_first(branches);
+    if output.is_json {
+        return output.print_json(&entries);
+    }
+    let mut indentation = Vec::new();
+    for TreeEntry { branch, depth, is_last_child } in entries {
+        indentation.truncate(depth.saturating_sub(1));
+        let name = escape_text(&branch.name);
+        match (depth, &branch.parent) {
+            (0, None) => writeln!(output.writer, "{name}")?,
+            (0, Some(parent)) => {
+                writeln!(output.writer, "{name} (from a former {})", escape_text(parent))?;
+            }
+            _ => {
+                let (connector, child_indentation) =
+                    if is_last_child { ("└── ", "    ") } else { ("├── ", "│   ") };
+                writeln!(output.writer, "{}{connector}{name}", indentation.concat())?;
+                indentation.push(child_indentation);
+            }
+        }
+    }
+    Ok(())
+}
+
+fn order_depth_first(branches: &[Branch]) -> Vec<TreeEntry<'_>> {
+    let branches_by_name: HashMap<_, _> = branches.iter().map(|branch| (&branch.name, branch)).collect();
+    // IDs are log positions, so a parent's ID precedes the ID of every timeline forked from it.
+    let find_parent = |branch: &Branch| {
+        let parent = branches_by_name.get(branch.parent.as_ref()?)?;
+        (parent.id < branch.timeline_id).then_some(parent.id)
+    };
+    let mut children_by_parent = HashMap::<u64, Vec<&Branch>>::new();
+    for branch in branches {
+        if let Some(parent_id) = find_parent(branch) {
+            children_by_parent.entry(parent_id).or_default().push(branch);
+        }
+    }
+
+    // A branch with a parent becomes a root only if a cycle kept it from being visited.
+    let mut roots: Vec<_> = branches.iter().collect();
+    roots.sort_by_key(|branch| (find_parent(branch).is_some(), branch.id));
+    let mut visited_ids = HashSet::new();
+    let mut entries = Vec::with_capacity(branches.len());
+    for root in roots {
+        let root_entry = TreeEntry { branch: root, depth: 0, is_last_child: true };
+        let mut stack = Vec::from_iter(visited_ids.insert(root.id).then_some(root_entry));
+        while let Some(entry) = stack.pop() {
+            let children = children_by_parent.remove(&entry.branch.id).unwrap_or_default();
+            let children = children.into_iter().rev().filter(|child| visited_ids.insert(child.id));
+            stack.extend(children.enumerate().map(|(index, branch)| TreeEntry {
+                branch,
+                depth: entry.depth + 1,
+                is_last_child: index == 0,
+            }));
+            entries.push(entry);
+        }
+    }
+    entries
+}

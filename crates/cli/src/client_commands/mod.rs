@@ -1,0 +1,148 @@
+//! The commands that act on a running cluster through its public API.
+
+mod branch;
+mod branch_tree;
+mod duration;
+mod output;
+mod sql;
+mod sql_output;
+mod sql_splitter;
+mod tenant;
+mod token;
+
+use std::{io, process::ExitCode};
+
+use anyhow::{Result, anyhow, ensure};
+use clap::{Args, Subcommand};
+use pagefork_sdk::{ApiClient, ApiError};
+
+use self::{
+    branch::BranchCommand, output::Output, sql::SqlCommand, tenant::TenantCommand,
+    token::TokenCommand,
+};
+
+/// What a shell reports for a process that SIGPIPE ended.
+const CLOSED_PIPE_EXIT_CODE: u8 = 141;
+
+#[derive(Subcommand)]
+pub enum ClientCommand {
+    /// Create, inspect, delete and restore tenants.
+    #[command(after_help = tenant::EXAMPLES)]
+    Tenant {
+        #[command(subcommand)]
+        command: TenantCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Fork, inspect, reset, delete and restore branches.
+    #[command(after_help = branch::EXAMPLES)]
+    Branch {
+        #[command(subcommand)]
+        command: BranchCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Create and revoke a tenant's tokens.
+    #[command(after_help = token::EXAMPLES)]
+    Token {
+        #[command(subcommand)]
+        command: TokenCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Run SQL statements on a branch, up to the first that fails.
+    #[command(after_help = sql::EXAMPLES)]
+    Sql {
+        #[command(flatten)]
+        command: SqlCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+}
+
+#[derive(Args)]
+#[command(next_help_heading = "Client options")]
+pub struct ClientOptions {
+    /// The base URL of a query node.
+    #[arg(long, global = true, env = "PAGEFORK_URL", default_value = "http://127.0.0.1:7700")]
+    url: String,
+    /// The admin token or a tenant's token. Prefer the variable: other users can see arguments.
+    #[arg(long, global = true, env = "PAGEFORK_TOKEN", hide_env_values = true)]
+    token: Option<String>,
+    /// Print one JSON document instead of a table.
+    #[arg(long, global = true)]
+    json: bool,
+}
+
+impl ClientOptions {
+    /// Runs `command` with a client and standard output, and adds advice to its error.
+    pub async fn run_command(
+        self,
+        command: impl AsyncFnOnce(&ApiClient, &mut Output) -> Result<()>,
+    ) -> Result<ExitCode> {
+        let token = self.token.as_deref().unwrap_or_default().trim();
+        ensure!(
+            !token.is_empty(),
+            "no token is set. Set PAGEFORK_TOKEN to a tenant's token or to the admin token, which \
+             `pagefork up` writes to cluster.json in its data directory"
+        );
+        let client = ApiClient::new(self.url.trim(), token)?;
+        let mut output = Output::new(self.json);
+        let result = command(&client, &mut output).await;
+        let flush_result = io::Write::flush(&mut output.writer);
+        let Err(error) = result.and(flush_result.map_err(Into::into)) else {
+            return Ok(ExitCode::SUCCESS);
+        };
+        if error.downcast_ref().is_some_and(is_closed_pipe) {
+            return Ok(ExitCode::from(CLOSED_PIPE_EXIT_CODE));
+        }
+        match error.downcast_ref().and_then(get_advice) {
+            Some(advice) => Err(anyhow!("{error:#}\nhint: {advice}")),
+            None => Err(error),
+        }
+    }
+}
+
+impl ClientCommand {
+    pub async fn run(self) -> Result<ExitCode> {
+        match self {
+            Self::Tenant { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Branch { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Token { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Sql { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+        }
+    }
+}
+
+fn is_closed_pipe(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::BrokenPipe
+}
+
+fn get_advice(error: &ApiError) -> Option<&'static str> {
+    Some(match (error, error.get_code().unwrap_or_default()) {
+        (ApiError::Connect { .. }, _) => {
+            "start a cluster with `pagefork up`, or set PAGEFORK_URL to a running query node"
+        }
+        (ApiError::InvalidResponse(_), _) | (_, "route_not_found") => {
+            "check that PAGEFORK_URL is the base URL of a query node, and that no name is empty"
+        }
+        _ if error.may_be_applied() => "the request may have been applied; check before repeating it",
+        (_, "unauthenticated") => "set PAGEFORK_TOKEN to a current token of this cluster",
+        (_, "permission_denied") => "set PAGEFORK_TOKEN to a token with wider access",
+        (_, "tenant_not_found") => {
+            "`pagefork tenant list [--deleted]`, with the admin token, shows the tenants"
+        }
+        (_, "branch_not_found") => "`pagefork branch list TENANT [--deleted]` shows the branches",
+        (_, "protected") => "run `pagefork branch update TENANT BRANCH --protected false` first",
+        (_, "unavailable") => "try again; `pagefork cluster status` shows the nodes",
+        _ => return None,
+    })
+}

@@ -1,0 +1,155 @@
+//! `pagefork sql`: streams a script to one connection, and its results to standard output.
+
+use std::{
+    io::{self, IsTerminal},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use pagefork_sdk::{
+    ApiClient, ApiError, Batch, CursorEntry, SqlStream, StreamRequest, StreamResponse,
+};
+use tokio::io::{AsyncRead, AsyncReadExt};
+
+use super::{
+    output::Output,
+    sql_output::ResultPrinter,
+    sql_splitter::{ScriptStatement, StatementSplitter},
+};
+
+pub const EXAMPLES: &str = "\
+Outside BEGIN and COMMIT, each statement commits by itself.
+
+Examples:
+  pagefork sql acme main 'CREATE TABLE t (x); INSERT INTO t VALUES (1); SELECT * FROM t'
+  pagefork sql acme feature/login < migration.sql
+  pagefork sql acme main --lsn 42 --json 'SELECT count(*) FROM t'";
+
+const INPUT_CHUNK_BYTES: usize = 256 * 1024;
+const MAX_BATCH_STATEMENTS: usize = 1000;
+/// A statement may run for long without a row, so the user decides when to interrupt it.
+const STATEMENT_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
+const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Args)]
+pub struct SqlCommand {
+    tenant: String,
+    branch: String,
+    /// Statements separated by semicolons [default: standard input].
+    #[arg(allow_hyphen_values = true, value_parser = parse_sql_argument)]
+    sql: Option<String>,
+    /// Read the branch as of this position.
+    #[arg(long)]
+    lsn: Option<u64>,
+}
+
+/// A script may start with a `--` comment, but a mistyped option must not pass as one.
+fn parse_sql_argument(sql: &str) -> Result<String, &'static str> {
+    let is_option = sql.starts_with("--") && !sql.contains('\n');
+    if is_option { Err("unknown option") } else { Ok(sql.to_owned()) }
+}
+
+impl SqlCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let statement_client = client.with_timeout(STATEMENT_TIMEOUT);
+        let mut stream = match self.lsn {
+            Some(lsn) => statement_client.open_stream_at(&self.tenant, &self.branch, lsn),
+            None => statement_client.open_stream(&self.tenant, &self.branch),
+        };
+        let mut printer = ResultPrinter::new(output);
+        let result = match self.sql.filter(|sql| sql != "-") {
+            Some(sql) => run_script(sql.as_bytes(), &mut stream, &mut printer).await,
+            None => {
+                if io::stdin().is_terminal() {
+                    eprintln!("Enter statements that end with ';'. Press Ctrl-D to exit.");
+                }
+                run_script(tokio::io::stdin(), &mut stream, &mut printer).await
+            }
+        };
+        let print_result = printer.finish_output();
+
+        // Closing rolls back an open transaction, which would otherwise hold the branch's lock.
+        stream.set_client(&client.with_timeout(CLOSE_TIMEOUT));
+        match result {
+            Ok(()) => ensure!(
+                close_stream(&mut stream).await?,
+                "the input ended inside a transaction, which was rolled back; end it with COMMIT"
+            ),
+            Err(error) => {
+                let has_stream = stream.get_baton().is_some();
+                if has_stream && matches!(close_stream(&mut stream).await, Ok(false)) {
+                    return Err(error.context("the open transaction was rolled back"));
+                }
+                return Err(error);
+            }
+        }
+        Ok(print_result?)
+    }
+}
+
+/// Returns whether the connection was in autocommit mode.
+async fn close_stream(stream: &mut SqlStream) -> Result<bool> {
+    let response = stream.send_pipeline(&[StreamRequest::GetAutocommit, StreamRequest::Close]).await?;
+    let result = response.results.into_iter().next().transpose()?;
+    Ok(result == Some(StreamResponse::GetAutocommit(true)))
+}
+
+/// Runs the statements that are complete after each read, so that a pipe or terminal gets its
+/// results without waiting for more input.
+async fn run_script(
+    mut input: impl AsyncRead + Unpin,
+    stream: &mut SqlStream,
+    printer: &mut ResultPrinter<'_>,
+) -> Result<()> {
+    let (mut splitter, mut chunk) = (StatementSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
+    loop {
+        let length = input.read(&mut chunk).await.context("cannot read standard input")?;
+        splitter.add_input(&chunk[..length]);
+        let mut statements = std::iter::from_fn(|| splitter.take_statement().transpose());
+        loop {
+            let mut batch = Vec::new();
+            let split_result = (statements.by_ref().take(MAX_BATCH_STATEMENTS))
+                .try_for_each(|statement| statement.map(|statement| batch.push(statement)));
+            if batch.is_empty() {
+                split_result?;
+                break;
+            }
+            run_batch(batch, stream, printer).await?;
+            split_result?;
+        }
+        printer.flush_output()?;
+        if length == 0 {
+            return Ok(());
+        }
+    }
+}
+
+async fn run_batch(
+    statements: Vec<ScriptStatement>,
+    stream: &mut SqlStream,
+    printer: &mut ResultPrinter<'_>,
+) -> Result<()> {
+    let line_numbers: Vec<_> = statements.iter().map(|statement| statement.line_number).collect();
+    let batch = Batch::from_statements(statements.into_iter().map(|statement| statement.sql));
+    let mut cursor = stream.open_cursor(&batch).await?;
+    let (mut completed_count, mut failure) = (0, None);
+    while let Some(entry) = cursor.read_entry().await? {
+        match entry {
+            CursorEntry::StepBegin { columns, .. } => printer.begin_result(columns)?,
+            CursorEntry::Row(row) => printer.print_row(row)?,
+            CursorEntry::StepEnd { affected_row_count } => {
+                completed_count += 1;
+                printer.end_result(Some(affected_row_count))?;
+            }
+            CursorEntry::StepError { error, .. } => failure = Some(error),
+        }
+    }
+    match (failure, line_numbers.get(completed_count)) {
+        (None, None) => Ok(()),
+        (Some(error), Some(line_number)) => {
+            Err(ApiError::from(error)).context(format!("line {line_number}"))
+        }
+        _ => bail!("the server reported {completed_count} of {} statements", line_numbers.len()),
+    }
+}

@@ -1,0 +1,136 @@
+use anyhow::Result;
+use clap::{ArgGroup, Subcommand};
+use pagefork_sdk::{ApiClient, CreateTenantRequest, UndeleteTenantRequest, UpdateTenantRequest};
+use serde_json::json;
+
+use super::{
+    duration::{create_update, parse_seconds},
+    output::Output,
+};
+
+pub const EXAMPLES: &str = "\
+Every command but `usage` requires the admin token.
+
+Examples:
+  pagefork tenant create acme --retention 7d
+  pagefork tenant update acme --default-ttl 1h
+  pagefork tenant usage acme --json
+  pagefork tenant delete acme && pagefork tenant undelete acme";
+
+const TENANT_FIELDS: &[&str] =
+    &["name", "id", "engine", "retention_seconds", "default_ttl_seconds", "created_at", "url"];
+const USAGE_FIELDS: &[&str] = &[
+    "logical_bytes",
+    "physical_bytes",
+    "branch_count",
+    "fork_count",
+    "commit_count",
+    "written_bytes",
+];
+
+#[derive(Subcommand)]
+pub enum TenantCommand {
+    /// Create a tenant with an empty branch `main`, and print its token.
+    Create {
+        /// ASCII letters, digits, '-', '_' and '.'.
+        tenant: String,
+        /// The database engine.
+        #[arg(long, default_value = "sqlite", value_parser = parse_engine)]
+        engine: pagefork_sdk::Engine,
+        /// How long history and deleted branches are kept, such as 3600 or 7d [default: 3d].
+        #[arg(long, alias = "retention-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        retention: Option<u64>,
+        /// The TTL of a fork that does not state one.
+        #[arg(long, alias = "default-ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        default_ttl: Option<u64>,
+    },
+    /// List the tenants.
+    List {
+        /// List the deleted tenants that can be restored instead.
+        #[arg(long)]
+        deleted: bool,
+    },
+    /// Show a tenant's settings.
+    Show { tenant: String },
+    /// Change a tenant's settings.
+    #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
+    Update {
+        tenant: String,
+        /// How long history and deleted branches are kept, such as 3600 or 7d.
+        #[arg(long, alias = "retention-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        #[arg(group = "changes")]
+        retention: Option<u64>,
+        /// The TTL of a fork that does not state one.
+        #[arg(long, alias = "default-ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        #[arg(group = "changes")]
+        default_ttl: Option<u64>,
+        /// Remove the default TTL.
+        #[arg(long, group = "changes", conflicts_with = "default_ttl")]
+        no_default_ttl: bool,
+    },
+    /// Show a tenant's sizes and cumulative counters.
+    Usage { tenant: String },
+    /// Delete a tenant. It can be restored for its retention period.
+    Delete {
+        tenant: String,
+        /// Delete it permanently.
+        #[arg(long)]
+        purge: bool,
+    },
+    /// Restore a deleted tenant with its branches and tokens.
+    Undelete {
+        tenant: String,
+        /// An ID from `tenant list --deleted` [default: the last deleted with this name].
+        #[arg(long)]
+        id: Option<u64>,
+    },
+}
+
+fn parse_engine(name: &str) -> serde_json::Result<pagefork_sdk::Engine> {
+    serde_json::from_value(name.into())
+}
+
+impl TenantCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        match self {
+            Self::Create { tenant, engine, retention, default_ttl } => {
+                let request = CreateTenantRequest {
+                    name: tenant,
+                    engine: Some(engine),
+                    retention_seconds: retention,
+                    default_ttl_seconds: default_ttl,
+                };
+                let fields = [TENANT_FIELDS, &["token_id", "token"]].concat();
+                output.print_object(&client.create_tenant(&request).await?, &fields)?;
+            }
+            Self::List { deleted } => {
+                let time_field = if deleted { "restorable_until" } else { "created_at" };
+                let tenants = client.list_all_tenants(deleted).await?;
+                output.print_list(&tenants, &["name", "id", "engine", time_field])?;
+            }
+            Self::Show { tenant } => {
+                output.print_object(&client.get_tenant(&tenant).await?, TENANT_FIELDS)?;
+            }
+            Self::Update { tenant, retention, default_ttl, no_default_ttl } => {
+                let request = UpdateTenantRequest {
+                    retention_seconds: retention,
+                    default_ttl_seconds: create_update(default_ttl, no_default_ttl),
+                };
+                output.print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
+            }
+            Self::Usage { tenant } => {
+                output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
+            }
+            Self::Delete { tenant, purge } => {
+                client.delete_tenant(&tenant, purge).await?;
+                let message = format!("Deleted tenant {tenant}.");
+                output.print_message(&json!({ "name": tenant, "deleted": true }), &message)?;
+            }
+            Self::Undelete { tenant, id } => {
+                let restored = client.undelete_tenant(&tenant, &UndeleteTenantRequest { id }).await?;
+                output.print_object(&restored, TENANT_FIELDS)?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+use anyhow::Result;
+use clap::Subcommand;
+use pagefork_sdk::{ApiClient, CreateTokenRequest, TokenAccess};
+use serde_json::json;
+
+use super::{duration::parse_seconds, output::Output};
+
+pub const EXAMPLES: &str = "\
+Both commands require the tenant token or the admin token.
+
+Examples:
+  pagefork token create acme --access read --branch main --ttl 30d
+  pagefork token create acme --access fork --branch main --json
+  pagefork token revoke acme 5f0c2a9e41d7b3688c1d04aa";
+
+#[derive(Subcommand)]
+pub enum TokenCommand {
+    /// Create a token. It is printed only once.
+    Create {
+        tenant: String,
+        /// read, write, fork (fork a parent, and use and delete only those forks) or tenant (manage
+        /// every branch and token).
+        #[arg(long, value_parser = parse_access)]
+        access: TokenAccess,
+        /// Restrict the token to this branch, or a fork token to this parent.
+        #[arg(long)]
+        branch: Option<String>,
+        /// Expire the token after this time, such as 3600 or 30d.
+        #[arg(long, alias = "ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
+        ttl: Option<u64>,
+    },
+    /// Revoke a token, on open connections too.
+    Revoke {
+        tenant: String,
+        /// The `id` from `token create`, or the `token_id` from `tenant create`.
+        id: String,
+    },
+}
+
+fn parse_access(name: &str) -> serde_json::Result<TokenAccess> {
+    serde_json::from_value(name.into())
+}
+
+impl TokenCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        match self {
+            Self::Create { tenant, access, branch, ttl } => {
+                let request = CreateTokenRequest { access, branch, ttl_seconds: ttl };
+                let token = client.create_token(&tenant, &request).await?;
+                output.print_object(&token, &["id", "access", "branch", "expires_at", "token"])?;
+            }
+            Self::Revoke { tenant, id } => {
+                client.revoke_token(&tenant, &id).await?;
+                let message = format!("Revoked token {id}.");
+                output.print_message(&json!({ "id": id, "revoked": true }), &message)?;
+            }
+        }
+        Ok(())
+    }
+}
