@@ -5,6 +5,7 @@
 mod readiness;
 mod rest;
 mod server;
+mod timeout_body;
 
 use std::sync::Arc;
 

@@ -21,7 +21,8 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 use tower::ServiceExt;
-use tower_http::timeout::TimeoutBody;
+
+use crate::timeout_body::TimeoutBody;
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 32_768;
@@ -30,7 +31,7 @@ const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// which common clients pool a connection, so that their requests do not race the close.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds each wait for a part of a request body, and for space to write a response.
-const STALL_TIMEOUT: Duration = Duration::from_secs(60);
+const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use axum::{
-    body::{Body, Bytes},
+    body::{Body, Bytes, HttpBody},
     extract::{FromRequest, FromRequestParts, Path, Request},
     http::{HeaderMap, header, uri::Authority},
 };
@@ -52,7 +52,7 @@ where
             .await
             .map_err(|rejection| error!(InvalidArgument, "{}", rejection.body_text()))?;
         let query = parse_query(parts.uri.query().unwrap_or_default())?;
-        let body = parse_body(&read_body(&context.headers, body).await?)?;
+        let body = parse_body(&read_body(body).await?)?;
         Ok(Self { context, path, body, query })
     }
 }
@@ -63,11 +63,9 @@ fn parse_query<Q: DeserializeOwned>(query: &str) -> Result<Q> {
         .map_err(|cause| error!(InvalidArgument, "invalid query string: {cause}"))
 }
 
-async fn read_body(headers: &HeaderMap, body: Body) -> Result<Bytes> {
+async fn read_body(body: Body) -> Result<Bytes> {
     let create_limit_error = || error!(TooLarge, "the request body exceeds {MAX_BODY_BYTES} bytes");
-    let declared_length: Option<u64> =
-        headers.get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());
-    if declared_length > Some(MAX_BODY_BYTES as u64) {
+    if body.size_hint().lower() > MAX_BODY_BYTES as u64 {
         return Err(create_limit_error());
     }
     match Limited::new(body, MAX_BODY_BYTES).collect().await {
