@@ -152,10 +152,16 @@ impl BranchCommand {
             }
             Self::Show { tenant, branch } => client.get_branch(&tenant, &branch).await?,
             Self::Update { tenant, branch, ttl, no_ttl, protected } => {
-                let request = UpdateBranchRequest { ttl_seconds: create_update(ttl, no_ttl), protected };
+                let request =
+                    UpdateBranchRequest { ttl_seconds: create_update(ttl, no_ttl), protected };
                 client.update_branch(&tenant, &branch, &request).await?
             }
-            Self::Reset { tenant, branch, source, position: PositionOptions { lsn, timestamp } } => {
+            Self::Reset {
+                tenant,
+                branch,
+                source,
+                position: PositionOptions { lsn, timestamp },
+            } => {
                 let source = source.unwrap_or_else(|| branch.clone());
                 let request = ResetBranchRequest { source, lsn, timestamp };
                 client.reset_branch(&tenant, &branch, &request).await?

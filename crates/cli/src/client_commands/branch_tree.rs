@@ -47,7 +47,8 @@ pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
 }
 
 fn order_depth_first(branches: &[Branch]) -> Vec<TreeEntry<'_>> {
-    let branches_by_name: HashMap<_, _> = branches.iter().map(|branch| (&branch.name, branch)).collect();
+    let branches_by_name: HashMap<_, _> =
+        branches.iter().map(|branch| (&branch.name, branch)).collect();
     // IDs are log positions, so a parent's ID precedes the ID of every timeline forked from it.
     let find_parent = |branch: &Branch| {
         let parent = branches_by_name.get(branch.parent.as_ref()?)?;

@@ -10,7 +10,8 @@ pub fn parse_seconds(text: &str) -> Result<u64, String> {
         duration.as_secs().try_into().ok().filter(|_| duration.subsec_nanos() == 0)
     };
     let seconds = text.parse().ok().or_else(parse_span);
-    seconds.ok_or_else(|| "expected whole seconds, or a duration such as 90s, 15m, 1h30m or 7d".into())
+    seconds
+        .ok_or_else(|| "expected whole seconds, or a duration such as 90s, 15m, 1h30m or 7d".into())
 }
 
 /// Combines an option that sets a value and a flag that removes it into a field of a PATCH request.

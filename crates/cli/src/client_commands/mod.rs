@@ -134,7 +134,9 @@ fn get_advice(error: &ApiError) -> Option<&'static str> {
         (ApiError::InvalidResponse(_), _) | (_, "route_not_found") => {
             "check that PAGEFORK_URL is the base URL of a query node, and that no name is empty"
         }
-        _ if error.may_be_applied() => "the request may have been applied; check before repeating it",
+        _ if error.may_be_applied() => {
+            "the request may have been applied; check before repeating it"
+        }
         (_, "unauthenticated") => "set PAGEFORK_TOKEN to a current token of this cluster",
         (_, "permission_denied") => "set PAGEFORK_TOKEN to a token with wider access",
         (_, "tenant_not_found") => {

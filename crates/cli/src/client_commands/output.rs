@@ -42,7 +42,8 @@ impl Output {
         }
         let (object, mut table) = (serde_json::to_value(object)?, Table::default());
         for field in fields {
-            table.add_row(vec![field.to_string(), format_field(&object, field)], &mut self.writer)?;
+            table
+                .add_row(vec![field.to_string(), format_field(&object, field)], &mut self.writer)?;
         }
         table.flush_rows(&mut self.writer)
     }
@@ -54,7 +55,8 @@ impl Output {
             return self.print_json(&entries);
         }
         let mut table = Table::default();
-        let format_heading = |field: &&str| field.rsplit('/').take(1).map(str::to_uppercase).collect();
+        let format_heading =
+            |field: &&str| field.rsplit('/').take(1).map(str::to_uppercase).collect();
         table.add_row(fields.iter().map(format_heading).collect(), &mut self.writer)?;
         for entry in entries {
             let entry = serde_json::to_value(entry)?;

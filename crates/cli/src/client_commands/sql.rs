@@ -90,7 +90,8 @@ impl SqlCommand {
 
 /// Returns whether the connection was in autocommit mode.
 async fn close_stream(stream: &mut SqlStream) -> Result<bool> {
-    let response = stream.send_pipeline(&[StreamRequest::GetAutocommit, StreamRequest::Close]).await?;
+    let response =
+        stream.send_pipeline(&[StreamRequest::GetAutocommit, StreamRequest::Close]).await?;
     let result = response.results.into_iter().next().transpose()?;
     Ok(result == Some(StreamResponse::GetAutocommit(true)))
 }

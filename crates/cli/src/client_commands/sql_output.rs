@@ -23,7 +23,8 @@ impl<'a> ResultPrinter<'a> {
     }
 
     pub fn begin_result(&mut self, columns: Vec<Column>) -> io::Result<()> {
-        let names: Vec<_> = columns.into_iter().map(|column| column.name.unwrap_or_default()).collect();
+        let names: Vec<_> =
+            columns.into_iter().map(|column| column.name.unwrap_or_default()).collect();
         let writer = &mut self.output.writer;
         self.row_count = Some(0);
         if self.output.is_json {
@@ -55,7 +56,9 @@ impl<'a> ResultPrinter<'a> {
             match value {
                 Value::Null => write!(writer, "null")?,
                 Value::Text(text) => serde_json::to_writer(&mut *writer, &text)?,
-                Value::Blob(blob) => write!(writer, "{{\"base64\":\"{}\"}}", STANDARD.encode(blob))?,
+                Value::Blob(blob) => {
+                    write!(writer, "{{\"base64\":\"{}\"}}", STANDARD.encode(blob))?
+                }
                 number => write!(writer, "{}", format_value(number))?,
             }
         }

@@ -133,9 +133,11 @@ mod tests {
 
     #[test]
     fn split_script_at_every_chunk_length() {
-        let trigger = "CREATE TRIGGER x AFTER INSERT ON t BEGIN\r\nSELECT CASE 1 WHEN 1 THEN 2 END; END;";
+        let trigger =
+            "CREATE TRIGGER x AFTER INSERT ON t BEGIN\r\nSELECT CASE 1 WHEN 1 THEN 2 END; END;";
         let quotes = "SELECT 'it''s;\n--', \"a;\", `b;`, [c;], 6/2*1-1 /*;**/;";
-        let script = format!("\u{feff}-- a;'\r\n;; /* ; */{quotes}\r\n{trigger}\nSELECT 'ü' -- end");
+        let script =
+            format!("\u{feff}-- a;'\r\n;; /* ; */{quotes}\r\n{trigger}\nSELECT 'ü' -- end");
         let expected_statements = [(2, quotes), (4, trigger), (6, "SELECT 'ü' -- end")]
             .map(|(line_number, sql)| (line_number, sql.to_owned()));
         for chunk_length in 1..=script.len() {

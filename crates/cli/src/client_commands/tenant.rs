@@ -116,7 +116,8 @@ impl TenantCommand {
                     retention_seconds: retention,
                     default_ttl_seconds: create_update(default_ttl, no_default_ttl),
                 };
-                output.print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
+                output
+                    .print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
             }
             Self::Usage { tenant } => {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
@@ -127,7 +128,8 @@ impl TenantCommand {
                 output.print_message(&json!({ "name": tenant, "deleted": true }), &message)?;
             }
             Self::Undelete { tenant, id } => {
-                let restored = client.undelete_tenant(&tenant, &UndeleteTenantRequest { id }).await?;
+                let restored =
+                    client.undelete_tenant(&tenant, &UndeleteTenantRequest { id }).await?;
                 output.print_object(&restored, TENANT_FIELDS)?;
             }
         }
