@@ -2,6 +2,8 @@
 //!
 //! Invariant: a file system and its files belong to one process. After that process crashes, every
 //! call on them fails and changes nothing.
+//!
+//! `/dev/shm` is a tmpfs: a power loss empties it, and copies, restores and sizes do not include it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,6 +22,7 @@ use rand::{
 use crate::{SeededRandom, file_content::FileContent};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
+const TMPFS_DIRECTORY: &str = "/dev/shm";
 
 type Inode = Arc<Mutex<FileContent>>;
 
@@ -122,6 +125,7 @@ impl SimulatedDisk {
                 change.apply_to(&mut state.durable_files);
             }
         }
+        state.durable_files.retain(|path, _| !path.starts_with(TMPFS_DIRECTORY));
         // Copying gives each path its own inode, even if a rename left two links to one.
         for inode in state.durable_files.values_mut() {
             let mut content = inode.lock().clone();
@@ -138,7 +142,8 @@ impl SimulatedDisk {
 
     pub fn create_copy(&self) -> DiskCopy {
         let state = self.0.lock();
-        let files = state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().clone()));
+        let files =
+            state.list_disk_files().map(|(path, inode)| (path.clone(), inode.lock().clone()));
         DiskCopy { directories: state.directories.clone(), files: files.collect() }
     }
 
@@ -146,8 +151,9 @@ impl SimulatedDisk {
     pub fn restore_copy(&self, copy: &DiskCopy) {
         let mut state = self.0.lock();
         state.crash_process();
-        state.directories = copy.directories.clone();
-        state.files.clear();
+        state.directories.retain(|path| path.starts_with(TMPFS_DIRECTORY));
+        state.directories.extend(copy.directories.iter().cloned());
+        state.files.retain(|path, _| path.starts_with(TMPFS_DIRECTORY));
         for (path, mut content) in copy.files.clone() {
             content.complete_sync();
             state.files.insert(path, Arc::new(Mutex::new(content)));
@@ -193,7 +199,10 @@ impl SimulatedDisk {
     /// Returns the path and length of every file, sorted by path.
     pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
         let state = self.0.lock();
-        state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().get_length())).collect()
+        state
+            .list_disk_files()
+            .map(|(path, inode)| (path.clone(), inode.lock().get_length()))
+            .collect()
     }
 
     pub fn get_used_bytes(&self) -> u64 {
@@ -227,8 +236,12 @@ impl DiskState {
         self.has_returned_injected_error = false;
     }
 
+    fn list_disk_files(&self) -> impl Iterator<Item = (&PathBuf, &Inode)> {
+        self.files.iter().filter(|(path, _)| !path.starts_with(TMPFS_DIRECTORY))
+    }
+
     fn get_used_bytes(&self) -> u64 {
-        self.files.values().map(|inode| inode.lock().get_length()).sum()
+        self.list_disk_files().map(|(_, inode)| inode.lock().get_length()).sum()
     }
 
     fn get_inode(&self, path: &Path) -> io::Result<Inode> {

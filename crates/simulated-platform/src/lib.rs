@@ -27,7 +27,7 @@ mod simulation;
 
 pub use disk::{DiskCopy, DiskOperation, SimulatedDisk};
 pub use host::Host;
-pub use simulation::{Simulation, run_simulation};
+pub use simulation::{Simulation, get_current_elapsed_time, run_simulation};
 
 /// A generator whose output is the same on every platform and in every release.
 pub type SeededRandom = rand::rngs::Xoshiro256PlusPlus;

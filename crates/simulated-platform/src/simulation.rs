@@ -4,7 +4,7 @@
 //! order, and what it sends arrives in a later step. The wall clock is constant within a step.
 //! `journal/simulator.md` explains why this is not built on turmoil.
 
-use std::{hash::Hasher, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
+use std::{cell::Cell, hash::Hasher, ops::RangeInclusive, pin::pin, sync::Arc, time::Duration};
 
 use pagefork_types::Timestamp;
 use parking_lot::Mutex;
@@ -27,6 +27,15 @@ const START_TIME: Timestamp = Timestamp(1_893_456_000_000_000);
 const MIN_STEP: Duration = Duration::from_millis(1);
 /// The step doubles up to this while the network is idle, which delays the next message as much.
 const MAX_STEP: Duration = Duration::from_millis(8);
+
+thread_local! {
+    static CURRENT_ELAPSED_TIME: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Returns the elapsed time of the simulation that runs on this thread, for the timestamps of a log.
+pub fn get_current_elapsed_time() -> Duration {
+    CURRENT_ELAPSED_TIME.get()
+}
 
 /// Controls the hosts and the network. Clones refer to the same simulation.
 #[derive(Clone)]
@@ -70,6 +79,7 @@ pub fn run_simulation<T>(seed: u64, test: impl AsyncFnOnce(Simulation) -> T) -> 
     let mut step = MIN_STEP;
     loop {
         let start_time = simulation.get_elapsed_time();
+        CURRENT_ELAPSED_TIME.set(start_time);
         let is_network_active = NetworkState::deliver_segments(&simulation.network, start_time);
         step = if is_network_active { MIN_STEP } else { MAX_STEP.min(step * 2) };
         let end_time = start_time + step;

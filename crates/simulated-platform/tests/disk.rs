@@ -105,6 +105,17 @@ fn restore_flip_and_wipe_content() {
 }
 
 #[test]
+fn keep_tmpfs_files_until_a_power_loss() {
+    let disk = SimulatedDisk::new(0);
+    disk.get_file_system().create_directory(Path::new("/dev/shm")).unwrap();
+    create_durable_file(&disk, "/dev/shm/a", b"a");
+    disk.wipe_content();
+    assert_eq!(read_file(&disk, "/dev/shm/a").unwrap(), b"a");
+    disk.lose_power();
+    assert_eq!(read_file(&disk, "/dev/shm/a"), None);
+}
+
+#[test]
 fn refuse_growth_past_the_capacity() {
     let disk = SimulatedDisk::new(0);
     let file = create_durable_file(&disk, "/a", &[1; 100]);
