@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result};
-use pagefork_launcher::{LocalCluster, LocalClusterConfig, NodeRole};
+use pagefork_launcher::{LocalCluster, LocalClusterConfig, NodeRole, RoleConfig};
 use tempfile::TempDir;
 
 use crate::usage::{RoleUsage, measure_directory_bytes};
@@ -40,6 +40,12 @@ pub struct ClusterOptions {
     /// The memory budget of each query node [default: depends on the benchmark]
     #[arg(long, value_name = "MEGABYTES")]
     pub query_memory_megabytes: Option<u64>,
+    /// The page cache of each storage node [default: depends on the benchmark]
+    #[arg(long, value_name = "MEGABYTES")]
+    pub storage_cache_megabytes: Option<u64>,
+    /// The page cache of each query node [default: depends on the benchmark]
+    #[arg(long, value_name = "MEGABYTES")]
+    pub query_cache_megabytes: Option<u64>,
 }
 
 impl ClusterOptions {
@@ -64,18 +70,26 @@ impl ClusterOptions {
         Ok(rustix::fs::statfs(self.get_parent_directory())?.f_type == TMPFS_MAGIC)
     }
 
-    pub fn create_config(&self, directory: &TempDir) -> Result<LocalClusterConfig> {
+    fn create_config(&self, directory: &TempDir) -> Result<LocalClusterConfig> {
         let mut config = LocalClusterConfig::new(std::env::current_exe()?, directory.path());
-        let roles = [
-            (&mut config.log, self.log_nodes, Some(self.log_memory_megabytes)),
-            (&mut config.storage, self.storage_nodes, self.storage_memory_megabytes),
-            (&mut config.query, self.query_nodes, self.query_memory_megabytes),
-        ];
-        for (role, node_count, megabytes) in roles {
-            role.node_count = Some(node_count);
-            role.memory_budget_bytes =
-                megabytes.map(|megabytes| megabytes.saturating_mul(1_000_000));
-        }
+        let create_role =
+            |node_count, memory_megabytes: Option<u64>, cache_megabytes: Option<u64>| RoleConfig {
+                node_count: Some(node_count),
+                memory_budget_bytes: memory_megabytes
+                    .map(|megabytes| megabytes.saturating_mul(1_000_000)),
+                extra_arguments: cache_megabytes
+                    .iter()
+                    .map(|size| format!("--page-cache={size}MB"))
+                    .collect(),
+            };
+        config.log = create_role(self.log_nodes, Some(self.log_memory_megabytes), None);
+        config.storage = create_role(
+            self.storage_nodes,
+            self.storage_memory_megabytes,
+            self.storage_cache_megabytes,
+        );
+        config.query =
+            create_role(self.query_nodes, self.query_memory_megabytes, self.query_cache_megabytes);
         Ok(config)
     }
 }
@@ -87,14 +101,10 @@ pub struct TemporaryCluster {
 }
 
 impl TemporaryCluster {
-    pub async fn start(
-        options: &ClusterOptions,
-        configure: impl FnOnce(&mut LocalClusterConfig),
-    ) -> Result<Self> {
+    pub async fn start(options: &ClusterOptions) -> Result<Self> {
         eprintln!("Starting a temporary cluster");
         let directory = options.create_directory()?;
-        let mut config = options.create_config(&directory)?;
-        configure(&mut config);
+        let config = options.create_config(&directory)?;
         Ok(Self { nodes: LocalCluster::start(config).await?, _directory: directory })
     }
 

@@ -58,8 +58,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
         return result;
     }
     let measure_cluster = async {
-        let cluster =
-            Arc::new(TemporaryCluster::start(&options.get_cluster_options(), |_| ()).await?);
+        let cluster = Arc::new(TemporaryCluster::start(&options.get_cluster_options()).await?);
         let description = cluster.nodes.get_description();
         let backend = ClusterBackend::new(
             &description.query_urls,

@@ -19,7 +19,8 @@ const STEADY_STATE_WINDOW_COUNT: u32 = 3;
 const PEAK_LIFETIME_SCALE: f64 = 30.0;
 /// At 500 jobs/s, the number of live branches reaches 150,000 after this long.
 const PEAK_DURATION: Duration = Duration::from_secs(480);
-const MIN_MEMORY_MEGABYTES: u64 = 256;
+/// With the standard data set, the budgets of all nodes then stay below 16 GiB.
+const MEGABYTES_BESIDE_CACHE: u64 = 1000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -121,19 +122,25 @@ impl BranchJobsOptions {
             .into()
     }
 
-    /// Returns a quarter of the data that one storage node and one query node serve, in megabytes.
+    /// Returns the cache sizes of a storage node and a query node that hold a quarter of the data that
+    /// the node serves. A storage node caches compressed pages, so its size is halved.
     fn get_max_cache_megabytes(&self) -> (u64, u64) {
         let node_count = self.cluster.storage_nodes.max(STANDARD_REPLICA_COUNT) as u64;
         let quarter = self.data_set.data_megabytes / 4;
-        (quarter * STANDARD_REPLICA_COUNT as u64 / node_count, quarter)
+        (quarter / 2 * STANDARD_REPLICA_COUNT as u64 / node_count, quarter)
     }
 
-    /// By default a node's whole memory budget, which contains its cache, is a quarter of its data.
     pub fn get_cluster_options(&self) -> ClusterOptions {
-        let (storage_megabytes, query_megabytes) = self.get_max_cache_megabytes();
+        let (storage_cache, query_cache) = self.get_max_cache_megabytes();
         let mut options = self.cluster.clone();
-        options.storage_memory_megabytes.get_or_insert(storage_megabytes.max(MIN_MEMORY_MEGABYTES));
-        options.query_memory_megabytes.get_or_insert(query_megabytes.max(MIN_MEMORY_MEGABYTES));
+        let storage_cache = *options.storage_cache_megabytes.get_or_insert(storage_cache.max(1));
+        let query_cache = *options.query_cache_megabytes.get_or_insert(query_cache.max(1));
+        options
+            .storage_memory_megabytes
+            .get_or_insert(storage_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
+        options
+            .query_memory_megabytes
+            .get_or_insert(query_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
         options
     }
 
@@ -181,8 +188,8 @@ impl BranchJobsOptions {
             ),
             (
                 is_temporary
-                    && (cluster.storage_memory_megabytes > Some(storage_megabytes)
-                        || cluster.query_memory_megabytes > Some(query_megabytes)),
+                    && (cluster.storage_cache_megabytes > Some(storage_megabytes)
+                        || cluster.query_cache_megabytes > Some(query_megabytes)),
                 "a node's cache may hold more than a quarter of its data",
             ),
         ];
