@@ -1,1 +1,39 @@
-//! Raft groups on a shared write-ahead log.
+//! Raft groups on a shared write-ahead log (WAL).
+//!
+//! A [`ReplicationHost`] owns a node's WAL and runs one *replica* of each [`Group`] that is opened on
+//! it. Consensus is `openraft`. Members are addresses, while a replica's Raft ID belongs to one
+//! incarnation of its data.
+//!
+//! Invariants:
+//! - A proposal is acknowledged only after a majority has synced it and this node has applied it.
+//! - A replica that may have forgotten a vote or an entry takes no part in Raft until its peers have
+//!   shown what it can have promised (`admission`), or it has a new ID (`convergence`).
+//! - A replica's data is deleted only on the word of a leader that has just confirmed its quorum.
+
+mod admission;
+mod compaction;
+mod config;
+mod convergence;
+mod group;
+mod handlers;
+mod host;
+mod identity;
+mod log_store;
+mod messages;
+mod network;
+mod proposals;
+mod quorum_time;
+mod raft_runtime;
+mod raft_types;
+mod reads;
+mod replica;
+mod snapshot_store;
+mod state_machine;
+mod supervisor;
+mod wal;
+
+pub use config::ReplicationConfig;
+pub use group::Group;
+pub use host::ReplicationHost;
+pub use proposals::MAX_COMMAND_BYTES;
+pub use state_machine::StateMachine;

@@ -1,0 +1,246 @@
+//! Decides when a replica may take part in Raft. Every function here waits until it may.
+//!
+//! **Founding.** A group is created in two phases: every member durably records the same initial
+//! membership, and only then does any of them start. After the first commit, every member that still
+//! has its disk therefore reports that the group exists.
+//!
+//! **Fencing.** After a reboot, nothing shows whether a disk is current. The replica asks its peers
+//! for the latest term and entry, which bound what it can have promised, and behaves as if it had made
+//! those promises until its log has caught up.
+
+use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+
+use openraft::BasicNode;
+use tokio::time::{self, Instant};
+
+use crate::{
+    group::{GroupState, Statuses},
+    identity::Origin,
+    messages::{ReplicaStatus, Trust},
+    raft_types::{LogId, Membership, ReplicaId, get_address, is_quorum},
+    replica::Replica,
+};
+
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
+const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+/// The time for which the operator override lets a group recover by itself.
+const FORCED_RECOVERY_DELAY: Duration = Duration::from_secs(5);
+pub(crate) const OVERRIDE_ADVICE: &str =
+    "if those members are lost for good, restart with the force-recovery override";
+
+/// Paces a polling loop, and logs why it waits.
+pub(crate) struct Poller {
+    group_id: u32,
+    start: Instant,
+    next_warning: Instant,
+}
+
+impl Poller {
+    pub fn new(group_id: u32) -> Self {
+        let start = Instant::now();
+        Self { group_id, start, next_warning: start + FIRST_WARNING_DELAY }
+    }
+
+    pub async fn wait_for_next_poll(&mut self, reason: &str) {
+        if Instant::now() >= self.next_warning {
+            self.next_warning = Instant::now() + WARNING_INTERVAL;
+            tracing::warn!(group_id = self.group_id, "waiting: {reason}");
+        }
+        time::sleep((self.start.elapsed() / 8).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL)).await;
+    }
+}
+
+fn list_addresses(membership: &Membership) -> impl Iterator<Item = String> {
+    membership.nodes().map(|(_, node)| node.addr.clone())
+}
+
+pub(crate) fn create_membership<'a>(
+    voters: impl Iterator<Item = (ReplicaId, &'a str)>,
+) -> Membership {
+    let nodes = voters.map(|(replica_id, address)| (replica_id, BasicNode::new(address)));
+    nodes.collect::<std::collections::BTreeMap<_, _>>().into()
+}
+
+/// The first phase of founding: returns the initial membership that includes this unassigned replica.
+/// The preferred leader chooses it, and the others adopt it.
+pub(crate) async fn choose_founding_membership(
+    group: &GroupState,
+    replica: &Replica,
+) -> Membership {
+    let mut member_receiver = group.members.clone();
+    // Former members may hold the group too.
+    let mut known_addresses = BTreeSet::new();
+    let mut poller = Poller::new(group.id);
+    loop {
+        let members = member_receiver.borrow_and_update().clone();
+        if group.node.config.force_recovery {
+            known_addresses.clear();
+        }
+        known_addresses.extend(members.iter().cloned());
+        if !members.contains(&group.node.config.address) {
+            if member_receiver.changed().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+            poller = Poller::new(group.id);
+            continue;
+        }
+        let statuses = group.collect_statuses(known_addresses.iter().cloned()).await;
+        for status in statuses.values() {
+            if let Origin::Founder(membership) = &status.origin
+                && membership.get_node(&replica.id).is_some()
+            {
+                return membership.clone();
+            }
+        }
+        let unreachable: Vec<_> =
+            known_addresses.iter().filter(|address| !statuses.contains_key(*address)).collect();
+        let reason = if statuses.values().any(|status| status.origin != Origin::Unassigned) {
+            format!(
+                "this disk is empty and the group exists, so a leader must add this node, which \
+                 takes a majority of the members that hold the group; {OVERRIDE_ADVICE}"
+            )
+        } else if !unreachable.is_empty() {
+            format!(
+                "the group is created only when all members respond, and {unreachable:?} do not"
+            )
+        } else if members[0] == group.node.config.address {
+            let get_voter = |address| (statuses[address].replica_id, String::as_str(address));
+            return create_membership(members.iter().map(get_voter));
+        } else {
+            format!("node {} has not created the group yet", members[0])
+        };
+        poller.wait_for_next_poll(&reason).await;
+    }
+}
+
+/// The second phase of founding: waits until every founder has recorded `membership` or lost its disk.
+pub(crate) async fn wait_for_founders(group: &GroupState, membership: &Membership) {
+    let origin = Origin::Founder(membership.clone());
+    let mut poller = Poller::new(group.id);
+    loop {
+        let statuses = group.collect_statuses(list_addresses(membership)).await;
+        let is_ready = |replica_id: ReplicaId, address: &str| {
+            let status = statuses.get(address);
+            status.is_some_and(|status| status.replica_id != replica_id || status.origin == origin)
+        };
+        let pending: Vec<_> = (membership.nodes())
+            .filter_map(|(id, node)| (!is_ready(*id, &node.addr)).then_some(&node.addr))
+            .collect();
+        let has_started =
+            |status: &ReplicaStatus| status.origin == origin && status.last_log_id.is_some();
+        if pending.is_empty() || statuses.values().any(has_started) {
+            return;
+        }
+        let reason = format!("the founders {pending:?} have not recorded the initial membership");
+        poller.wait_for_next_poll(&reason).await;
+    }
+}
+
+/// An upper bound on what a replica has promised.
+#[derive(Debug, PartialEq)]
+pub(crate) struct Fence {
+    pub term: u64,
+    pub last_log_id: Option<LogId>,
+}
+
+/// Returns the membership of the longest log that is not known to be stale.
+fn find_latest_membership(statuses: &Statuses) -> Option<&Membership> {
+    let candidates = statuses.values().filter(|status| status.trust != Trust::Stale);
+    candidates.max_by_key(|status| status.last_log_id)?.membership.as_ref()
+}
+
+/// Returns a fence if the statuses include a witness of every quorum that ever formed. That holds for
+/// a quorum of verified voters. It also holds for all voters, provided that the disks of a majority
+/// are current, so a majority must not be known to be old or empty.
+fn compute_fence(statuses: &Statuses) -> Option<Fence> {
+    let membership = find_latest_membership(statuses)?;
+    let get_status = |replica_id| statuses.get(get_address(membership, replica_id)?);
+    let get_usable_status = |replica_id| {
+        get_status(replica_id)
+            .filter(|status| status.replica_id == replica_id && status.trust != Trust::Stale)
+    };
+    let has_verified_quorum = is_quorum(membership, |replica_id| {
+        get_usable_status(replica_id).is_some_and(|status| status.trust == Trust::Verified)
+    });
+    let has_all_voters = membership.voter_ids().all(|replica_id| get_status(replica_id).is_some())
+        && is_quorum(membership, |replica_id| get_usable_status(replica_id).is_some());
+    let usable_statuses = membership.voter_ids().filter_map(get_usable_status);
+    (has_verified_quorum || has_all_voters).then(|| Fence {
+        term: statuses.values().map(|status| status.term).max().unwrap_or_default(),
+        last_log_id: usable_statuses.filter_map(|status| status.last_log_id).max(),
+    })
+}
+
+/// Asks the members, and the nodes of the latest membership that any of them knows.
+async fn collect_all_statuses(group: &GroupState, replica: &Replica) -> Statuses {
+    let mut addresses: BTreeSet<_> = group.list_members().into_iter().collect();
+    addresses.insert(group.node.config.address.clone());
+    addresses.extend(replica.find_membership().iter().flat_map(list_addresses));
+    let mut statuses = group.collect_statuses(addresses.iter().cloned()).await;
+    let other_addresses: BTreeSet<_> = (find_latest_membership(&statuses).into_iter())
+        .flat_map(list_addresses)
+        .filter(|address| !addresses.contains(address))
+        .collect();
+    statuses.extend(group.collect_statuses(other_addresses).await);
+    statuses
+}
+
+pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fence {
+    let mut poller = Poller::new(group.id);
+    loop {
+        let statuses = collect_all_statuses(group, replica).await;
+        if let Some(fence) = compute_fence(&statuses) {
+            return fence;
+        }
+        let responses: Vec<_> =
+            statuses.iter().map(|(address, status)| (address, status.trust)).collect();
+        let reason = format!(
+            "after a reboot this disk could be an old copy, so it needs a verified majority, or all \
+             members with a majority of intact disks; only {responses:?} responded; {OVERRIDE_ADVICE}"
+        );
+        poller.wait_for_next_poll(&reason).await;
+    }
+}
+
+/// Waits until the log of a running, fenced replica durably reaches its fence.
+pub(crate) async fn wait_for_catch_up(group: &GroupState, replica: &Replica) {
+    let mut poller = Poller::new(group.id);
+    loop {
+        let fence = *replica.fence.lock();
+        if replica.log.get_last_log_id() >= fence {
+            return group.node.wal.flush().await;
+        }
+        poller.wait_for_next_poll(&format!("the log has not caught up with entry {fence:?}")).await;
+        // The fence can name an unsynced entry that its only holder has since lost. Every fence is
+        // sufficient by itself, so the lower one applies.
+        if let Some(new_fence) = compute_fence(&collect_all_statuses(group, replica).await) {
+            *replica.fence.lock() = fence.min(new_fence.last_log_id);
+        }
+    }
+}
+
+/// Returns the latest known term once the operator override applies to this replica.
+pub(crate) async fn wait_for_forced_recovery(group: &GroupState, replica: &Replica) -> u64 {
+    let mut poller = Poller::new(group.id);
+    while group.is_recovery_forced.load(Ordering::Relaxed) {
+        let statuses = collect_all_statuses(group, replica).await;
+        if statuses.values().any(|status| status.is_leader) {
+            break;
+        }
+        let best_address = (statuses.iter())
+            .filter(|(_, status)| matches!(status.origin, Origin::Founder(_) | Origin::Learner))
+            .max_by_key(|(_, status)| (status.last_log_id, status.is_recovery_forced))
+            .map(|(address, _)| address);
+        if best_address == Some(&group.node.config.address)
+            && poller.start.elapsed() >= FORCED_RECOVERY_DELAY
+        {
+            return statuses.values().map(|status| status.term).max().unwrap_or_default();
+        }
+        let reason = format!("force-recovery takes effect on the longest log, at {best_address:?}");
+        poller.wait_for_next_poll(&reason).await;
+    }
+    group.is_recovery_forced.store(false, Ordering::Relaxed);
+    std::future::pending().await
+}

@@ -1,0 +1,68 @@
+//! Takes snapshots and purges entries, so that the WAL holds only a window of recent bytes.
+//!
+//! One rule serves busy and idle groups: an entry that falls out of the window is purged, after a
+//! snapshot if none covers it. Each group thus takes at most one snapshot per window.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use pagefork_types::Result;
+
+use crate::{
+    host::{Node, OpenGroups},
+    replica::{Replica, convert_raft_error},
+};
+
+/// The window's size relative to all snapshots. Its inverse bounds the writes that snapshots add.
+const WAL_BYTES_PER_SNAPSHOT_BYTE: u64 = 3;
+const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
+/// A group whose snapshot takes longer no longer delays the others.
+const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
+    loop {
+        tokio::time::sleep(COMPACTION_INTERVAL).await;
+        let replicas: Vec<_> =
+            groups.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect();
+        let snapshots = replicas.iter().filter_map(|replica| replica.snapshots.get_current());
+        let snapshot_bytes: u64 = snapshots.map(|snapshot| snapshot.length).sum();
+        let window_bytes =
+            node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * snapshot_bytes);
+        let window_segment_count = window_bytes.div_ceil(node.config.wal_segment_bytes);
+        let first_segment_number =
+            node.wal.get_current_segment_number().saturating_sub(window_segment_count);
+        for replica in replicas {
+            if let Err(error) = compact_log(&replica, first_segment_number).await {
+                tracing::debug!(%error, group_id = replica.group_id, "cannot compact the log");
+            }
+        }
+    }
+}
+
+async fn compact_log(replica: &Replica, first_segment_number: u64) -> Result<()> {
+    let last_expired_index = replica.log.find_last_index_before(first_segment_number);
+    let needs_rebuild = replica.snapshots.needs_rebuild.load(Ordering::Relaxed);
+    if last_expired_index.is_none() && !needs_rebuild {
+        return Ok(());
+    }
+    let raft = replica.get_raft()?;
+    let (snapshot_log_id, last_applied) = {
+        let metrics = raft.data_metrics();
+        let metrics = metrics.borrow_watched();
+        (metrics.snapshot, metrics.last_applied)
+    };
+    let is_uncovered = last_expired_index > snapshot_log_id.index();
+    if needs_rebuild || (is_uncovered && last_applied > snapshot_log_id) {
+        raft.trigger().snapshot().await.map_err(convert_raft_error)?;
+        let mut progress = raft.watch_snapshot_progress();
+        let wait = progress.wait_until_ge(&last_applied);
+        let _ = tokio::time::timeout(SNAPSHOT_WAIT_TIMEOUT, wait).await;
+    }
+    match last_expired_index {
+        Some(index) => raft.trigger().purge_log(index).await.map_err(convert_raft_error),
+        None => Ok(()),
+    }
+}

@@ -1,0 +1,81 @@
+use std::{path::PathBuf, time::Duration};
+
+use pagefork_types::{Result, error};
+
+const MIB: u64 = 1024 * 1024;
+
+#[derive(Clone, Debug)]
+pub struct ReplicationConfig {
+    /// This node's address, as it appears in member lists.
+    pub address: String,
+    /// Holds the WAL and the snapshots. Only one process may use it at a time.
+    pub directory: PathBuf,
+    /// Holds the high-water mark that reveals a restored copy of `directory`. It must be outside
+    /// `directory`, survive the process, and be empty after a reboot, as a tmpfs is.
+    pub high_water_mark_directory: PathBuf,
+    /// The operator override. A group that finds no leader within five seconds of being opened
+    /// continues from this node's copy, unless a reachable member has a longer log. It ends a wait
+    /// for members that will never return. It is off because it loses the commits that only those
+    /// members hold; see "Rejoin safety" in journal/replication.md.
+    pub force_recovery: bool,
+    pub heartbeat_interval: Duration,
+    /// A follower campaigns after a silence of `max_election_timeout` plus a random duration between
+    /// the two timeouts. A leader refuses proposals after `max_election_timeout` without a quorum.
+    pub min_election_timeout: Duration,
+    pub max_election_timeout: Duration,
+    pub wal_segment_bytes: u64,
+    /// The WAL keeps this many recent bytes, or three times the size of all snapshots if that is
+    /// more. A follower that lags by less needs no snapshot.
+    pub min_wal_retention_bytes: u64,
+    /// The memory for synced entries of all groups. Older entries are read from the WAL.
+    pub entry_cache_bytes: usize,
+    /// The limit on one group's commands that wait to be put in an entry.
+    pub max_queued_proposal_bytes: usize,
+    /// While this many entries of a group are uncommitted, commands wait until they fill an entry.
+    pub max_partial_entries_in_flight: usize,
+}
+
+impl ReplicationConfig {
+    pub fn new(address: impl Into<String>, directory: impl Into<PathBuf>) -> Self {
+        Self {
+            address: address.into(),
+            directory: directory.into(),
+            high_water_mark_directory: PathBuf::from("/dev/shm"),
+            force_recovery: false,
+            heartbeat_interval: Duration::from_millis(100),
+            min_election_timeout: Duration::from_millis(200),
+            max_election_timeout: Duration::from_millis(350),
+            wal_segment_bytes: 16 * MIB,
+            min_wal_retention_bytes: 128 * MIB,
+            entry_cache_bytes: 32 * MIB as usize,
+            max_queued_proposal_bytes: 64 * MIB as usize,
+            max_partial_entries_in_flight: 2,
+        }
+    }
+
+    pub(crate) fn create_raft_config(&self) -> Result<openraft::Config> {
+        let heartbeat_interval = self.heartbeat_interval.as_millis() as u64;
+        openraft::Config {
+            heartbeat_interval,
+            heartbeat_min_interval: Some(heartbeat_interval / 2),
+            election_timeout_min: self.min_election_timeout.as_millis() as u64,
+            election_timeout_max: self.max_election_timeout.as_millis() as u64,
+            enable_pre_vote: Some(true),
+            // `admission` enables elections once the replica is known to be complete.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            // A replica that `admission` fenced may have less than it once acknowledged.
+            allow_log_reversion: Some(true),
+            // No follower applies an entry before the leader does, which `reads` depends on.
+            enable_relaxed_read: Some(true),
+            // `convergence` transfers leadership, and `compaction` takes snapshots and purges.
+            removed_leader_step_down: openraft::StepDownPolicy::Never,
+            snapshot_policy: openraft::SnapshotPolicy::Never,
+            max_in_snapshot_log_to_keep: u64::MAX,
+            backoff: Some("20ms 40ms 80ms ..160ms".to_owned()),
+            ..Default::default()
+        }
+        .validate()
+        .map_err(|cause| error!(InvalidArgument, "invalid replication timeouts: {cause}"))
+    }
+}

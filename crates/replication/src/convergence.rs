@@ -1,0 +1,270 @@
+//! The leader's loop that makes the Raft membership match the member list.
+//!
+//! Invariants:
+//! - A replica ID enters the membership once, as a learner, right after the replica was created
+//!   empty. An ID that a confirmed leader's membership lacks can therefore never vote again.
+//! - A learner becomes a voter only when it has caught up.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use openraft::{BasicNode, ChangeMembers, Instant, async_runtime::WatchReceiver};
+use pagefork_types::{Result, ensure, error};
+use tokio::time;
+
+use crate::{
+    group::{GroupState, Statuses},
+    messages::{ReplicaKey, ResetReplica, Trust},
+    raft_types::{LogId, Membership, Raft, ReplicaId, get_address, is_quorum},
+    replica::{Replica, convert_raft_error},
+};
+
+const STEP_INTERVAL: Duration = Duration::from_millis(200);
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
+/// Leadership moves to the preferred member once it has kept up for this many steps.
+const MIN_HEALTHY_STEP_COUNT: u32 = 3;
+
+impl GroupState {
+    /// Returns a membership that was committed, and the group's latest, at a time during the call.
+    pub async fn confirm_membership(&self) -> Result<Membership> {
+        let raft = self.get_replica()?.get_raft()?;
+        let term = self.get_leader_term()?;
+        let state = raft.with_raft_state(|state| state.membership_state.clone());
+        let state = state.await.map_err(convert_raft_error)?;
+        self.confirm_leadership().await?;
+        ensure!(
+            state.committed() == state.effective() && self.get_leader_term()? == term,
+            Unavailable,
+            "the membership of group {} is changing",
+            self.id
+        );
+        Ok(state.committed().membership().clone())
+    }
+}
+
+struct Convergence<'a> {
+    group: &'a GroupState,
+    replica: &'a Replica,
+    raft: &'a Raft,
+    /// The last entry that was committed at the previous step.
+    previous_committed: Option<LogId>,
+    preferred_healthy_step_count: u32,
+}
+
+/// The leader's view at one step.
+struct View {
+    members: Vec<String>,
+    membership: Membership,
+    /// The replicas that responded recently and hold what was committed at the previous step.
+    current_ids: BTreeSet<ReplicaId>,
+}
+
+impl View {
+    fn find_id(
+        &self,
+        mut ids: impl Iterator<Item = ReplicaId>,
+        address: &str,
+    ) -> Option<ReplicaId> {
+        ids.find(|id| get_address(&self.membership, *id) == Some(address))
+    }
+
+    fn is_member(&self, replica_id: ReplicaId) -> bool {
+        let address = get_address(&self.membership, replica_id);
+        self.members.iter().any(|member| Some(member.as_str()) == address)
+    }
+
+    /// Returns the voters to move to. Former members stay until every member has a voter.
+    fn compute_target_voters(&self) -> BTreeSet<ReplicaId> {
+        let choose_voter = |address: &String| {
+            let learner_ids =
+                self.membership.learner_ids().filter(|id| self.current_ids.contains(id));
+            self.find_id(learner_ids, address)
+                .or(self.find_id(self.membership.voter_ids(), address))
+        };
+        if let Some(voter_ids) = self.members.iter().map(choose_voter).collect() {
+            return voter_ids;
+        }
+        let replace_voter = |id| {
+            let address = &self.membership.get_node(&id).expect("a voter has a node").addr;
+            choose_voter(address).unwrap_or(id)
+        };
+        self.membership.voter_ids().map(replace_voter).collect()
+    }
+}
+
+/// Never returns.
+pub(crate) async fn converge_on_members(
+    group: &GroupState,
+    replica: &Replica,
+    raft: &Raft,
+) -> Result<()> {
+    let mut leadership = group.leadership.subscribe();
+    loop {
+        let _ = leadership.wait_for(Option::is_some).await;
+        let mut convergence = Convergence {
+            group,
+            replica,
+            raft,
+            previous_committed: None,
+            preferred_healthy_step_count: 0,
+        };
+        while leadership.borrow().is_some() {
+            if let Err(error) = convergence.perform_step().await {
+                tracing::debug!(%error, group_id = group.id, "cannot change the membership yet");
+            }
+            time::sleep(STEP_INTERVAL).await;
+        }
+    }
+}
+
+impl Convergence<'_> {
+    fn capture_view(&mut self) -> View {
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let required_log_id = self.previous_committed.or(metrics.local_committed);
+        self.previous_committed = metrics.local_committed;
+        let timeout = self.group.node.config.max_election_timeout;
+        let heartbeats = metrics.heartbeat.unwrap_or_default();
+        let has_responded =
+            |id| heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < timeout);
+        let current_ids = (metrics.replication.iter().flatten())
+            .filter(|(id, matched)| **matched >= required_log_id && has_responded(id))
+            .map(|(id, _)| *id)
+            .chain([self.replica.id])
+            .collect();
+        let membership = metrics.membership_config.membership().clone();
+        View { members: self.group.list_members(), membership, current_ids }
+    }
+
+    async fn perform_step(&mut self) -> Result<()> {
+        let view = self.capture_view();
+        if let [.., _, target_ids] = view.membership.get_joint_config().as_slice() {
+            // A previous leader left a joint configuration.
+            return self
+                .change_membership(ChangeMembers::ReplaceAllVoters(target_ids.clone()))
+                .await;
+        }
+        let is_voter = view.membership.voter_ids().any(|id| id == self.replica.id);
+        if !is_voter || self.group.node.wal.check_writable().is_err() {
+            return self.transfer_to_any_voter(&view).await;
+        }
+        if view.members.is_empty() {
+            return Ok(());
+        }
+
+        let is_lagging =
+            |address: &&String| view.find_id(view.current_ids.iter().copied(), address).is_none();
+        let lagging_addresses: BTreeSet<_> =
+            view.members.iter().filter(is_lagging).cloned().collect();
+        if self.add_learners(&view, self.group.collect_statuses(lagging_addresses).await).await? {
+            return Ok(());
+        }
+        let target_ids = view.compute_target_voters();
+        let current_count = target_ids.intersection(&view.current_ids).count();
+        if !view.membership.voter_ids().eq(target_ids.iter().copied())
+            && current_count > target_ids.len() / 2
+            && is_quorum(&view.membership, |id| view.current_ids.contains(&id))
+        {
+            return self.change_membership(ChangeMembers::ReplaceAllVoters(target_ids)).await;
+        }
+        let obsolete_ids: BTreeSet<_> =
+            view.membership.learner_ids().filter(|id| !view.is_member(*id)).collect();
+        if !obsolete_ids.is_empty() {
+            return self.change_membership(ChangeMembers::RemoveNodes(obsolete_ids)).await;
+        }
+        self.transfer_to_preferred_member(&view).await
+    }
+
+    /// Replaces each replica that is stale or not in the membership. Returns whether it replaced any.
+    async fn add_learners(&self, view: &View, mut statuses: Statuses) -> Result<bool> {
+        let mut retain_replaceable = |membership: &Membership| {
+            statuses.retain(|_, status| {
+                status.trust == Trust::Stale || membership.get_node(&status.replica_id).is_none()
+            });
+            !statuses.is_empty()
+        };
+        // The statuses predate the confirmation, so no newer leader has added these replicas.
+        if !retain_replaceable(&view.membership)
+            || !retain_replaceable(&self.group.confirm_membership().await?)
+        {
+            return Ok(false);
+        }
+        let (mut new_learners, mut old_learner_ids) = (BTreeMap::new(), BTreeSet::new());
+        for (address, status) in statuses {
+            let key = ReplicaKey { group_id: self.group.id, replica_id: status.replica_id };
+            match self
+                .group
+                .node
+                .control_rpc
+                .call(&address, &ResetReplica(key), CHANGE_TIMEOUT)
+                .await
+            {
+                Ok(replica_id) => {
+                    old_learner_ids.extend(view.find_id(view.membership.learner_ids(), &address));
+                    new_learners.insert(replica_id, BasicNode::new(address));
+                }
+                Err(error) => tracing::debug!(%error, address, "cannot create a learner"),
+            }
+        }
+        if new_learners.is_empty() {
+            return Ok(false);
+        }
+        let changes = vec![
+            ChangeMembers::RemoveNodes(old_learner_ids),
+            ChangeMembers::AddNodes(new_learners),
+        ];
+        self.change_membership(ChangeMembers::Batch(changes)).await.map(|()| true)
+    }
+
+    async fn change_membership(&self, change: ChangeMembers<ReplicaId, BasicNode>) -> Result<()> {
+        tracing::info!(group_id = self.group.id, %change, "changing the membership");
+        time::timeout(CHANGE_TIMEOUT, self.raft.change_membership(change, false))
+            .await
+            .map_err(|_| error!(OutcomeUnknown, "no commit within {CHANGE_TIMEOUT:?}"))?
+            .map(drop)
+            .map_err(convert_raft_error)
+    }
+
+    async fn transfer_to_preferred_member(&mut self, view: &View) -> Result<()> {
+        let address = &view.members[0];
+        if *address == self.group.node.config.address {
+            return Ok(());
+        }
+        let Some(replica_id) = self.find_successor(view, address).await else {
+            self.preferred_healthy_step_count = 0;
+            return Ok(());
+        };
+        self.preferred_healthy_step_count += 1;
+        if self.preferred_healthy_step_count < MIN_HEALTHY_STEP_COUNT {
+            return Ok(());
+        }
+        self.transfer_leadership(replica_id, address).await
+    }
+
+    async fn transfer_to_any_voter(&mut self, view: &View) -> Result<()> {
+        for address in
+            view.members.iter().filter(|address| **address != self.group.node.config.address)
+        {
+            if let Some(replica_id) = self.find_successor(view, address).await {
+                return self.transfer_leadership(replica_id, address).await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the voter at `address` if it can take over without delay.
+    async fn find_successor(&self, view: &View, address: &str) -> Option<ReplicaId> {
+        let voter_ids = view.membership.voter_ids().filter(|id| view.current_ids.contains(id));
+        let replica_id = view.find_id(voter_ids, address)?;
+        let (_, status) = self.group.collect_statuses([address.to_owned()]).await.pop_first()?;
+        (status.replica_id == replica_id && status.trust == Trust::Verified && status.is_healthy)
+            .then_some(replica_id)
+    }
+
+    async fn transfer_leadership(&mut self, replica_id: ReplicaId, address: &str) -> Result<()> {
+        tracing::info!(group_id = self.group.id, address, "transferring leadership");
+        self.preferred_healthy_step_count = 0;
+        self.raft.trigger().transfer_leader(replica_id).await.map_err(convert_raft_error)
+    }
+}

@@ -1,0 +1,124 @@
+//! Answers the requests of other replicas.
+
+use std::sync::Arc;
+
+use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, Timestamp, ensure, error};
+use tokio::sync::oneshot;
+
+use crate::{
+    group::ResetRequest,
+    host::OpenGroups,
+    messages::{
+        AppendEntries, AppendResponse, CheckRemoval, GetReplicaStatus, GetTerm, ReplicaKey,
+        RequestVote, ResetReplica, SendSnapshotChunk, TransferLeadership, Trust,
+    },
+    raft_types::{RaftTypes, ReplicaId},
+    replica::{Replica, convert_raft_error},
+};
+
+pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
+    router.add_route(groups.clone(), append_entries);
+    router.add_route(groups.clone(), request_vote);
+    router.add_route(groups.clone(), transfer_leadership);
+    router.add_route(groups.clone(), receive_snapshot_chunk);
+    router.add_route(groups.clone(), reset_replica);
+    router.add_route(groups.clone(), async |groups, GetTerm(target)| {
+        Ok(get_verified_replica(&groups, target)?.log.get_term())
+    });
+    router.add_route(groups.clone(), async |groups, request: GetReplicaStatus| {
+        groups.get_group(request.group_id)?.get_status()
+    });
+    router.add_route(groups.clone(), async |groups, CheckRemoval(key)| {
+        let membership = groups.get_group(key.group_id)?.confirm_membership().await?;
+        Ok(membership.get_node(&key.replica_id).is_none())
+    });
+}
+
+fn get_replica(groups: &OpenGroups, target: ReplicaKey) -> Result<Arc<Replica>> {
+    let replica = groups.get_group(target.group_id)?.get_replica()?;
+    ensure!(replica.id == target.replica_id, Unavailable, "{target:?} is not on this node");
+    Ok(replica)
+}
+
+fn get_verified_replica(groups: &OpenGroups, target: ReplicaKey) -> Result<Arc<Replica>> {
+    let replica = get_replica(groups, target)?;
+    ensure!(replica.get_trust() == Trust::Verified, Unavailable, "{target:?} has not caught up");
+    Ok(replica)
+}
+
+async fn append_entries(
+    groups: Arc<OpenGroups>,
+    AppendEntries { target, request }: AppendEntries,
+) -> Result<(AppendResponse, Timestamp)> {
+    let replica = get_replica(&groups, target)?;
+    if !request.entries.is_empty() {
+        replica.node.wal.check_writable()?;
+    }
+    // A cooperative yield before the request reaches Raft would let the next request overtake it.
+    let result = tokio::task::unconstrained(replica.get_raft()?.append_entries(request)).await;
+    Ok((result.map_err(convert_raft_error)?.into(), replica.node.environment.clock.get_time()))
+}
+
+async fn request_vote(
+    groups: Arc<OpenGroups>,
+    RequestVote { target, request, is_pre_vote }: RequestVote,
+) -> Result<VoteResponse<RaftTypes>> {
+    let replica = get_replica(&groups, target)?;
+    let raft = replica.get_raft()?;
+    let fence = *replica.fence.lock();
+    ensure!(
+        request.last_log_id >= fence,
+        Unavailable,
+        "{target:?} may have acknowledged entries up to {fence:?}, which the candidate lacks"
+    );
+    let response =
+        if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
+    response.map_err(convert_raft_error)
+}
+
+async fn transfer_leadership(
+    groups: Arc<OpenGroups>,
+    TransferLeadership { target, request }: TransferLeadership,
+) -> Result<TransferLeaderResponse<RaftTypes>> {
+    let raft = get_verified_replica(&groups, target)?.get_raft()?;
+    raft.handle_transfer_leader(request).await.map_err(convert_raft_error)
+}
+
+async fn receive_snapshot_chunk(
+    groups: Arc<OpenGroups>,
+    chunk: SendSnapshotChunk,
+) -> Result<Option<SnapshotResponse<RaftTypes>>> {
+    let replica = get_replica(&groups, chunk.target)?;
+    let mut incoming_snapshot = replica.incoming_snapshot.lock().await;
+    let (raft, snapshots) = (replica.get_raft()?, &replica.snapshots);
+    if chunk.offset == 0 {
+        incoming_snapshot.take();
+        *incoming_snapshot =
+            Some((chunk.transfer_id, snapshots.create_partial("receiving").await?));
+    }
+    let (transfer_id, mut partial) = incoming_snapshot
+        .take_if(|(id, partial)| *id == chunk.transfer_id && partial.length == chunk.offset)
+        .ok_or_else(|| error!(Unavailable, "no snapshot transfer is at offset {}", chunk.offset))?;
+    snapshots.append_bytes(&mut partial, &chunk.bytes).await?;
+    let Some((vote, meta)) = chunk.installation else {
+        *incoming_snapshot = Some((transfer_id, partial));
+        return Ok(None);
+    };
+    let snapshot = snapshots.sync_partial(partial, meta).await?;
+    snapshots.read_content(snapshot.file.clone()).await?;
+    raft.install_full_snapshot(vote, snapshot.into()).await.map(Some).map_err(convert_raft_error)
+}
+
+async fn reset_replica(
+    groups: Arc<OpenGroups>,
+    ResetReplica(key): ResetReplica,
+) -> Result<ReplicaId> {
+    let group = groups.get_group(key.group_id)?;
+    ensure!(group.is_member(), Unavailable, "this node is not a member of group {}", group.id);
+    let (responder, receiver) = oneshot::channel();
+    // A full channel drops the responder, which fails this request.
+    let _ = group.reset_requests.try_send(ResetRequest { replica_id: key.replica_id, responder });
+    receiver.await.map_err(|_| error!(Unavailable, "{key:?} is not on this node, or is busy"))
+}

@@ -1,0 +1,230 @@
+//! A node's WAL, connections and groups.
+
+use std::{
+    collections::{BTreeMap, btree_map},
+    marker::PhantomData,
+    sync::Arc,
+    time::Duration,
+};
+
+use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Environment, File};
+use pagefork_rpc::{Router, RpcClient};
+use pagefork_types::{Result, ensure, error};
+use parking_lot::{Mutex, RwLock};
+use tokio::sync::{mpsc, watch};
+
+use crate::{
+    Group, ReplicationConfig, StateMachine, compaction,
+    group::GroupState,
+    handlers,
+    identity::{Identity, Origin, read_identities},
+    proposals::Proposer,
+    snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name},
+    supervisor::Supervisor,
+    wal::{LogContent, QUARANTINE_PREFIX, Wal},
+};
+
+pub(crate) const DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
+/// The unit in which snapshots and new segments are written and sent.
+pub(crate) const BACKGROUND_CHUNK_BYTES: usize = 1024 * 1024;
+const BACKGROUND_WRITE_PAUSE: Duration = Duration::from_millis(2);
+
+/// Writes one chunk and pauses, so that a WAL sync waits behind at most one chunk.
+pub(crate) async fn write_paced_chunk(
+    environment: &Environment,
+    file: &Arc<dyn File>,
+    chunk: AlignedBuffer,
+    offset: u64,
+) -> Result<()> {
+    let file = file.clone();
+    environment.run_blocking(move || file.write_all_at(&chunk, offset)).await?;
+    tokio::time::sleep(BACKGROUND_WRITE_PAUSE).await;
+    Ok(())
+}
+
+/// What the groups of a node share.
+pub(crate) struct Node {
+    pub environment: Environment,
+    pub config: ReplicationConfig,
+    pub raft_config: Arc<openraft::Config>,
+    pub wal: Arc<Wal>,
+    /// Separate connections, so that entries and snapshots never delay heartbeats, votes and reads.
+    pub control_rpc: RpcClient,
+    pub append_rpc: RpcClient,
+    pub snapshot_rpc: RpcClient,
+    /// Only one encoded snapshot is in memory at a time.
+    pub snapshot_build_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+pub(crate) struct OpenGroups(RwLock<BTreeMap<u32, Arc<GroupState>>>);
+
+impl OpenGroups {
+    pub fn get_group(&self, group_id: u32) -> Result<Arc<GroupState>> {
+        let group = self.0.read().get(&group_id).cloned();
+        group.ok_or_else(|| error!(Unavailable, "group {group_id} is not open on this node"))
+    }
+
+    pub fn list_groups(&self) -> Vec<Arc<GroupState>> {
+        self.0.read().values().cloned().collect()
+    }
+}
+
+type StoredGroups = BTreeMap<u32, (Identity, LogContent)>;
+
+/// Runs a node's groups. It has no shutdown: its tasks end with the runtime.
+pub struct ReplicationHost<S> {
+    node: Arc<Node>,
+    open_groups: Arc<OpenGroups>,
+    unopened_groups: Arc<Mutex<StoredGroups>>,
+    state_machine_type: PhantomData<fn() -> S>,
+}
+
+impl<S> Clone for ReplicationHost<S> {
+    fn clone(&self) -> Self {
+        Self {
+            node: self.node.clone(),
+            open_groups: self.open_groups.clone(),
+            unopened_groups: self.unopened_groups.clone(),
+            state_machine_type: PhantomData,
+        }
+    }
+}
+
+impl<S: StateMachine> ReplicationHost<S> {
+    /// Recovers or creates the WAL in `config.directory`, and adds the replication routes.
+    pub async fn open(
+        environment: Environment,
+        config: ReplicationConfig,
+        router: &mut Router,
+    ) -> Result<Self> {
+        let raft_config = Arc::new(config.create_raft_config()?);
+        let (segment_bytes, entry_count) =
+            (config.wal_segment_bytes, config.max_partial_entries_in_flight);
+        ensure!(
+            segment_bytes > 0 && segment_bytes.is_multiple_of(DIRECT_IO_ALIGNMENT as u64),
+            InvalidArgument,
+            "wal_segment_bytes={segment_bytes} must be a positive multiple of {DIRECT_IO_ALIGNMENT}"
+        );
+        ensure!(entry_count > 0, InvalidArgument, "max_partial_entries_in_flight must be positive");
+        let (job_environment, job_config) = (environment.clone(), config.clone());
+        let recover = move || recover_directory(&job_environment, &job_config, S::FORMAT_VERSION);
+        let (wal, stored_groups) = environment.run_blocking(recover).await?;
+        wal.spawn_background_tasks();
+
+        let create_rpc_client = || RpcClient::new(environment.network.clone());
+        let node = Arc::new(Node {
+            control_rpc: create_rpc_client(),
+            append_rpc: create_rpc_client(),
+            snapshot_rpc: create_rpc_client(),
+            snapshot_build_lock: tokio::sync::Mutex::default(),
+            environment,
+            config,
+            raft_config,
+            wal,
+        });
+        let open_groups = Arc::<OpenGroups>::default();
+        handlers::add_routes(router, &open_groups);
+        tokio::spawn(compaction::compact_logs(node.clone(), open_groups.clone()));
+        let unopened_groups = Arc::new(Mutex::new(stored_groups));
+        Ok(Self { node, open_groups, unopened_groups, state_machine_type: PhantomData })
+    }
+
+    /// Returns the groups that the directory knows and that are not open. Each of them must be opened,
+    /// even if this node is no longer a member: until then its entries keep the WAL from being trimmed.
+    pub fn list_unopened_groups(&self) -> Vec<u32> {
+        self.unopened_groups.lock().keys().copied().collect()
+    }
+
+    /// Starts this node's part in a group, and returns without waiting for peers or for recovery.
+    ///
+    /// `state_machine` must be in its initial state. `members` holds the addresses that should
+    /// replicate the group, the preferred leader first; an empty list changes nothing. A node may open
+    /// a group that it is not a member of, at no cost.
+    ///
+    /// Members that have never held the group create it. A change must therefore keep a member that
+    /// holds it, unless the new members opened the group while it had its previous members.
+    pub async fn open_group(
+        &self,
+        group_id: u32,
+        state_machine: Arc<S>,
+        members: watch::Receiver<Vec<String>>,
+    ) -> Result<Group<S>> {
+        let (reset_requests, reset_receiver) = mpsc::channel(1);
+        let group = Arc::new(GroupState {
+            node: self.node.clone(),
+            id: group_id,
+            format_version: S::FORMAT_VERSION,
+            members,
+            replica: RwLock::default(),
+            leadership: watch::Sender::default(),
+            read_rounds: Default::default(),
+            reset_requests,
+            identity_writer: Default::default(),
+            is_recovery_forced: self.node.config.force_recovery.into(),
+        });
+        match self.open_groups.0.write().entry(group_id) {
+            btree_map::Entry::Vacant(entry) => entry.insert(group.clone()),
+            _ => return Err(error!(AlreadyExists, "group {group_id} is already open")),
+        };
+        let proposer = Proposer::new(group.clone(), state_machine);
+        let stored_group = self.unopened_groups.lock().remove(&group_id);
+        let supervisor = Supervisor::new(group.clone(), proposer.clone());
+        tokio::spawn(supervisor.run(stored_group, reset_receiver));
+        tokio::spawn(proposer.clone().run());
+        tokio::spawn(group.run_read_rounds());
+        Ok(Group { proposer })
+    }
+}
+
+/// Blocks.
+fn recover_directory(
+    environment: &Environment,
+    config: &ReplicationConfig,
+    format_version: u32,
+) -> Result<(Arc<Wal>, StoredGroups)> {
+    let (file_system, directory) = (&*environment.file_system, &config.directory);
+    file_system.create_directory(directory)?;
+    // The previous process may have died between a rename and its sync.
+    file_system.sync_directory(directory)?;
+    let mut identities = read_identities(environment, directory)?;
+    for (group_id, identity) in &identities {
+        let stored_version = identity.format_version.unwrap_or(format_version);
+        ensure!(
+            stored_version == format_version,
+            InvalidArgument,
+            "group {group_id} in {} has format version {stored_version}, expected {format_version}",
+            directory.display()
+        );
+    }
+
+    let replica_ids = identities.values().map(|identity| identity.replica_id).collect();
+    let (wal, mut logs) = Wal::open(environment, config, &replica_ids, |error| {
+        identities.iter_mut().try_for_each(|(&group_id, identity)| {
+            if identity.origin == Origin::Unassigned {
+                identity.replica_id = environment.random.generate_u64();
+            } else if identity.has_data() {
+                tracing::error!(%error, group_id, "the replica has lost synced data");
+                identity.is_stale = true;
+            }
+            identity.write_file(file_system, directory, group_id)
+        })
+    })?;
+
+    // While a replica is stale, every file may matter to an operator.
+    if !identities.values().any(|identity| identity.is_stale) {
+        let snapshot_names: Vec<_> =
+            identities.values().map(|identity| get_snapshot_name(identity.replica_id)).collect();
+        for name in file_system.list_directory(directory)? {
+            let is_orphan = name.starts_with(SNAPSHOT_PREFIX) && !snapshot_names.contains(&name);
+            if is_orphan || name.starts_with(QUARANTINE_PREFIX) {
+                file_system.remove_file(&directory.join(name))?;
+            }
+        }
+    }
+    let stored_groups = identities.into_iter().map(|(group_id, identity)| {
+        let log = logs.remove(&identity.replica_id).unwrap_or_default();
+        (group_id, (identity, log))
+    });
+    Ok((wal, stored_groups.collect()))
+}

@@ -1,0 +1,232 @@
+//! One replica's Raft log, stored in the shared WAL.
+
+use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc};
+
+use openraft::{
+    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    storage::{IOFlushed, RaftLogStorage},
+};
+use pagefork_types::{Error, Result, ensure};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::{
+    host::Node,
+    raft_types::{Entry, LogId, Membership, RaftTypes, ReplicaId, Vote, create_log_id},
+    wal::{self, HardState, LogContent, StoredEntry},
+};
+
+/// One append request carries entries until it has this size.
+const MAX_APPEND_BYTES: usize = 1024 * 1024;
+
+pub(crate) struct LogStore {
+    node: Arc<Node>,
+    replica_id: ReplicaId,
+    content: Mutex<LogContent>,
+    /// Set when an entry that is read back fails its checksum.
+    pub corruption: Mutex<Option<Error>>,
+    /// Notified when the vote changes, and when the first entry of a term is applied.
+    pub term_changed: Notify,
+}
+
+impl LogStore {
+    pub fn new(node: Arc<Node>, replica_id: ReplicaId, content: LogContent) -> Arc<Self> {
+        let (content, corruption) = (Mutex::new(content), Mutex::default());
+        Arc::new(Self { node, replica_id, content, corruption, term_changed: Notify::new() })
+    }
+
+    /// Returns the latest vote, which changes before any peer learns of the change.
+    pub fn get_vote(&self) -> Option<Vote> {
+        self.content.lock().state.vote
+    }
+
+    pub fn get_term(&self) -> u64 {
+        self.get_vote().map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn get_last_log_id(&self) -> Option<LogId> {
+        let content = self.content.lock();
+        content
+            .entries
+            .last_key_value()
+            .map(|(_, entry)| entry.log_id)
+            .or(content.state.last_purged)
+    }
+
+    pub fn find_last_membership(&self) -> Option<Membership> {
+        let content = self.content.lock();
+        content.entries.values().rev().find_map(|entry| entry.membership.as_deref().cloned())
+    }
+
+    /// Returns the index of the last entry that lies in a segment before `segment_number`.
+    pub fn find_last_index_before(&self, segment_number: u64) -> Option<u64> {
+        let is_older = |entry: &&Arc<StoredEntry>| {
+            entry.get_segment_number().is_some_and(|number| number < segment_number)
+        };
+        self.content
+            .lock()
+            .entries
+            .values()
+            .take_while(is_older)
+            .last()
+            .map(|entry| entry.log_id.index)
+    }
+
+    /// Fails if entries are missing between the snapshot that ends at `snapshot_log_id` and the end of
+    /// the log.
+    pub fn check_continuity(&self, snapshot_log_id: Option<LogId>) -> Result<()> {
+        let content = self.content.lock();
+        let first_index = snapshot_log_id.next_index();
+        ensure!(
+            content.state.last_purged.next_index() <= first_index
+                && is_consecutive(&content, first_index),
+            Corrupt,
+            "entries are missing after the snapshot, which has {first_index} entries"
+        );
+        Ok(())
+    }
+
+    /// Drops the entries that do not connect to the snapshot that ends at `snapshot_log_id`. They
+    /// remain after a crash during the installation of a snapshot, and after corruption.
+    pub fn align_with_snapshot(&self, snapshot_log_id: Option<LogId>) {
+        let is_continuous = self.check_continuity(snapshot_log_id).is_ok();
+        let content = &mut *self.content.lock();
+        let overlapping_log_id =
+            snapshot_log_id.and_then(|id| content.entries.get(&id.index)).map(|entry| entry.log_id);
+        if !is_continuous || overlapping_log_id.is_some_and(|id| Some(id) != snapshot_log_id) {
+            self.node.wal.truncate_log(self.replica_id, content, 0);
+            content.last_committed = None;
+        }
+        let has_prefix = snapshot_log_id.is_some_and(|id| content.entries.contains_key(&id.index))
+            && is_consecutive(content, content.state.last_purged.next_index());
+        if !has_prefix && content.state.last_purged != snapshot_log_id {
+            let state = HardState { last_purged: snapshot_log_id, ..content.state };
+            self.node.wal.set_state(self.replica_id, content, state);
+        }
+    }
+
+    pub async fn write_vote(&self, vote: Vote) {
+        {
+            let content = &mut *self.content.lock();
+            let state = HardState { vote: Some(vote), ..content.state };
+            self.node.wal.set_state(self.replica_id, content, state);
+        }
+        self.term_changed.notify_one();
+        self.node.wal.flush().await;
+    }
+
+    /// Appends a membership entry without a leader. Raft must not be running.
+    pub async fn write_membership(&self, term: u64, membership: Membership) {
+        let log_id = create_log_id(term, self.get_last_log_id().next_index());
+        let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+        self.node.wal.append_entries(self.replica_id, &mut self.content.lock(), [entry], || {});
+        self.node.wal.flush().await;
+    }
+
+    pub fn discard_entries(&self) {
+        self.node.wal.discard_log(self.replica_id, &mut self.content.lock());
+    }
+
+    /// Returns the entries in `range`, and stops after the one that reaches `max_bytes`.
+    async fn read_range(
+        self: &Arc<Self>,
+        range: impl RangeBounds<u64>,
+        max_bytes: usize,
+    ) -> io::Result<Vec<Entry>> {
+        let mut total_bytes = 0;
+        let stored_entries: Vec<_> = (self.content.lock().entries.range(range))
+            .map(|(_, entry)| entry.clone())
+            .take_while(|entry| {
+                total_bytes += entry.size;
+                total_bytes - entry.size < max_bytes
+            })
+            .collect();
+        if let Some(entries) = stored_entries.iter().map(|entry| entry.get_cached_entry()).collect()
+        {
+            return Ok(entries);
+        }
+        let read = move || wal::read_entries(&stored_entries);
+        self.node.environment.run_blocking(read).await.map_err(|error| {
+            if wal::is_corrupt(&error) {
+                *self.corruption.lock() = Some(error.clone());
+            }
+            io::Error::other(error)
+        })
+    }
+}
+
+/// Returns whether the entries from `first_index` on have no gap.
+fn is_consecutive(content: &LogContent, first_index: u64) -> bool {
+    let indexes = content.entries.range(first_index..).map(|(index, _)| *index);
+    indexes.zip(first_index..).all(|(index, expected_index)| index == expected_index)
+}
+
+impl RaftLogReader<RaftTypes> for Arc<LogStore> {
+    async fn try_get_log_entries<R>(&mut self, range: R) -> io::Result<Vec<Entry>>
+    where
+        R: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        self.read_range(range, usize::MAX).await
+    }
+
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+        self.read_range(start..end, MAX_APPEND_BYTES).await
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(self.get_vote())
+    }
+}
+
+impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
+    type LogReader = Self;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<RaftTypes>> {
+        let last_purged_log_id = self.content.lock().state.last_purged;
+        Ok(LogState { last_purged_log_id, last_log_id: self.get_last_log_id() })
+    }
+
+    async fn get_log_reader(&mut self) -> Self {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        self.write_vote(*vote).await;
+        Ok(())
+    }
+
+    /// The position is stored with the next entry. It only lets a restart apply entries earlier.
+    async fn save_committed(&mut self, last_committed: Option<LogId>) -> io::Result<()> {
+        self.content.lock().last_committed = last_committed;
+        Ok(())
+    }
+
+    async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
+        let content = self.content.lock();
+        Ok(content.last_committed.filter(|log_id| {
+            content.entries.get(&log_id.index).is_some_and(|entry| entry.log_id == *log_id)
+        }))
+    }
+
+    async fn append<I>(&mut self, entries: I, callback: IOFlushed<RaftTypes>) -> io::Result<()>
+    where
+        I: IntoIterator<Item = Entry> + Send,
+    {
+        let on_synced = move || callback.io_completed(Ok(()));
+        self.node.wal.append_entries(self.replica_id, &mut self.content.lock(), entries, on_synced);
+        Ok(())
+    }
+
+    async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
+        let index = last_log_id.next_index();
+        self.node.wal.truncate_log(self.replica_id, &mut self.content.lock(), index);
+        Ok(())
+    }
+
+    async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
+        let content = &mut *self.content.lock();
+        let state = HardState { last_purged: Some(log_id), ..content.state };
+        self.node.wal.set_state(self.replica_id, content, state);
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! The requests between the replicas of a group.
+
+use bytes::Bytes;
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
+    TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
+};
+use pagefork_protocol::define_request;
+use pagefork_types::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    identity::Origin,
+    raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
+};
+
+/// A request is refused by any other incarnation at the same address.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaKey {
+    pub group_id: u32,
+    pub replica_id: ReplicaId,
+}
+
+/// The response includes the follower's wall clock.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AppendEntries {
+    pub target: ReplicaKey,
+    pub request: AppendEntriesRequest<RaftTypes>,
+}
+define_request!(500, AppendEntries => (AppendResponse, Timestamp));
+
+/// The wire form of an `AppendResult`.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum AppendResponse {
+    Matched(Option<LogId>),
+    Conflict { log_id: LogId, hint: Option<ConflictHint<RaftTypes>> },
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<RaftTypes>> for AppendResponse {
+    fn from(result: AppendResult<RaftTypes>) -> Self {
+        match result {
+            Ok(log_id) => Self::Matched(log_id),
+            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict { log_id, hint },
+            Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
+        }
+    }
+}
+
+impl From<AppendResponse> for AppendResult<RaftTypes> {
+    fn from(response: AppendResponse) -> Self {
+        match response {
+            AppendResponse::Matched(log_id) => Ok(log_id),
+            AppendResponse::Conflict { log_id, hint } => {
+                Err(AppendError::Conflict { log_id, hint })
+            }
+            AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RequestVote {
+    pub target: ReplicaKey,
+    pub request: VoteRequest<RaftTypes>,
+    pub is_pre_vote: bool,
+}
+define_request!(501, RequestVote => VoteResponse<RaftTypes>);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TransferLeadership {
+    pub target: ReplicaKey,
+    pub request: TransferLeaderRequest<RaftTypes>,
+}
+define_request!(502, TransferLeadership => TransferLeaderResponse<RaftTypes>);
+
+/// Chunks are sent in order, and offset 0 starts a transfer.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SendSnapshotChunk {
+    pub target: ReplicaKey,
+    pub transfer_id: u64,
+    pub offset: u64,
+    pub bytes: Bytes,
+    /// Present in the last chunk, whose response is present too.
+    pub installation: Option<(Vote, SnapshotMeta)>,
+}
+define_request!(503, SendSnapshotChunk => Option<SnapshotResponse<RaftTypes>>);
+
+/// Returns the term of a verified replica.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetTerm(pub ReplicaKey);
+define_request!(504, GetTerm => u64);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetReplicaStatus {
+    pub group_id: u32,
+}
+define_request!(505, GetReplicaStatus => ReplicaStatus);
+
+/// Discards the replica, and returns the ID of its empty successor.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ResetReplica(pub ReplicaKey);
+define_request!(506, ResetReplica => ReplicaId);
+
+/// Asks the leader whether a committed membership excludes the replica.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckRemoval(pub ReplicaKey);
+define_request!(507, CheckRemoval => bool);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Trust {
+    /// The replica remembers every vote and entry that it acknowledged.
+    Verified,
+    /// Nothing shows whether its disk is current, as after a reboot.
+    Unverified,
+    /// It is known to have lost synced data.
+    Stale,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ReplicaStatus {
+    pub replica_id: ReplicaId,
+    pub format_version: u32,
+    pub origin: Origin,
+    pub trust: Trust,
+    pub term: u64,
+    pub last_log_id: Option<LogId>,
+    /// The last membership in the log, committed or not.
+    pub membership: Option<Membership>,
+    pub is_leader: bool,
+    /// Raft is running and the WAL is writable.
+    pub is_healthy: bool,
+    pub is_recovery_forced: bool,
+}

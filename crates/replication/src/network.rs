@@ -1,0 +1,253 @@
+//! `openraft`'s outgoing requests.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, atomic::Ordering},
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use futures_util::{
+    FutureExt, Stream, StreamExt,
+    future::BoxFuture,
+    stream::{self, BoxStream},
+};
+use openraft::{
+    BasicNode, RaftNetworkFactory, RaftNetworkV2,
+    errors::{RPCError, ReplicationClosed, StreamingError, Unreachable},
+    network::RPCOption,
+    raft::{
+        AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
+        TransferLeaderResponse, VoteRequest, VoteResponse,
+    },
+    type_config::alias,
+};
+use pagefork_platform::AlignedBuffer;
+use pagefork_protocol::Request;
+use pagefork_rpc::RpcClient;
+use pagefork_types::{Error, Result, error};
+
+use crate::{
+    host::BACKGROUND_CHUNK_BYTES,
+    messages::{AppendEntries, ReplicaKey, RequestVote, SendSnapshotChunk, TransferLeadership},
+    raft_types::{LogId, RaftTypes, ReplicaId, Vote, get_entry_size},
+    replica::Replica,
+    snapshot_store::SnapshotFile,
+    wal::is_corrupt,
+};
+
+const ELECTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
+/// The limits on one follower's unacknowledged appends.
+const MAX_PIPELINED_BYTES: usize = 8 * 1024 * 1024;
+const MAX_PIPELINED_REQUESTS: usize = 64;
+
+type RaftResult<T> = Result<T, RPCError<RaftTypes>>;
+
+fn convert_error(error: Error) -> RPCError<RaftTypes> {
+    RPCError::Unreachable(Unreachable::new(&error))
+}
+
+pub(crate) struct NetworkFactory(pub Arc<Replica>);
+
+impl RaftNetworkFactory<RaftTypes> for NetworkFactory {
+    type Network = Peer;
+
+    async fn new_client(&mut self, replica_id: ReplicaId, node: &BasicNode) -> Peer {
+        Peer {
+            replica: self.0.clone(),
+            target: ReplicaKey { group_id: self.0.group_id, replica_id },
+            address: node.addr.clone(),
+            append_rpc: self.0.node.append_rpc.clone(),
+        }
+    }
+
+    /// Heartbeats do not queue behind entries.
+    async fn new_heartbeat_client(&mut self, replica_id: ReplicaId, node: &BasicNode) -> Peer {
+        Peer {
+            append_rpc: self.0.node.control_rpc.clone(),
+            ..self.new_client(replica_id, node).await
+        }
+    }
+}
+
+pub(crate) struct Peer {
+    replica: Arc<Replica>,
+    target: ReplicaKey,
+    address: String,
+    append_rpc: RpcClient,
+}
+
+impl Peer {
+    /// Has no timeout: the RPC client fails the request when the peer stops responding.
+    fn send_append(
+        &self,
+        request: AppendEntriesRequest<RaftTypes>,
+    ) -> BoxFuture<'_, RaftResult<AppendResult<RaftTypes>>> {
+        let request = AppendEntries { target: self.target, request };
+        let response = self.append_rpc.send_request(&self.address, &request);
+        Box::pin(async move {
+            let (result, peer_time) = response.await.map_err(convert_error)?;
+            self.replica.peer_clocks.record_time(self.target.replica_id, peer_time);
+            Ok(result.into())
+        })
+    }
+
+    async fn call_peer<R: Request>(&self, request: R) -> RaftResult<R::Response> {
+        let rpc = &self.replica.node.control_rpc;
+        rpc.call(&self.address, &request, ELECTION_REQUEST_TIMEOUT).await.map_err(convert_error)
+    }
+
+    async fn send_snapshot(
+        &self,
+        vote: Vote,
+        snapshot: SnapshotFile,
+    ) -> Result<SnapshotResponse<RaftTypes>> {
+        let node = &self.replica.node;
+        let transfer_id = node.environment.random.generate_u64();
+        let mut response = None;
+        for offset in (0..snapshot.length).step_by(BACKGROUND_CHUNK_BYTES) {
+            let length = (snapshot.length - offset).min(BACKGROUND_CHUNK_BYTES as u64);
+            let file = snapshot.file.clone();
+            let read = move || {
+                let mut buffer = AlignedBuffer::new(length as usize);
+                file.read_exact_at(&mut buffer, offset).map(|()| Bytes::copy_from_slice(&buffer))
+            };
+            let bytes = (node.environment.run_blocking(read).await)
+                .map_err(|cause| error!(Corrupt, "cannot read the snapshot: {cause}"))?;
+            let installation =
+                (offset + length == snapshot.length).then(|| (vote, snapshot.meta.clone()));
+            let chunk =
+                SendSnapshotChunk { target: self.target, transfer_id, offset, bytes, installation };
+            response = node.snapshot_rpc.send_request(&self.address, &chunk).await?;
+        }
+        response
+            .ok_or_else(|| error!(Internal, "node {} did not install the snapshot", self.address))
+    }
+}
+
+/// Sends appends without waiting for earlier responses, and yields the responses in order.
+struct AppendPipeline<'a, S> {
+    peer: &'a Peer,
+    /// Absent once it has ended.
+    requests: Option<S>,
+    responses: VecDeque<(BoxFuture<'a, RaftResult<AppendResult<RaftTypes>>>, usize)>,
+    pipelined_bytes: usize,
+    last_sent_log_id: Option<LogId>,
+}
+
+impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'_, S> {
+    fn poll_response(
+        &mut self,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<RaftResult<AppendResult<RaftTypes>>>> {
+        while self.pipelined_bytes < MAX_PIPELINED_BYTES
+            && self.responses.len() < MAX_PIPELINED_REQUESTS
+            && let Some(requests) = &mut self.requests
+            && let Poll::Ready(request) = requests.poll_next_unpin(context)
+        {
+            match request {
+                Some(request) => self.send_request(request),
+                None => self.requests = None,
+            }
+        }
+        let Some((response, size)) = self.responses.front_mut() else {
+            return if self.requests.is_some() { Poll::Pending } else { Poll::Ready(None) };
+        };
+        let response = ready!(response.poll_unpin(context));
+        self.pipelined_bytes -= *size;
+        self.responses.pop_front();
+        Poll::Ready(Some(response))
+    }
+
+    /// Skips a request that only announces a commit. The next entry or heartbeat announces it too,
+    /// and no client waits for a follower to apply.
+    fn send_request(&mut self, request: AppendEntriesRequest<RaftTypes>) {
+        let last_log_id = request.last_log_id();
+        if request.entries.is_empty()
+            && last_log_id.is_some()
+            && last_log_id == self.last_sent_log_id
+        {
+            return;
+        }
+        self.last_sent_log_id = last_log_id;
+        let size = request.entries.iter().map(get_entry_size).sum();
+        self.pipelined_bytes += size;
+        self.responses.push_back((self.peer.send_append(request), size));
+    }
+}
+
+impl RaftNetworkV2<RaftTypes> for Peer {
+    type SnapshotData = SnapshotFile;
+
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<AppendResult<RaftTypes>> {
+        self.send_append(request).await
+    }
+
+    fn stream_append<'s, S>(
+        &'s mut self,
+        requests: S,
+        _: RPCOption,
+    ) -> BoxFuture<'s, RaftResult<BoxStream<'s, RaftResult<AppendResult<RaftTypes>>>>>
+    where
+        S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Send + Unpin + 'static,
+    {
+        let mut pipeline = AppendPipeline {
+            peer: self,
+            requests: Some(requests),
+            responses: VecDeque::new(),
+            pipelined_bytes: 0,
+            last_sent_log_id: None,
+        };
+        Box::pin(async {
+            Ok(stream::poll_fn(move |context| pipeline.poll_response(context)).boxed())
+        })
+    }
+
+    async fn vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<VoteResponse<RaftTypes>> {
+        self.call_peer(RequestVote { target: self.target, request, is_pre_vote: false }).await
+    }
+
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<VoteResponse<RaftTypes>> {
+        self.call_peer(RequestVote { target: self.target, request, is_pre_vote: true }).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<RaftTypes>,
+        _: RPCOption,
+    ) -> RaftResult<TransferLeaderResponse<RaftTypes>> {
+        self.call_peer(TransferLeadership { target: self.target, request }).await
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: alias::SnapshotOf<RaftTypes, SnapshotFile>,
+        cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<RaftTypes>, StreamingError<RaftTypes>> {
+        tokio::select! {
+            biased;
+            reason = cancellation => Err(reason.into()),
+            result = self.send_snapshot(vote, snapshot.snapshot) => result.map_err(|error| {
+                if is_corrupt(&error) {
+                    self.replica.snapshots.needs_rebuild.store(true, Ordering::Relaxed);
+                }
+                convert_error(error).into()
+            }),
+        }
+    }
+}

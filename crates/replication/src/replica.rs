@@ -1,0 +1,186 @@
+//! One run of a group's replica on this node, from loading its data until Raft stops.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU64, Ordering},
+};
+
+use openraft::{Instant, async_runtime::WatchReceiver};
+use pagefork_types::{Error, Result, error};
+use parking_lot::{Mutex, RwLock};
+
+use crate::{
+    host::Node,
+    identity::{Identity, Origin},
+    log_store::LogStore,
+    messages::{ReplicaKey, Trust},
+    network::NetworkFactory,
+    quorum_time::PeerClocks,
+    raft_runtime::RANDOM_SOURCE,
+    raft_types::{LogId, Membership, Raft, ReplicaId, SnapshotMeta, StoredMembership, Vote},
+    snapshot_store::{PartialSnapshot, SnapshotContent, SnapshotStore},
+    state_machine::{Application, ApplicationHandle, StateMachineAdapter},
+};
+
+/// What outlives a run, until the replica is discarded.
+#[derive(Clone)]
+pub(crate) struct ReplicaStorage {
+    pub identity: Identity,
+    pub log: Arc<LogStore>,
+    pub snapshots: Arc<SnapshotStore>,
+}
+
+pub(crate) struct Replica {
+    pub node: Arc<Node>,
+    pub group_id: u32,
+    pub id: ReplicaId,
+    pub identity: Mutex<Identity>,
+    pub log: Arc<LogStore>,
+    pub snapshots: Arc<SnapshotStore>,
+    pub application: Arc<ApplicationHandle>,
+    pub peer_clocks: PeerClocks,
+    /// The replica votes for no candidate whose log ends before this entry. See `admission`.
+    pub fence: Mutex<Option<LogId>>,
+    /// The snapshot that is being received, and its transfer ID.
+    pub incoming_snapshot: tokio::sync::Mutex<Option<(u64, PartialSnapshot)>>,
+    raft: RwLock<Option<Raft>>,
+    /// The latest term whose first entry is applied.
+    applied_term: AtomicU64,
+}
+
+pub(crate) fn convert_raft_error(cause: impl std::fmt::Display) -> Error {
+    error!(Unavailable, "{cause}")
+}
+
+impl Replica {
+    pub fn new(
+        node: Arc<Node>,
+        group_id: u32,
+        storage: ReplicaStorage,
+        application: Arc<dyn Application>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            node,
+            group_id,
+            id: storage.identity.replica_id,
+            identity: Mutex::new(storage.identity),
+            log: storage.log,
+            snapshots: storage.snapshots,
+            application: ApplicationHandle::new(application),
+            peer_clocks: PeerClocks::default(),
+            fence: Mutex::default(),
+            incoming_snapshot: tokio::sync::Mutex::default(),
+            raft: RwLock::default(),
+            applied_term: AtomicU64::new(0),
+        })
+    }
+
+    pub fn get_key(&self) -> ReplicaKey {
+        ReplicaKey { group_id: self.group_id, replica_id: self.id }
+    }
+
+    pub fn get_identity(&self) -> Identity {
+        self.identity.lock().clone()
+    }
+
+    pub fn get_trust(&self) -> Trust {
+        let identity = self.identity.lock();
+        if identity.is_stale {
+            Trust::Stale
+        } else if identity.verified_boot_token == self.node.wal.boot_token {
+            Trust::Verified
+        } else {
+            Trust::Unverified
+        }
+    }
+
+    pub fn get_raft(&self) -> Result<Raft> {
+        self.raft.read().clone().ok_or_else(|| {
+            let (address, group_id) = (&self.node.config.address, self.group_id);
+            error!(Unavailable, "node {address} is not yet an active replica of group {group_id}")
+        })
+    }
+
+    /// Returns the running instance's last membership, committed or not.
+    pub fn get_active_membership(&self) -> Option<Arc<StoredMembership>> {
+        let raft = self.raft.read();
+        Some(raft.as_ref()?.server_metrics().borrow_watched().membership_config.clone())
+    }
+
+    /// Returns the last membership, whether or not Raft is running.
+    pub fn find_membership(&self) -> Option<Membership> {
+        let membership = match self.get_active_membership() {
+            Some(membership) => membership.membership().clone(),
+            None => (self.log.find_last_membership()).or_else(|| {
+                Some(self.snapshots.get_current()?.meta.last_membership.membership().clone())
+            })?,
+        };
+        membership.nodes().next().is_some().then_some(membership.clone())
+    }
+
+    pub fn get_founding_membership(&self) -> Option<Membership> {
+        match &self.identity.lock().origin {
+            Origin::Founder(membership) => Some(membership.clone()),
+            _ => None,
+        }
+    }
+
+    pub fn set_applied_term(&self, term: u64) {
+        self.applied_term.store(term, Ordering::Release);
+        self.log.term_changed.notify_one();
+    }
+
+    /// Returns whether this replica was elected in `term` and has not voted since.
+    pub fn is_elected_in(&self, term: u64) -> bool {
+        self.log.get_vote() == Some(Vote::new_committed(term, self.id))
+    }
+
+    /// Returns the term if this replica is leader, has applied its first entry, and has heard from a
+    /// quorum too recently for another leader to be elected.
+    pub fn get_leader_term(&self, raft: &Raft) -> Option<u64> {
+        let term = self.applied_term.load(Ordering::Acquire);
+        let config = &self.node.config;
+        let timeout = config.min_election_timeout + config.max_election_timeout;
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        let has_quorum = metrics.membership_config.voter_ids().eq([self.id])
+            || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
+        (metrics.state.is_leader() && has_quorum && self.is_elected_in(term)).then_some(term)
+    }
+
+    /// Restores the initial state if `content` is `None`.
+    pub async fn restore_application(&self, content: Option<SnapshotContent>) -> Result<()> {
+        let handle = self.application.clone();
+        let restore = move || {
+            let encoded_state = content.as_ref().map(SnapshotContent::get_encoded_state);
+            handle.with_application(|application| application.restore_state(encoded_state))
+        };
+        self.node.environment.run_blocking(restore).await
+    }
+
+    /// Applies the committed entries after `applied`, and starts Raft with elections disabled.
+    pub async fn start_raft(self: &Arc<Self>, applied: SnapshotMeta) -> Result<Raft> {
+        let adapter = StateMachineAdapter { replica: self.clone(), applied };
+        let (config, network) = (self.node.raft_config.clone(), NetworkFactory(self.clone()));
+        let start = Box::pin(Raft::new(self.id, config, network, self.log.clone(), adapter));
+        let random_source = self.node.environment.random.clone();
+        let raft = RANDOM_SOURCE.scope(random_source, start).await.map_err(convert_raft_error)?;
+        *self.raft.write() = Some(raft.clone());
+        Ok(raft)
+    }
+
+    /// Afterwards this run touches neither the log nor the application.
+    pub async fn stop(&self) -> ReplicaStorage {
+        let raft = self.raft.write().take();
+        if let Some(raft) = raft
+            && let Err(error) = raft.shutdown().await
+        {
+            tracing::debug!(%error, "Raft had already failed");
+        }
+        let handle = self.application.clone();
+        self.node.environment.run_blocking(move || handle.close()).await;
+        self.incoming_snapshot.lock().await.take();
+        let (log, snapshots) = (self.log.clone(), self.snapshots.clone());
+        ReplicaStorage { identity: self.get_identity(), log, snapshots }
+    }
+}

@@ -1,0 +1,245 @@
+//! One replica's snapshot file.
+//!
+//! Format, version 1, little-endian: `"PFSNAPSH", version: u32, body_crc32c: u32, body_length: u64`,
+//! the body, and zero padding to 4 KiB. The body is `(StateMachine::FORMAT_VERSION, SnapshotMeta)` and
+//! then the `StateMachine::Snapshot`, in `pagefork_types::codec`.
+//!
+//! Invariant: the file is replaced atomically, and never by an older snapshot.
+
+use std::{
+    io,
+    ops::Range,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use bytes::{Buf, BufMut};
+use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, IoMode};
+use pagefork_types::{Result, codec, ensure, error};
+use parking_lot::Mutex;
+
+use crate::{
+    host::{BACKGROUND_CHUNK_BYTES, Node, write_paced_chunk},
+    raft_types::{ReplicaId, SnapshotMeta},
+};
+
+pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
+const MAGIC: &[u8; 8] = b"PFSNAPSH";
+const VERSION: u32 = 1;
+const HEADER_BYTES: usize = 24;
+
+/// A synced snapshot file. The handle stays readable after the file is replaced.
+#[derive(Clone)]
+pub(crate) struct SnapshotFile {
+    pub meta: SnapshotMeta,
+    pub file: Arc<dyn File>,
+    pub length: u64,
+    /// Present until the file is the replica's current snapshot.
+    temporary_path: Option<PathBuf>,
+}
+
+/// The verified content of a snapshot file.
+pub(crate) struct SnapshotContent {
+    meta: SnapshotMeta,
+    buffer: AlignedBuffer,
+    state_range: Range<usize>,
+}
+
+impl SnapshotContent {
+    pub fn get_encoded_state(&self) -> &[u8] {
+        &self.buffer[self.state_range.clone()]
+    }
+}
+
+/// A snapshot file that is being written.
+pub(crate) struct PartialSnapshot {
+    path: PathBuf,
+    file: Arc<dyn File>,
+    pub length: u64,
+}
+
+pub(crate) struct SnapshotStore {
+    node: Arc<Node>,
+    path: PathBuf,
+    format_version: u32,
+    current: Mutex<Option<SnapshotFile>>,
+    /// Held while the file is replaced. True once the replica is discarded.
+    is_discarded: tokio::sync::Mutex<bool>,
+    /// Set when a follower found the current file corrupt.
+    pub needs_rebuild: AtomicBool,
+}
+
+pub(crate) fn get_snapshot_name(replica_id: ReplicaId) -> String {
+    format!("{SNAPSHOT_PREFIX}{replica_id:016x}")
+}
+
+impl SnapshotStore {
+    pub fn new(node: Arc<Node>, replica_id: ReplicaId, format_version: u32) -> Arc<Self> {
+        Arc::new(Self {
+            path: node.config.directory.join(get_snapshot_name(replica_id)),
+            node,
+            format_version,
+            current: Mutex::default(),
+            is_discarded: tokio::sync::Mutex::default(),
+            needs_rebuild: AtomicBool::new(false),
+        })
+    }
+
+    pub fn get_current(&self) -> Option<SnapshotFile> {
+        self.current.lock().clone()
+    }
+
+    /// Reads the file from the directory, and makes it the current snapshot.
+    pub async fn load_current(&self) -> Result<Option<SnapshotContent>> {
+        let _guard = self.is_discarded.lock().await;
+        self.current.lock().take();
+        let (node, path) = (self.node.clone(), self.path.clone());
+        let open = move || node.environment.file_system.open_file(&path, IoMode::Direct);
+        let file = match self.node.environment.run_blocking(open).await {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let content = self.read_content(file.clone()).await?;
+        let (meta, length) = (content.meta.clone(), content.buffer.len() as u64);
+        *self.current.lock() = Some(SnapshotFile { meta, file, length, temporary_path: None });
+        Ok(Some(content))
+    }
+
+    pub async fn read_content(&self, file: Arc<dyn File>) -> Result<SnapshotContent> {
+        let format_version = self.format_version;
+        let read = move || {
+            let length = file.get_length()? as usize / DIRECT_IO_ALIGNMENT * DIRECT_IO_ALIGNMENT;
+            let mut buffer = AlignedBuffer::new(length);
+            file.read_exact_at(&mut buffer, 0)?;
+            decode_snapshot(buffer, format_version)
+        };
+        let result = self.node.environment.run_blocking(read).await;
+        result.map_err(|error| error.add_context(self.path.display()))
+    }
+
+    /// Returns the bytes of a snapshot file. `encode_state` appends the state machine's. Blocks.
+    pub fn encode_snapshot(
+        &self,
+        meta: &SnapshotMeta,
+        encode_state: impl FnOnce(&mut Vec<u8>),
+    ) -> Vec<u8> {
+        let mut bytes = vec![0; HEADER_BYTES];
+        codec::encode_into(&(self.format_version, meta), &mut bytes);
+        encode_state(&mut bytes);
+        let (mut header, body) = bytes.split_at_mut(HEADER_BYTES);
+        header.put_slice(MAGIC);
+        header.put_u32_le(VERSION);
+        header.put_u32_le(crc_fast::crc32_iscsi(body));
+        header.put_u64_le(body.len() as u64);
+        bytes
+    }
+
+    /// Writes the result of [`Self::encode_snapshot`], and makes it the current snapshot.
+    pub async fn write_snapshot(&self, meta: &SnapshotMeta, bytes: &[u8]) -> Result<SnapshotFile> {
+        let mut partial = self.create_partial("building").await?;
+        self.append_bytes(&mut partial, bytes).await?;
+        self.publish_snapshot(self.sync_partial(partial, meta.clone()).await?).await
+    }
+
+    /// Only one file with each `extension` may be written at a time.
+    pub async fn create_partial(&self, extension: &str) -> Result<PartialSnapshot> {
+        let (node, path) = (self.node.clone(), self.path.with_added_extension(extension));
+        let create = move || {
+            let file = node.environment.file_system.create_file(&path, IoMode::Direct)?;
+            Ok(PartialSnapshot { path, file, length: 0 })
+        };
+        self.node.environment.run_blocking(create).await
+    }
+
+    /// Pads `bytes` to the I/O alignment.
+    pub async fn append_bytes(&self, partial: &mut PartialSnapshot, bytes: &[u8]) -> Result<()> {
+        for chunk in bytes.chunks(BACKGROUND_CHUNK_BYTES) {
+            let mut buffer = AlignedBuffer::new(chunk.len());
+            buffer[..chunk.len()].copy_from_slice(chunk);
+            let length = buffer.len() as u64;
+            write_paced_chunk(&self.node.environment, &partial.file, buffer, partial.length)
+                .await?;
+            partial.length += length;
+        }
+        Ok(())
+    }
+
+    pub async fn sync_partial(
+        &self,
+        partial: PartialSnapshot,
+        meta: SnapshotMeta,
+    ) -> Result<SnapshotFile> {
+        let PartialSnapshot { path, file, length } = partial;
+        let sync = move || {
+            file.sync_data()?;
+            Ok(SnapshotFile { meta, file, length, temporary_path: Some(path) })
+        };
+        self.node.environment.run_blocking(sync).await
+    }
+
+    /// Makes `snapshot` the current one, unless that is newer, and returns the current one.
+    pub async fn publish_snapshot(&self, mut snapshot: SnapshotFile) -> Result<SnapshotFile> {
+        let Some(temporary_path) = snapshot.temporary_path.take() else { return Ok(snapshot) };
+        let is_discarded = self.is_discarded.lock().await;
+        let newer_snapshot = self
+            .get_current()
+            .filter(|current| current.meta.last_log_id > snapshot.meta.last_log_id);
+        if *is_discarded || newer_snapshot.is_some() {
+            self.remove_file(&temporary_path).await;
+            return Ok(newer_snapshot.unwrap_or(snapshot));
+        }
+        let (node, path) = (self.node.clone(), self.path.clone());
+        let rename = move || {
+            node.environment.file_system.rename_file(&temporary_path, &path)?;
+            node.environment.file_system.sync_directory(&node.config.directory)
+        };
+        self.node.environment.run_blocking(rename).await?;
+        *self.current.lock() = Some(snapshot.clone());
+        self.needs_rebuild.store(false, Ordering::Relaxed);
+        Ok(snapshot)
+    }
+
+    pub async fn discard_snapshots(&self) {
+        let mut is_discarded = self.is_discarded.lock().await;
+        *is_discarded = true;
+        self.remove_file(&self.path).await;
+    }
+
+    /// Removes the file that [`Self::load_current`] rejected.
+    pub async fn remove_corrupt_file(&self) {
+        self.remove_file(&self.path).await;
+    }
+
+    /// A file that cannot be removed now is removed at the next startup.
+    async fn remove_file(&self, path: &Path) {
+        let (node, path) = (self.node.clone(), path.to_owned());
+        let remove = move || node.environment.file_system.remove_file(&path);
+        if let Err(error) = self.node.environment.run_blocking(remove).await {
+            tracing::debug!(%error);
+        }
+    }
+}
+
+fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Result<SnapshotContent> {
+    let mut bytes = (buffer.strip_prefix(MAGIC))
+        .ok_or_else(|| error!(Corrupt, "the snapshot's magic number is missing"))?;
+    let (version, checksum) = (bytes.get_u32_le(), bytes.get_u32_le());
+    let body_length = bytes.get_u64_le() as usize;
+    // The `disk` file's version changes whenever this one does, so another value is damage.
+    let body = (bytes.get(..body_length))
+        .filter(|body| version == VERSION && crc_fast::crc32_iscsi(body) == checksum)
+        .ok_or_else(|| error!(Corrupt, "the snapshot's checksum or version does not match"))?;
+    let ((format_version, meta), state): ((u32, _), _) = postcard::take_from_bytes(body)
+        .map_err(|cause| error!(Corrupt, "cannot decode the snapshot's metadata: {cause}"))?;
+    ensure!(
+        format_version == expected_format_version,
+        InvalidArgument,
+        "the snapshot has format version {format_version}, expected {expected_format_version}"
+    );
+    let end = HEADER_BYTES + body_length;
+    let state_range = end - state.len()..end;
+    Ok(SnapshotContent { meta, buffer, state_range })
+}

@@ -1,0 +1,179 @@
+//! The application's state machine, and its adapter to `openraft`.
+
+use std::{fmt::Debug, io, sync::Arc};
+
+use futures_util::{Stream, TryStreamExt};
+use openraft::{
+    EntryPayload, RaftSnapshotBuilder,
+    storage::{EntryResponder, RaftStateMachine},
+    type_config::alias,
+};
+use pagefork_types::{Result, Timestamp, ensure};
+use parking_lot::Mutex;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    host::DISK_RETRY_DELAY,
+    raft_types::{CommandBatch, LogId, RaftTypes, SnapshotMeta, StoredMembership},
+    replica::Replica,
+    snapshot_store::SnapshotFile,
+};
+
+/// A deterministic state machine. It uses interior mutability, and its owner reads it directly.
+pub trait StateMachine: Send + Sync + 'static {
+    type Command: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static;
+    type Output: Send + 'static;
+    type Snapshot: Serialize + DeserializeOwned + Send + 'static;
+    /// The version of the encodings of `Command` and `Snapshot`. It is stored and checked.
+    const FORMAT_VERSION: u32;
+
+    /// Returns the approximate encoded size in bytes.
+    fn get_command_size(command: &Self::Command) -> usize;
+
+    /// Applies one entry, and returns one output per command. `time` is the proposer's quorum time,
+    /// and can be earlier than that of a previous entry.
+    fn apply_commands(&self, time: Timestamp, commands: Vec<Self::Command>) -> Vec<Self::Output>;
+
+    /// Runs between entries, so it must be cheap. The result is serialized elsewhere.
+    fn capture_snapshot(&self) -> Self::Snapshot;
+
+    /// Replaces the whole state, possibly with an earlier one. The node is not leader at the time.
+    fn restore_snapshot(&self, snapshot: Self::Snapshot);
+}
+
+/// Appends the encoding of a captured snapshot.
+pub(crate) type SnapshotEncoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
+
+/// A [`StateMachine`] without its types.
+pub(crate) trait Application: Send + Sync + 'static {
+    fn apply_batch(&self, batch: CommandBatch) -> Result<()>;
+    fn capture_state(&self) -> SnapshotEncoder;
+    /// Restores the initial state if `encoded_state` is `None`. Blocks.
+    fn restore_state(&self, encoded_state: Option<&[u8]>) -> Result<()>;
+}
+
+/// One replica's access to the application. Tasks of a stopped Raft instance can outlive it, and
+/// must not touch the state of its successor.
+pub(crate) struct ApplicationHandle(Mutex<Option<Arc<dyn Application>>>);
+
+impl ApplicationHandle {
+    pub fn new(application: Arc<dyn Application>) -> Arc<Self> {
+        Arc::new(Self(Mutex::new(Some(application))))
+    }
+
+    pub fn with_application<T>(
+        &self,
+        call: impl FnOnce(&dyn Application) -> Result<T>,
+    ) -> Result<T> {
+        let application = self.0.lock();
+        ensure!(application.is_some(), Unavailable, "the replica has stopped");
+        call(application.as_deref().expect("the handle is open"))
+    }
+
+    /// Blocks until a call in progress has returned.
+    pub fn close(&self) {
+        self.0.lock().take();
+    }
+}
+
+type Snapshot = alias::SnapshotOf<RaftTypes, SnapshotFile>;
+
+impl From<SnapshotFile> for Snapshot {
+    fn from(snapshot: SnapshotFile) -> Self {
+        Self { meta: snapshot.meta.clone(), snapshot }
+    }
+}
+
+pub(crate) struct StateMachineAdapter {
+    pub replica: Arc<Replica>,
+    /// The position and membership of the application's state.
+    pub applied: SnapshotMeta,
+}
+
+impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
+    type SnapshotData = SnapshotFile;
+    type SnapshotBuilder = SnapshotBuilder;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembership)> {
+        Ok((self.applied.last_log_id, self.applied.last_membership.clone()))
+    }
+
+    async fn apply<S>(&mut self, mut entries: S) -> io::Result<()>
+    where
+        S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            match entry.payload {
+                EntryPayload::Normal(batch) => (self.replica.application)
+                    .with_application(|application| application.apply_batch(batch))
+                    .map_err(io::Error::other)?,
+                EntryPayload::Membership(membership) => {
+                    self.applied.last_membership =
+                        StoredMembership::new(Some(entry.log_id), membership);
+                }
+                EntryPayload::Blank => self.replica.set_applied_term(entry.log_id.leader_id.term),
+            }
+            self.applied.last_log_id = Some(entry.log_id);
+            if let Some(responder) = responder {
+                responder.send(());
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        let capture = |application: &dyn Application| Ok(application.capture_state());
+        let encoder = Mutex::new(self.replica.application.with_application(capture).ok());
+        SnapshotBuilder { replica: self.replica.clone(), meta: self.applied.clone(), encoder }
+    }
+
+    async fn install_snapshot(
+        &mut self,
+        meta: &SnapshotMeta,
+        file: SnapshotFile,
+    ) -> io::Result<()> {
+        let install = async {
+            let content = self.replica.snapshots.read_content(file.file.clone()).await?;
+            self.replica.snapshots.publish_snapshot(file).await?;
+            self.replica.restore_application(Some(content)).await
+        };
+        install.await.map_err(io::Error::other)?;
+        self.applied = meta.clone();
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.replica.snapshots.get_current().map(Snapshot::from))
+    }
+}
+
+pub(crate) struct SnapshotBuilder {
+    replica: Arc<Replica>,
+    meta: SnapshotMeta,
+    /// Absent if the replica has stopped.
+    encoder: Mutex<Option<SnapshotEncoder>>,
+}
+
+impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
+    type SnapshotData = SnapshotFile;
+
+    /// An error would stop the Raft instance, so a failed write is repeated instead.
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let create_stop_error = || io::Error::other("the replica has stopped");
+        let encoder = self.encoder.get_mut().take().ok_or_else(create_stop_error)?;
+        let (snapshots, meta) = (self.replica.snapshots.clone(), self.meta.clone());
+        let node = &self.replica.node;
+        let _guard = node.snapshot_build_lock.lock().await;
+        let encode = move || snapshots.encode_snapshot(&meta, encoder);
+        let bytes = node.environment.run_blocking(encode).await;
+        while self.replica.get_raft().is_ok() {
+            match self.replica.snapshots.write_snapshot(&self.meta, &bytes).await {
+                Ok(snapshot) => return Ok(snapshot.into()),
+                Err(error) => tracing::warn!(%error, "cannot write a snapshot; retrying"),
+            }
+            tokio::time::sleep(DISK_RETRY_DELAY).await;
+        }
+        Err(create_stop_error())
+    }
+}

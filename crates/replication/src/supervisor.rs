@@ -1,0 +1,309 @@
+//! Runs a group's replica on this node, and restarts or replaces it.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use openraft::async_runtime::WatchReceiver;
+use pagefork_types::{Error, Result};
+use tokio::{sync::mpsc, time};
+
+use crate::{
+    admission::{self, OVERRIDE_ADVICE, Poller},
+    convergence,
+    group::{GroupState, ResetRequest},
+    host::DISK_RETRY_DELAY,
+    identity::{Identity, Origin},
+    log_store::LogStore,
+    messages::{CheckRemoval, Trust},
+    raft_types::{Raft, SnapshotMeta, Vote},
+    replica::{Replica, ReplicaStorage, convert_raft_error},
+    snapshot_store::SnapshotStore,
+    state_machine::Application,
+    wal::{LogContent, is_corrupt},
+};
+
+const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often a follower checks that its Raft instance is running.
+const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Why a run of the replica ended.
+enum Exit {
+    Reset(ResetRequest),
+    Removed,
+    ForcedRecovery { latest_term: u64 },
+    Failed(Error),
+}
+
+pub(crate) struct Supervisor {
+    group: Arc<GroupState>,
+    application: Arc<dyn Application>,
+}
+
+impl Supervisor {
+    pub fn new(group: Arc<GroupState>, application: Arc<dyn Application>) -> Self {
+        Self { group, application }
+    }
+
+    pub async fn run(
+        self,
+        stored_group: Option<(Identity, LogContent)>,
+        mut reset_requests: mpsc::Receiver<ResetRequest>,
+    ) {
+        let group = &self.group;
+        let mut storage = match stored_group {
+            Some((identity, log)) => self.open_storage(identity, log),
+            None => self.create_storage(Origin::Unassigned).await,
+        };
+        let mut completed_reset: Option<ResetRequest> = None;
+        loop {
+            let replica =
+                Replica::new(group.node.clone(), group.id, storage, self.application.clone());
+            let exit = match self.load_replica(&replica).await {
+                Ok(applied) => {
+                    *group.replica.write() = Some(replica.clone());
+                    if let Some(request) = completed_reset.take() {
+                        let _ = request.responder.send(replica.id);
+                    }
+                    self.wait_for_exit(&replica, applied, &mut reset_requests).await
+                }
+                Err(error) => Exit::Failed(error),
+            };
+            group.set_leader_term(None);
+            group.replica.write().take();
+            storage = replica.stop().await;
+            match exit {
+                Exit::Reset(request) => {
+                    tracing::info!(group_id = group.id, "joining as a new learner");
+                    storage = self.replace_storage(storage, Origin::Learner).await;
+                    completed_reset = Some(request);
+                }
+                Exit::Removed => {
+                    tracing::info!(group_id = group.id, "dropping the data of a removed replica");
+                    storage = self.replace_storage(storage, Origin::Removed).await;
+                }
+                Exit::ForcedRecovery { latest_term } => {
+                    self.force_recovery(&replica, latest_term).await;
+                    storage.identity = replica.get_identity();
+                }
+                Exit::Failed(error) => {
+                    tracing::error!(%error, group_id = group.id, "the replica failed; restarting it");
+                    time::sleep(DISK_RETRY_DELAY).await;
+                }
+            }
+        }
+    }
+
+    fn open_storage(&self, identity: Identity, log: LogContent) -> ReplicaStorage {
+        let (node, replica_id) = (&self.group.node, identity.replica_id);
+        ReplicaStorage {
+            identity,
+            log: LogStore::new(node.clone(), replica_id, log),
+            snapshots: SnapshotStore::new(node.clone(), replica_id, self.group.format_version),
+        }
+    }
+
+    async fn create_storage(&self, origin: Origin) -> ReplicaStorage {
+        let group = &self.group;
+        let identity = Identity::new(&group.node, origin, group.format_version);
+        group.identity_writer.write_identity(&group.node, group.id, &identity).await;
+        self.open_storage(identity, LogContent::default())
+    }
+
+    async fn replace_storage(&self, old_storage: ReplicaStorage, origin: Origin) -> ReplicaStorage {
+        self.group.is_recovery_forced.store(false, Ordering::Relaxed);
+        let storage = self.create_storage(origin).await;
+        old_storage.log.discard_entries();
+        old_storage.snapshots.discard_snapshots().await;
+        storage
+    }
+
+    /// Restores the application from the snapshot, and returns its position.
+    async fn load_replica(&self, replica: &Replica) -> Result<SnapshotMeta> {
+        let (content, snapshot_error) = match replica.snapshots.load_current().await {
+            Err(error) if is_corrupt(&error) => (None, Some(error)),
+            result => (result?, None),
+        };
+        let meta =
+            replica.snapshots.get_current().map(|snapshot| snapshot.meta).unwrap_or_default();
+        let corruption = snapshot_error
+            .or_else(|| replica.log.check_continuity(meta.last_log_id).err())
+            .or_else(|| replica.log.corruption.lock().take());
+        if let Some(error) = corruption {
+            tracing::error!(%error, group_id = self.group.id, "the replica has lost synced data");
+            self.group.update_identity(replica, |identity| identity.is_stale = true).await;
+        }
+        replica.log.align_with_snapshot(meta.last_log_id);
+        replica.restore_application(content).await?;
+        Ok(meta)
+    }
+
+    async fn wait_for_exit(
+        &self,
+        replica: &Arc<Replica>,
+        applied: SnapshotMeta,
+        reset_requests: &mut mpsc::Receiver<ResetRequest>,
+    ) -> Exit {
+        let wait_for_reset = async {
+            loop {
+                let request = reset_requests.recv().await.expect("the group holds the sender");
+                if request.replica_id == replica.id {
+                    return request;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            request = wait_for_reset => Exit::Reset(request),
+            () = self.wait_for_removal(replica) => Exit::Removed,
+            latest_term = admission::wait_for_forced_recovery(&self.group, replica) => {
+                Exit::ForcedRecovery { latest_term }
+            }
+            Err(error) = self.run_replica(replica, applied) => Exit::Failed(error),
+        }
+    }
+
+    /// Ends only with an error.
+    async fn run_replica(&self, replica: &Arc<Replica>, applied: SnapshotMeta) -> Result<()> {
+        let group = &self.group;
+        self.wait_for_admission(replica).await;
+        let raft = replica.start_raft(applied).await?;
+        let enable_elections = async {
+            if replica.get_trust() == Trust::Unverified {
+                admission::wait_for_catch_up(group, replica).await;
+                let boot_token = group.node.wal.boot_token;
+                group
+                    .update_identity(replica, |identity| identity.verified_boot_token = boot_token)
+                    .await;
+                replica.fence.lock().take();
+            }
+            self.campaign_if_preferred(replica, &raft).await?;
+            raft.runtime_config().elect(true);
+            convergence::converge_on_members(group, replica, &raft).await
+        };
+        tokio::try_join!(biased; self.publish_leadership(replica, &raft), enable_elections)
+            .map(drop)
+    }
+
+    /// Waits until the replica may answer Raft requests, with a fence if it is unverified.
+    async fn wait_for_admission(&self, replica: &Replica) {
+        let group = &self.group;
+        match replica.get_identity().origin {
+            Origin::Removed => std::future::pending().await,
+            Origin::Unassigned => {
+                let membership = admission::choose_founding_membership(group, replica).await;
+                let origin = Origin::Founder(membership);
+                group.update_identity(replica, |identity| identity.origin = origin).await;
+            }
+            Origin::Founder(_) | Origin::Learner => {}
+        }
+        if replica.get_trust() == Trust::Stale {
+            let reason = format!(
+                "this replica has lost synced data, so a leader must replace it, which takes a \
+                 majority of other members; {OVERRIDE_ADVICE}"
+            );
+            let mut poller = Poller::new(group.id);
+            loop {
+                poller.wait_for_next_poll(&reason).await;
+            }
+        }
+        if replica.log.get_last_log_id().is_none()
+            && let Some(membership) = replica.get_founding_membership()
+        {
+            admission::wait_for_founders(group, &membership).await;
+            replica.log.write_membership(0, membership).await;
+        }
+        if replica.get_trust() == Trust::Unverified {
+            let fence = admission::wait_for_fence(group, replica).await;
+            *replica.fence.lock() = fence.last_log_id;
+            if replica.log.get_term() < fence.term {
+                // A vote for itself excludes a second vote in that term, and admits its leader.
+                replica.log.write_vote(Vote::new(fence.term, replica.id)).await;
+            }
+        }
+    }
+
+    /// Saves a new or restarted group the election timeout. A pre-vote cannot depose a leader.
+    async fn campaign_if_preferred(&self, replica: &Replica, raft: &Raft) -> Result<()> {
+        const ATTEMPT_COUNT: usize = 8;
+        const ATTEMPT_INTERVAL: Duration = Duration::from_millis(20);
+        let term = replica.log.get_term();
+        for _ in 0..ATTEMPT_COUNT {
+            let is_preferred =
+                self.group.list_members().first() == Some(&self.group.node.config.address);
+            if !is_preferred || replica.log.get_term() > term {
+                break;
+            }
+            raft.trigger().elect(true).await.map_err(convert_raft_error)?;
+            time::sleep(ATTEMPT_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Ends only when Raft has failed. Raft's metrics change with every message, so they are polled.
+    async fn publish_leadership(&self, replica: &Replica, raft: &Raft) -> Result<()> {
+        loop {
+            raft.metrics().borrow_watched().running_state.clone().map_err(convert_raft_error)?;
+            self.group.set_leader_term(replica.get_leader_term(raft));
+            let interval = match replica.is_elected_in(replica.log.get_term()) {
+                true => self.group.node.config.heartbeat_interval,
+                false => FOLLOWER_CHECK_INTERVAL,
+            };
+            let _ = time::timeout(interval, replica.log.term_changed.notified()).await;
+        }
+    }
+
+    /// Waits until this node is not a member, and a leader confirms that the group no longer counts it.
+    async fn wait_for_removal(&self, replica: &Replica) {
+        let group = &self.group;
+        let mut member_receiver = group.members.clone();
+        loop {
+            let is_excluded = |members: &Vec<String>| {
+                !members.is_empty()
+                    && !members.contains(&group.node.config.address)
+                    && replica.get_identity().has_data()
+            };
+            let Ok(members) =
+                member_receiver.wait_for(is_excluded).await.map(|members| members.clone())
+            else {
+                return std::future::pending().await;
+            };
+            for address in members {
+                let request = CheckRemoval(replica.get_key());
+                if group.node.control_rpc.call(&address, &request, REMOVAL_TIMEOUT).await
+                    == Ok(true)
+                {
+                    return;
+                }
+            }
+            time::sleep(REMOVAL_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Makes the stopped replica the only voter. As leader it then replaces the other members' data.
+    async fn force_recovery(&self, replica: &Replica, latest_term: u64) {
+        let group = &self.group;
+        let last_log_id = replica.log.get_last_log_id();
+        tracing::warn!(
+            group_id = group.id,
+            ?last_log_id,
+            "forcing recovery: later commits are lost"
+        );
+        group.is_recovery_forced.store(false, Ordering::Relaxed);
+        let term = latest_term.max(replica.log.get_term()) + 1;
+        let voter = (replica.id, group.node.config.address.as_str());
+        replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
+        replica.log.write_membership(term, admission::create_membership([voter].into_iter())).await;
+        if replica.snapshots.get_current().is_none() {
+            replica.snapshots.remove_corrupt_file().await;
+        }
+        let trust_replica = |identity: &mut Identity| {
+            identity.is_stale = false;
+            identity.verified_boot_token = group.node.wal.boot_token;
+            identity.format_version = Some(group.format_version);
+        };
+        group.update_identity(replica, trust_replica).await;
+    }
+}
