@@ -79,7 +79,7 @@ impl View {
     fn compute_target_voters(&self) -> BTreeSet<ReplicaId> {
         let choose_voter = |address: &String| {
             let learner_ids =
-                self.membership.learner_ids().filter(|id| self.current_ids.contains(id));
+                self.membership.non_write_voter_ids().filter(|id| self.current_ids.contains(id));
             self.find_id(learner_ids, address)
                 .or(self.find_id(self.membership.voter_ids(), address))
         };
@@ -169,7 +169,7 @@ impl Convergence<'_> {
             return self.change_membership(ChangeMembers::ReplaceAllVoters(target_ids)).await;
         }
         let obsolete_ids: BTreeSet<_> =
-            view.membership.learner_ids().filter(|id| !view.is_member(*id)).collect();
+            view.membership.non_write_voter_ids().filter(|id| !view.is_member(*id)).collect();
         if !obsolete_ids.is_empty() {
             return self.change_membership(ChangeMembers::RemoveNodes(obsolete_ids)).await;
         }
@@ -201,7 +201,8 @@ impl Convergence<'_> {
                 .await
             {
                 Ok(replica_id) => {
-                    old_learner_ids.extend(view.find_id(view.membership.learner_ids(), &address));
+                    old_learner_ids
+                        .extend(view.find_id(view.membership.non_write_voter_ids(), &address));
                     new_learners.insert(replica_id, BasicNode::new(address));
                 }
                 Err(error) => tracing::debug!(%error, address, "cannot create a learner"),

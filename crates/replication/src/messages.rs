@@ -33,7 +33,7 @@ define_request!(500, AppendEntries => (AppendResponse, Timestamp));
 #[derive(Serialize, Deserialize)]
 pub(crate) enum AppendResponse {
     Matched(Option<LogId>),
-    Conflict { log_id: LogId, hint: Option<ConflictHint<RaftTypes>> },
+    Conflict { log_id: LogId, hint: Option<Vec<LogId>> },
     HigherVote(Vote),
 }
 
@@ -41,7 +41,9 @@ impl From<AppendResult<RaftTypes>> for AppendResponse {
     fn from(result: AppendResult<RaftTypes>) -> Self {
         match result {
             Ok(log_id) => Self::Matched(log_id),
-            Err(AppendError::Conflict { log_id, hint }) => Self::Conflict { log_id, hint },
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Self::Conflict { log_id, hint: hint.map(|hint| hint.log_ids) }
+            }
             Err(AppendError::HigherVote(vote)) => Self::HigherVote(vote),
         }
     }
@@ -52,7 +54,7 @@ impl From<AppendResponse> for AppendResult<RaftTypes> {
         match response {
             AppendResponse::Matched(log_id) => Ok(log_id),
             AppendResponse::Conflict { log_id, hint } => {
-                Err(AppendError::Conflict { log_id, hint })
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
             }
             AppendResponse::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
         }

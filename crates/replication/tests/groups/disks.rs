@@ -1,0 +1,162 @@
+//! Power loss, corruption, disk errors and WAL trimming.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefork_replication::StateMachine;
+use pagefork_simulated_platform::DiskOperation;
+use pagefork_types::ErrorCode;
+use tokio::time;
+
+use crate::cluster::{SEGMENT_BYTES, run_seeds};
+
+#[test]
+fn keep_commits_through_repeated_cluster_power_loss_under_load() {
+    for size in [1, 3, 5] {
+        run_seeds(4, (size, size), async |cluster, seed| {
+            for round in 0..5 {
+                cluster.start_with_commits(20 + 7 * seed as usize).await;
+                let group = cluster.nodes[0].get_group().clone();
+                let first_number = (round + 1) << 32;
+                cluster.nodes[0].host.spawn_task(async move {
+                    for number in first_number.. {
+                        drop(group.propose((number, vec![1; 9000].into())));
+                        time::sleep(Duration::from_millis(1)).await;
+                    }
+                });
+                cluster.commit_numbers(5).await;
+                cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+            }
+            cluster.start_with_commits(1).await;
+        });
+    }
+}
+
+#[test]
+fn repair_a_preferred_leader_with_a_damaged_file() {
+    let prefixes = ["wal-", "snapshot-", "group-", "disk"];
+    run_seeds(24, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(150).await;
+        cluster
+            .wait_until("a snapshot", |cluster| {
+                !cluster.nodes[0].list_files("snapshot-").is_empty()
+            })
+            .await;
+        let node = &mut cluster.nodes[0];
+        if seed < 12 {
+            node.host.crash_process()
+        } else {
+            node.lose_power()
+        }
+        let file_system = node.host.get_disk().get_file_system();
+        for path in node.list_files(prefixes[seed as usize % 4]).iter().take(2) {
+            match seed % 3 {
+                0 => assert!(node.host.get_disk().flip_random_bit(path)),
+                1 => file_system.remove_file(path).unwrap(),
+                _ => {
+                    let file =
+                        file_system.open_file(path, pagefork_platform::IoMode::Buffered).unwrap();
+                    file.set_length(file.get_length().unwrap() / 2).unwrap();
+                }
+            }
+        }
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn serve_nothing_from_a_sole_member_with_a_damaged_wal() {
+    run_seeds(2, (1, 1), async |cluster, seed| {
+        cluster.start_with_commits(5).await;
+        let node = &mut cluster.nodes[0];
+        if seed == 0 {
+            node.host.crash_process()
+        } else {
+            node.lose_power()
+        }
+        node.host.get_disk().flip_bit(&node.list_files("wal-")[0], 8 * 50);
+        cluster.start_node(0).await;
+        cluster.assert_no_leader(&[0]).await;
+        assert!(!cluster.nodes[0].list_files("corrupt-").is_empty());
+    });
+}
+
+#[test]
+fn replace_a_corrupt_snapshot_that_a_follower_needs() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(200).await;
+        time::sleep(Duration::from_secs(1)).await;
+        for path in cluster.nodes[0].list_files("snapshot-") {
+            cluster.nodes[0].host.get_disk().flip_bit(&path, 8 * 30);
+        }
+        cluster.nodes[2].wipe_directory();
+        cluster.start_with_commits(0).await;
+    });
+}
+
+#[test]
+fn acknowledge_nothing_while_the_disk_fails_and_resume_afterwards() {
+    run_seeds(4, (1, 1), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        let disk = cluster.nodes[0].host.get_disk().clone();
+        let operation = if seed % 2 == 0 { DiskOperation::Write } else { DiskOperation::Sync };
+        disk.set_error_probability(operation, 1.0);
+        let mut proposal = Box::pin(cluster.nodes[0].get_group().propose((0, Bytes::new())));
+        assert!(time::timeout(Duration::from_secs(2), &mut proposal).await.is_err());
+        assert_eq!(cluster.propose_at(0).await.unwrap_err().code, ErrorCode::Unavailable);
+        cluster.nodes[0].confirm_leadership().await.unwrap();
+
+        disk.set_error_probability(operation, 0.1);
+        cluster.acknowledged.push((proposal.await.unwrap(), 0));
+        cluster.commit_numbers(150).await;
+        disk.clear_faults();
+        cluster.nodes[0].lose_power();
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn move_leadership_off_a_full_disk_and_back_when_space_returns() {
+    run_seeds(3, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        let disk = cluster.nodes[0].host.get_disk().clone();
+        disk.set_capacity(disk.get_used_bytes());
+        cluster.commit_numbers(150).await;
+        assert!(!cluster.nodes[0].is_leader());
+        disk.clear_faults();
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn trim_the_wal_beside_an_idle_group() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(0).await;
+        cluster.nodes[0].groups[1].0.propose((42, Bytes::new())).await.unwrap();
+        cluster.commit_numbers(1000).await;
+        time::sleep(Duration::from_secs(1)).await;
+        cluster.commit_numbers(1).await;
+        let is_trimmed = |node: &crate::cluster::Node| {
+            node.host.get_disk().get_used_bytes() < 12 * SEGMENT_BYTES
+        };
+        cluster.wait_until("trimming", |cluster| cluster.nodes.iter().all(is_trimmed)).await;
+
+        cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+        cluster.start_with_commits(1).await;
+        assert_eq!(cluster.nodes[2].groups[1].1.capture_snapshot(), [42]);
+    });
+}
+
+#[test]
+fn send_a_snapshot_only_to_a_follower_that_lags_behind_the_wal() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(200).await;
+        for (commit_count, expected_restore_count) in [(20, 1), (300, 2)] {
+            cluster.nodes[2].host.crash_process();
+            cluster.commit_numbers(commit_count).await;
+            cluster.start_with_commits(0).await;
+            let restored_lengths = cluster.nodes[2].get_list().restored_lengths.lock().clone();
+            assert_eq!(restored_lengths.len(), expected_restore_count, "{restored_lengths:?}");
+        }
+    });
+}

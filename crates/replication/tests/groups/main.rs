@@ -1,0 +1,7 @@
+//! Groups of simulated nodes, in virtual time. Set `RUST_LOG=info` to see the nodes' logs.
+
+mod cluster;
+mod consensus;
+mod disks;
+mod membership;
+mod rejoin;
