@@ -1,1 +1,76 @@
-//! In-memory layers and layer files.
+//! The storage engine of one node. It is synchronous, and uses neither the network nor a clock.
+//!
+//! A [`Store`] holds segments. A [`Segment`] is a stack of layers with ascending LSN ranges: layer
+//! files below, in-memory layers on top. A [`Rewrite`] flushes, compacts and collects a batch of
+//! segments in bounded steps, which the caller paces.
+//!
+//! Invariants:
+//! - A read sees one immutable stack together with the retained set under which it was collected, so
+//!   it is exact or fails.
+//! - A durable LSN advances only after the data file and then the manifest are synced.
+//! - A data file is removed only when neither the manifest nor a reader refers to it.
+
+mod block_reader;
+mod data_file;
+mod discard;
+#[cfg(test)]
+mod fault;
+mod file_layer;
+mod garbage;
+mod layer_writer;
+mod lineage;
+mod lookup;
+mod manifest;
+mod memory;
+mod memory_layer;
+mod merge;
+mod options;
+mod read;
+mod retained_set;
+mod retention_rules;
+mod rewrite;
+mod scan;
+mod segment;
+mod segment_rewrite;
+mod store;
+mod transfer;
+mod version;
+
+pub use block_reader::{DiskAccess, ReadError};
+pub use data_file::FileId;
+pub use garbage::{GarbageEstimate, GarbageScan};
+pub use manifest::SegmentManifest;
+pub use options::StoreOptions;
+pub use retention_rules::RetentionRules;
+pub use rewrite::{Rewrite, RewriteOutcome};
+pub use scan::Scrub;
+pub use segment::{IngestOutcome, Segment, SegmentGuard, SegmentSummary};
+pub use segment_rewrite::RewriteRequest;
+pub use store::{Store, StoreStatistics};
+pub use transfer::{SegmentExport, SegmentImport};
+
+/// Long work that is divided into steps of about [`StoreOptions::step_bytes`].
+pub trait Job: Send + 'static {
+    /// Blocks on the disk. A job that failed or finished must not be run again.
+    fn run_step(&mut self) -> pagefork_types::Result<Progress>;
+}
+
+/// The result of one step of a [`Job`].
+#[derive(Clone, Copy, Debug)]
+pub struct Progress {
+    /// The cost of the step, in bytes of disk transfer or their equivalent in computation.
+    pub cost_bytes: u64,
+    pub is_finished: bool,
+}
+
+/// Evaluates to whether the running test has enabled the named `Fault`; always `false` outside tests.
+macro_rules! has_fault {
+    ($name:ident) => {{
+        #[cfg(test)]
+        let is_enabled = $crate::fault::is_enabled($crate::fault::Fault::$name);
+        #[cfg(not(test))]
+        let is_enabled = false;
+        is_enabled
+    }};
+}
+pub(crate) use has_fault;

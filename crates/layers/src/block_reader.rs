@@ -1,0 +1,207 @@
+//! Reads and verifies blocks, through the node's cache.
+
+use std::sync::{Arc, atomic::Ordering};
+
+use bytes::Bytes;
+use pagefork_platform::AlignedBuffer;
+use pagefork_types::{Error, Result, TimelineId, ensure, error};
+use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
+use rustc_hash::FxBuildHasher;
+
+use crate::{
+    data_file::{BlockHandle, DataFiles, FileId, Object, compute_block_checksum},
+    file_layer::{IndexEntry, LayerRoot},
+};
+
+/// Few, so that the index block of a page with very many writers fits in one.
+const CACHE_SHARD_COUNT: usize = 8;
+/// The key, the cache's own entry and the buffer's reference count.
+const CACHE_ENTRY_BYTES: usize = 192;
+const TYPICAL_BLOCK_BYTES: u64 = 2048;
+const MAX_WINDOW_COUNT: usize = 16;
+
+/// Whether an operation may block on the disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DiskAccess {
+    Forbidden,
+    Allowed,
+}
+
+#[derive(Debug)]
+pub enum ReadError {
+    /// Repeat the read with [`DiskAccess::Allowed`].
+    CacheMiss,
+    /// Repeat the read after adding the links from this timeline up to the root.
+    UnknownAncestor(TimelineId),
+    Failed(Error),
+}
+
+pub(crate) type ReadResult<T> = Result<T, ReadError>;
+
+impl From<Error> for ReadError {
+    fn from(error: Error) -> Self {
+        Self::Failed(error)
+    }
+}
+
+impl From<ReadError> for Error {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Failed(error) => error,
+            ReadError::CacheMiss => error!(Unavailable, "a block is not in the cache"),
+            ReadError::UnknownAncestor(id) => error!(Unavailable, "timeline_id={id} is unknown"),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) enum CachedBlock {
+    Root(Arc<LayerRoot>),
+    Index(Arc<[IndexEntry]>),
+    Run(Bytes),
+}
+
+#[derive(Clone)]
+pub(crate) struct BlockWeighter;
+
+/// A file and an offset in it.
+type BlockKey = (FileId, u64);
+pub(crate) type BlockCache = Cache<BlockKey, CachedBlock, BlockWeighter, FxBuildHasher>;
+
+impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
+    fn weight(&self, _key: &BlockKey, block: &CachedBlock) -> u64 {
+        let size_bytes = match block {
+            CachedBlock::Root(root) => root.get_size_bytes(),
+            CachedBlock::Index(entries) => size_of_val(&**entries),
+            CachedBlock::Run(bytes) => bytes.len(),
+        };
+        (CACHE_ENTRY_BYTES + size_bytes) as u64
+    }
+}
+
+pub(crate) fn create_block_cache(capacity_bytes: u64) -> BlockCache {
+    let options = OptionsBuilder::new()
+        .shards(CACHE_SHARD_COUNT)
+        .estimated_items_capacity((capacity_bytes / TYPICAL_BLOCK_BYTES).max(1) as usize)
+        .weight_capacity(capacity_bytes)
+        .build()
+        .expect("both capacities are set");
+    Cache::with_options(options, BlockWeighter, FxBuildHasher, Default::default())
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ReadPurpose {
+    /// A page read.
+    Foreground(DiskAccess),
+    /// A random read by a job.
+    Lookup,
+    /// A sequential read by a job. It reads ahead, and bypasses the cache.
+    Scan,
+}
+
+/// The buffer of an earlier disk read, which may hold neighbouring blocks too.
+struct Window {
+    file_id: FileId,
+    offset: u64,
+    buffer: AlignedBuffer,
+}
+
+pub(crate) struct BlockReader {
+    purpose: ReadPurpose,
+    /// A disk read extends this far before its block, within the object.
+    pub read_behind_bytes: u64,
+    /// A disk read extends this far past its block, within the object.
+    pub read_ahead_bytes: u64,
+    /// The bytes read from the disk so far.
+    pub read_bytes: u64,
+    /// Most recently used last.
+    windows: Vec<Window>,
+}
+
+impl BlockReader {
+    pub fn new(files: &DataFiles, purpose: ReadPurpose) -> Self {
+        let read_ahead_bytes =
+            if purpose == ReadPurpose::Scan { files.options.step_bytes as u64 / 2 } else { 0 };
+        Self { purpose, read_behind_bytes: 0, read_ahead_bytes, read_bytes: 0, windows: Vec::new() }
+    }
+
+    /// Returns the cached form of a block, which `decode` creates from its bytes.
+    pub fn load_block(
+        &mut self,
+        files: &DataFiles,
+        object: &Object,
+        handle: BlockHandle,
+        decode: impl FnOnce(&[u8]) -> Result<CachedBlock>,
+    ) -> ReadResult<CachedBlock> {
+        if self.purpose == ReadPurpose::Scan {
+            return Ok(decode(self.read_block(files, object, handle)?)?);
+        }
+        let key = (object.location.file_id, object.location.offset.wrapping_add(handle.offset));
+        if let Some(block) = files.cache.get(&key) {
+            return Ok(block);
+        }
+        let block = decode(self.read_block(files, object, handle)?)?;
+        files.cache.insert(key, block.clone());
+        Ok(block)
+    }
+
+    /// Returns the verified bytes of a block, without the cache.
+    pub fn read_block(
+        &mut self,
+        files: &DataFiles,
+        object: &Object,
+        handle: BlockHandle,
+    ) -> ReadResult<&[u8]> {
+        if self.purpose == ReadPurpose::Foreground(DiskAccess::Forbidden) {
+            return Err(ReadError::CacheMiss);
+        }
+        Ok(self.read_from_disk(files, object, handle)?)
+    }
+
+    fn read_from_disk(
+        &mut self,
+        files: &DataFiles,
+        object: &Object,
+        handle: BlockHandle,
+    ) -> Result<&[u8]> {
+        let (location, length) = (object.location, u64::from(handle.length));
+        ensure!(
+            length > 0 && handle.offset.saturating_add(length) <= location.length,
+            Corrupt,
+            "{handle:?} lies outside {location:?}"
+        );
+        let start = location.offset + handle.offset;
+        let window_index = self.windows.iter().rposition(|window| {
+            window.file_id == location.file_id
+                && window.offset <= start
+                && start + length <= window.offset + window.buffer.len() as u64
+        });
+        let window = match window_index {
+            Some(index) => self.windows.remove(index),
+            None => {
+                let (offset, buffer) = files.read_range(
+                    location.file_id,
+                    start - self.read_behind_bytes.min(handle.offset),
+                    (start + length + self.read_ahead_bytes).min(location.offset + location.length),
+                )?;
+                self.read_bytes += buffer.len() as u64;
+                if matches!(self.purpose, ReadPurpose::Foreground(_)) {
+                    files.counters.foreground_read_count.fetch_add(1, Ordering::Relaxed);
+                }
+                Window { file_id: location.file_id, offset, buffer }
+            }
+        };
+        if self.windows.len() == MAX_WINDOW_COUNT {
+            self.windows.remove(0);
+        }
+        let window = self.windows.push_mut(window);
+        let block = &window.buffer[(start - window.offset) as usize..][..length as usize];
+        ensure!(
+            compute_block_checksum(block) == handle.checksum,
+            Corrupt,
+            "checksum mismatch at offset={start} of data file {:x?}",
+            location.file_id
+        );
+        Ok(block)
+    }
+}

@@ -1,0 +1,323 @@
+//! Data files: immutable concatenations of objects (layers and retained sets) of many segments.
+//!
+//! A data file has no header; the manifest locates its objects and carries the format version. An
+//! object is a tree of blocks. Each reference to a block holds the block's checksum and its offset
+//! within the object, so an object can be copied to another file or node as plain bytes.
+//!
+//! Invariant: a file's name is a random 64-bit number, so it is never reused.
+
+use std::{
+    collections::BTreeMap,
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+};
+
+use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Environment, File, IoMode};
+use pagefork_types::{Error, Result, ensure, error};
+use parking_lot::Mutex;
+use quick_cache::sync::Cache;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    StoreOptions,
+    block_reader::{BlockCache, create_block_cache},
+    memory::MemoryAccount,
+};
+
+const FILE_SUFFIX: &str = ".layers";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct FileId(u64);
+
+impl FileId {
+    pub(crate) fn parse_file_name(name: &str) -> Option<Self> {
+        u64::from_str_radix(name.strip_suffix(FILE_SUFFIX)?, 16).ok().map(Self)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BlockHandle {
+    /// From the start of the object.
+    pub offset: u64,
+    pub length: u32,
+    /// The CRC-32C of the block, little-endian.
+    pub checksum: [u8; 4],
+}
+
+pub(crate) fn compute_block_checksum(block: &[u8]) -> [u8; 4] {
+    crc_fast::crc32_iscsi(block).to_le_bytes()
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    pub file_id: FileId,
+    pub offset: u64,
+    pub length: u64,
+    pub root: BlockHandle,
+}
+
+/// Keeps its file from being removed.
+#[derive(Clone)]
+pub(crate) struct Object {
+    pub location: Location,
+    _file: Arc<DataFile>,
+}
+
+#[derive(Default)]
+pub(crate) struct DataFile {
+    pub length: AtomicU64,
+    /// Whether a manifest on the disk may refer to the file.
+    pub is_published: AtomicBool,
+}
+
+#[derive(Default)]
+pub(crate) struct IoCounters {
+    /// Disk reads on behalf of page reads.
+    pub foreground_read_count: AtomicU64,
+    pub read_bytes: AtomicU64,
+    pub written_bytes: AtomicU64,
+}
+
+/// The data files of one store, and the resources that its segments share.
+pub(crate) struct DataFiles {
+    pub environment: Environment,
+    pub directory: PathBuf,
+    pub options: StoreOptions,
+    pub cache: BlockCache,
+    pub counters: IoCounters,
+    /// In-memory layers and staged chunks.
+    pub unflushed_memory: MemoryAccount,
+    /// Lineage, retained sets and retention rules.
+    pub metadata_memory: MemoryAccount,
+    pub files: Mutex<BTreeMap<FileId, Arc<DataFile>>>,
+    handles: Cache<FileId, Arc<dyn File>, quick_cache::UnitWeighter, rustc_hash::FxBuildHasher>,
+}
+
+impl DataFiles {
+    pub fn new(environment: Environment, directory: PathBuf, options: StoreOptions) -> Self {
+        let handle_options = quick_cache::OptionsBuilder::new()
+            .shards(1)
+            .estimated_items_capacity(options.max_open_files)
+            .weight_capacity(options.max_open_files as u64)
+            .build()
+            .expect("both capacities are set");
+        let (weighter, hasher, lifecycle) =
+            (quick_cache::UnitWeighter, Default::default(), Default::default());
+        Self {
+            environment,
+            directory,
+            cache: create_block_cache(options.cache_bytes),
+            options,
+            counters: IoCounters::default(),
+            unflushed_memory: MemoryAccount::default(),
+            metadata_memory: MemoryAccount::default(),
+            files: Mutex::default(),
+            handles: Cache::with_options(handle_options, weighter, hasher, lifecycle),
+        }
+    }
+
+    fn get_path(&self, file_id: FileId) -> PathBuf {
+        self.directory.join(format!("{:016x}{FILE_SUFFIX}", file_id.0))
+    }
+
+    fn open_file(&self, file_id: FileId) -> io::Result<Arc<dyn File>> {
+        if let Some(handle) = self.handles.get(&file_id) {
+            return Ok(handle);
+        }
+        let handle =
+            self.environment.file_system.open_file(&self.get_path(file_id), IoMode::Direct)?;
+        self.handles.insert(file_id, handle.clone());
+        Ok(handle)
+    }
+
+    /// Adds a file from an earlier run.
+    pub fn register_file(&self, file_id: FileId) -> Result<()> {
+        let length = self.open_file(file_id)?.get_length()?;
+        let file = DataFile { length: length.into(), is_published: true.into() };
+        self.files.lock().insert(file_id, Arc::new(file));
+        Ok(())
+    }
+
+    pub fn open_object(&self, location: Location) -> Result<Object> {
+        let file = self.files.lock().get(&location.file_id).cloned();
+        let end = location.offset.saturating_add(location.length);
+        let file =
+            file.filter(|file| end <= file.length.load(Ordering::Relaxed)).ok_or_else(|| {
+                error!(
+                    Corrupt,
+                    "{} is missing or truncated",
+                    self.get_path(location.file_id).display()
+                )
+            })?;
+        Ok(Object { location, _file: file })
+    }
+
+    /// Reads at least `start..end` of a file. Returns the offset of the buffer's first byte too.
+    pub fn read_range(
+        &self,
+        file_id: FileId,
+        start: u64,
+        end: u64,
+    ) -> Result<(u64, AlignedBuffer)> {
+        let handle = self.open_file(file_id).map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => error!(Corrupt, "{cause}"),
+            _ => Error::from(cause),
+        })?;
+        let offset = start - start % DIRECT_IO_ALIGNMENT as u64;
+        let mut buffer = AlignedBuffer::new((end - offset) as usize);
+        handle.read_exact_at(&mut buffer, offset).map_err(|cause| error!(Corrupt, "{cause}"))?;
+        self.counters.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
+        Ok((offset, buffer))
+    }
+
+    /// Calls `visit` with up to `step_bytes` of `object` from `offset`, unverified.
+    pub fn read_object_part<T>(
+        &self,
+        object: &Object,
+        offset: u64,
+        visit: impl FnOnce(&[u8]) -> T,
+    ) -> Result<T> {
+        let location = object.location;
+        ensure!(
+            offset < location.length,
+            InvalidArgument,
+            "offset={offset} is outside an object of length={}",
+            location.length
+        );
+        let length = (location.length - offset).min(self.options.step_bytes as u64);
+        let start = location.offset + offset;
+        let (buffer_offset, buffer) = self.read_range(location.file_id, start, start + length)?;
+        Ok(visit(&buffer[(start - buffer_offset) as usize..][..length as usize]))
+    }
+
+    /// Removes the files that no object refers to and for which `is_removable` holds.
+    pub fn remove_files(&self, is_removable: impl Fn(FileId, &DataFile) -> bool) {
+        let removed_files: Vec<_> = (self.files.lock())
+            .extract_if(.., |&id, file| Arc::strong_count(file) == 1 && is_removable(id, file))
+            .collect();
+        for (file_id, file) in removed_files {
+            self.handles.remove(&file_id);
+            match self.environment.file_system.remove_file(&self.get_path(file_id)) {
+                Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                    tracing::warn!(%error, "cannot remove a data file");
+                    self.files.lock().insert(file_id, file);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Appends objects to a new data file, which is created by the first write.
+pub(crate) struct FileWriter {
+    files: Arc<DataFiles>,
+    file_id: FileId,
+    file: Arc<DataFile>,
+    handle: Option<Arc<dyn File>>,
+    buffer: AlignedBuffer,
+    buffered_bytes: usize,
+    written_bytes: u64,
+    object_offset: u64,
+    /// After a failed write, appends are ignored and [`Self::sync_file`] fails.
+    status: Result<()>,
+}
+
+impl FileWriter {
+    pub fn new(files: Arc<DataFiles>) -> Self {
+        let file_id = FileId(files.environment.random.generate_u64());
+        let file = Arc::<DataFile>::default();
+        let previous_file = files.files.lock().insert(file_id, file.clone());
+        assert!(previous_file.is_none(), "the random source repeated {file_id:?}");
+        Self {
+            buffer: AlignedBuffer::new(files.options.step_bytes),
+            files,
+            file_id,
+            file,
+            handle: None,
+            buffered_bytes: 0,
+            written_bytes: 0,
+            object_offset: 0,
+            status: Ok(()),
+        }
+    }
+
+    pub fn get_length(&self) -> u64 {
+        self.written_bytes + self.buffered_bytes as u64
+    }
+
+    pub fn check_status(&self) -> Result<()> {
+        self.status.clone()
+    }
+
+    pub fn begin_object(&mut self) {
+        self.object_offset = self.get_length();
+    }
+
+    /// Returns the bytes appended since [`Self::begin_object`].
+    pub fn get_object_length(&self) -> u64 {
+        self.get_length() - self.object_offset
+    }
+
+    pub fn finish_object(&self, root: BlockHandle) -> Object {
+        let (offset, length) = (self.object_offset, self.get_object_length());
+        let location = Location { file_id: self.file_id, offset, length, root };
+        Object { location, _file: self.file.clone() }
+    }
+
+    pub fn append_block(&mut self, block: &[u8]) -> BlockHandle {
+        let offset = self.get_object_length();
+        self.append_bytes(block);
+        let length = u32::try_from(block.len()).expect("a block is smaller than 4 GiB");
+        BlockHandle { offset, length, checksum: compute_block_checksum(block) }
+    }
+
+    pub fn append_bytes(&mut self, mut bytes: &[u8]) {
+        while !bytes.is_empty() {
+            let length = bytes.len().min(self.buffer.len() - self.buffered_bytes);
+            self.buffer[self.buffered_bytes..][..length].copy_from_slice(&bytes[..length]);
+            self.buffered_bytes += length;
+            bytes = &bytes[length..];
+            if self.buffered_bytes == self.buffer.len() {
+                self.write_buffer();
+            }
+        }
+    }
+
+    fn write_buffer(&mut self) {
+        let length = self.buffered_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT);
+        self.buffer[self.buffered_bytes..length].fill(0);
+        if self.status.is_ok() {
+            self.status = self.write_aligned(length).map_err(Error::from);
+        }
+        self.written_bytes += length as u64;
+        self.buffered_bytes = 0;
+    }
+
+    fn write_aligned(&mut self, length: usize) -> io::Result<()> {
+        let handle = match &self.handle {
+            Some(handle) => handle,
+            None => {
+                let path = self.files.get_path(self.file_id);
+                let file_system = &self.files.environment.file_system;
+                self.handle.insert(file_system.create_file(&path, IoMode::Direct)?)
+            }
+        };
+        handle.write_all_at(&self.buffer[..length], self.written_bytes)?;
+        self.file.length.fetch_add(length as u64, Ordering::Relaxed);
+        self.files.counters.written_bytes.fetch_add(length as u64, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Makes the file's content durable, but not its name. Nothing may be appended afterwards.
+    pub fn sync_file(&mut self) -> Result<()> {
+        if self.buffered_bytes > 0 {
+            self.write_buffer();
+        }
+        self.check_status()?;
+        Ok(self.handle.as_ref().map_or(Ok(()), |handle| handle.sync_data())?)
+    }
+}

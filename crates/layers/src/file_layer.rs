@@ -1,0 +1,217 @@
+//! The format of a layer in a data file, and searches in it.
+//!
+//! Format (versioned by the manifest; structures use `pagefork_types::codec`):
+//! - A **run** is a data block with consecutive versions of one page on one timeline: an image or a
+//!   delta, then only deltas. Each version is a [`VersionHeader`] and its payload.
+//! - An **index block** is a `Vec<IndexEntry>` with one entry per run, in key order. It holds all
+//!   entries of its pages, unless one page alone exceeds `max_index_block_entries`.
+//! - The **lineage block** is a `Vec<TimelineLink>`: the layer's timelines and their ancestors.
+//! - The **root block** is a [`LayerRoot`].
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use pagefork_protocol::retention::TimelineLink;
+use pagefork_types::{Lsn, PageEncoding, PageNumber, codec, error};
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    block_reader::{BlockReader, CachedBlock, ReadResult},
+    data_file::{BlockHandle, DataFiles, Object},
+    discard::{Discard, DiscardSet},
+    lineage::{Ancestry, AncestryStep},
+    version::{Version, VersionKey},
+};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct VersionHeader {
+    /// From the LSN in the run's index entry.
+    pub lsn_offset: u64,
+    pub checksum: [u8; 4],
+    pub encoding: u8,
+    pub payload_length: u32,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct IndexEntry {
+    /// The key of the run's first version.
+    pub key: VersionKey,
+    pub block: BlockHandle,
+    /// The LSN of the last version minus that of the first.
+    pub lsn_span: u64,
+    /// The bytes of the versions after the first.
+    pub trailing_bytes: u32,
+    /// An upper bound on the runs that reconstruct a version of this run, this one included.
+    pub chain_runs: u8,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LayerRoot {
+    /// The pages that have a version in the layer.
+    pub pages: RoaringBitmap,
+    /// The first key of each index block.
+    pub index_blocks: Vec<(VersionKey, BlockHandle)>,
+    pub discards: DiscardSet,
+    pub lineage: BlockHandle,
+}
+
+impl LayerRoot {
+    pub fn get_size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + self.pages.serialized_size()
+            + size_of_val(&*self.index_blocks)
+            + 2 * size_of::<Discard>() * self.discards.len()
+    }
+}
+
+/// The commit of a layer that was written from staged chunks, whose stored keys have neither a
+/// timeline nor an LSN.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StageCommit {
+    pub timeline: TimelineLink,
+    pub lsn: Lsn,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LayerSummary {
+    /// No version or discard of the layer precedes it.
+    pub min_lsn: Lsn,
+    pub version_count: u64,
+    pub discard_count: u64,
+    pub stage_commit: Option<StageCommit>,
+}
+
+#[derive(Clone)]
+pub(crate) struct FileLayer {
+    pub object: Object,
+    pub summary: LayerSummary,
+}
+
+impl FileLayer {
+    pub fn load_root(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+    ) -> ReadResult<Arc<LayerRoot>> {
+        let decode = |bytes: &[u8]| Ok(CachedBlock::Root(Arc::new(codec::decode(bytes)?)));
+        match reader.load_block(files, &self.object, self.object.location.root, decode)? {
+            CachedBlock::Root(root) => Ok(root),
+            _ => Err(self.create_format_error().into()),
+        }
+    }
+
+    pub fn load_index_block(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        handle: BlockHandle,
+    ) -> ReadResult<Arc<[IndexEntry]>> {
+        let decode = |bytes: &[u8]| Ok(CachedBlock::Index(codec::decode(bytes)?));
+        match reader.load_block(files, &self.object, handle, decode)? {
+            CachedBlock::Index(entries) => Ok(entries),
+            _ => Err(self.create_format_error().into()),
+        }
+    }
+
+    pub fn read_links(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+    ) -> ReadResult<Vec<TimelineLink>> {
+        if let Some(commit) = self.summary.stage_commit {
+            return Ok(vec![commit.timeline]);
+        }
+        let handle = self.load_root(files, reader)?.lineage;
+        Ok(codec::decode(reader.read_block(files, &self.object, handle)?)?)
+    }
+
+    /// Appends the run's versions up to `max_lsn` to `versions`, oldest first.
+    pub fn load_run(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        entry: &IndexEntry,
+        max_lsn: Lsn,
+        versions: &mut Vec<Version>,
+    ) -> ReadResult<()> {
+        let decode = |bytes: &[u8]| Ok(CachedBlock::Run(Bytes::copy_from_slice(bytes)));
+        let CachedBlock::Run(run) = reader.load_block(files, &self.object, entry.block, decode)?
+        else {
+            return Err(self.create_format_error().into());
+        };
+        let mut remainder = &run[..];
+        while !remainder.is_empty() {
+            let version;
+            (version, remainder) = split_version(&run, remainder, entry.key.lsn)
+                .ok_or_else(|| self.create_format_error())?;
+            if version.lsn > max_lsn {
+                break;
+            }
+            versions.push(version);
+        }
+        Ok(())
+    }
+
+    /// Returns a stored entry with the timeline and LSN that it has for readers.
+    pub fn label_entry(&self, mut entry: IndexEntry) -> IndexEntry {
+        if let Some(StageCommit { timeline, lsn }) = self.summary.stage_commit {
+            entry.key = VersionKey::new(entry.key.page_number, timeline.id, lsn);
+        }
+        entry
+    }
+
+    /// Returns the run with the newest version of `page_number` that `ancestry` sees at `max_lsn`.
+    pub fn find_visible_run(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        root: &LayerRoot,
+        ancestry: &Ancestry,
+        page_number: PageNumber,
+        max_lsn: Lsn,
+    ) -> ReadResult<Option<(AncestryStep, IndexEntry)>> {
+        if !root.pages.contains(page_number) {
+            return Ok(None);
+        }
+        let mut loaded_block: Option<(usize, Arc<[IndexEntry]>)> = None;
+        ancestry.find_visible(max_lsn, |step| {
+            let bound = VersionKey::new(page_number, step.timeline_id, step.max_lsn);
+            let block_count = root.index_blocks.partition_point(|(key, _)| *key <= bound);
+            let Some(index) = block_count.checked_sub(1) else { return Ok(None) };
+            let entries = match &loaded_block {
+                Some((loaded_index, entries)) if *loaded_index == index => entries,
+                _ => {
+                    let entries =
+                        self.load_index_block(files, reader, root.index_blocks[index].1)?;
+                    &loaded_block.insert((index, entries)).1
+                }
+            };
+            let entry = find_last_entry(entries, bound).map(|entry| self.label_entry(entry));
+            Ok(entry.filter(|entry| entry.key <= bound).map(|entry| (entry.key.timeline_id, entry)))
+        })
+    }
+
+    fn create_format_error(&self) -> pagefork_types::Error {
+        error!(Corrupt, "the layer at {:x?} has a malformed block", self.object.location)
+    }
+}
+
+/// Returns the last of the sorted `entries` that is at or before `bound` on the same page.
+pub(crate) fn find_last_entry(entries: &[IndexEntry], bound: VersionKey) -> Option<IndexEntry> {
+    let entry = entries[..entries.partition_point(|entry| entry.key <= bound)].last()?;
+    (entry.key.page_number == bound.page_number).then_some(*entry)
+}
+
+/// Decodes the first version of `bytes`, which is a suffix of `run`.
+fn split_version<'a>(run: &Bytes, bytes: &'a [u8], first_lsn: Lsn) -> Option<(Version, &'a [u8])> {
+    let (header, remainder) = postcard::take_from_bytes::<VersionHeader>(bytes).ok()?;
+    let (payload, remainder) = remainder.split_at_checked(header.payload_length as usize)?;
+    let version = Version {
+        lsn: Lsn(first_lsn.0.checked_add(header.lsn_offset)?),
+        checksum: u32::from_le_bytes(header.checksum),
+        encoding: PageEncoding::from_tag(header.encoding)?,
+        payload: run.slice_ref(payload),
+    };
+    Some((version, remainder))
+}

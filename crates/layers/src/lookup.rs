@@ -1,0 +1,169 @@
+//! Finds the versions that reconstruct a page.
+//!
+//! Invariant: no LSN in a layer precedes one in an earlier layer of its stack. Where two layers share
+//! an LSN, the later one holds only staged images at that LSN.
+
+use std::sync::Arc;
+
+use pagefork_types::{Lsn, PageNumber, Result};
+
+use crate::{
+    block_reader::{BlockReader, ReadResult},
+    data_file::DataFiles,
+    discard::{DiscardSet, find_discard},
+    file_layer::FileLayer,
+    lineage::Ancestry,
+    memory_layer::MemoryLayer,
+    version::Version,
+};
+
+/// A read of a run that continues a chain also fetches this many bytes before it, where the runs of
+/// the nearest ancestors are.
+const CHAIN_READ_BEHIND_BYTES: u64 = 8192;
+
+#[derive(Clone)]
+pub(crate) enum Layer {
+    Memory(Arc<MemoryLayer>),
+    File(FileLayer),
+}
+
+impl Layer {
+    pub fn as_file(&self) -> Option<&FileLayer> {
+        match self {
+            Self::Memory(_) => None,
+            Self::File(layer) => Some(layer),
+        }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        match self {
+            Self::Memory(layer) => layer.get_size_bytes(),
+            Self::File(layer) => layer.object.location.length,
+        }
+    }
+}
+
+/// The versions of one page from a position back to an image or to zeros.
+pub(crate) struct Chain {
+    pub page_number: PageNumber,
+    /// Newest first. Only the last can be an image.
+    pub versions: Vec<Version>,
+    /// The next version is at or before this LSN.
+    max_lsn: Lsn,
+    /// The image of a version, at which the search can stop.
+    known_image: Option<Version>,
+    is_complete: bool,
+}
+
+impl Chain {
+    pub fn new(page_number: PageNumber, lsn: Lsn, known_image: Option<Version>) -> Self {
+        Self { page_number, versions: Vec::new(), max_lsn: lsn, known_image, is_complete: false }
+    }
+
+    /// Continues the search in `layers`, which are ordered oldest first.
+    pub fn search_layers(
+        &mut self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        layers: &[Layer],
+        ancestry: &Ancestry,
+    ) -> ReadResult<()> {
+        for layer in layers.iter().rev() {
+            match layer {
+                _ if self.is_complete => break,
+                Layer::Memory(layer) => self.search_memory_layer(layer, ancestry),
+                Layer::File(layer) if layer.summary.min_lsn > self.max_lsn => {}
+                Layer::File(layer) => self.search_file_layer(files, reader, layer, ancestry)?,
+            }
+        }
+        Ok(())
+    }
+
+    pub fn search_memory_layer(&mut self, layer: &MemoryLayer, ancestry: &Ancestry) {
+        let start_lsn = self.max_lsn;
+        while !self.is_complete
+            && let Some(versions) =
+                layer.list_visible_versions(ancestry, self.page_number, self.max_lsn)
+        {
+            self.add_versions(versions.cloned());
+        }
+        self.apply_discards(&layer.discards, ancestry, start_lsn);
+    }
+
+    fn search_file_layer(
+        &mut self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        layer: &FileLayer,
+        ancestry: &Ancestry,
+    ) -> ReadResult<()> {
+        let start_lsn = self.max_lsn;
+        let root = layer.load_root(files, reader)?;
+        let mut run = Vec::new();
+        while !self.is_complete
+            && let Some((step, entry)) = layer.find_visible_run(
+                files,
+                reader,
+                &root,
+                ancestry,
+                self.page_number,
+                self.max_lsn,
+            )?
+        {
+            reader.read_behind_bytes =
+                if entry.chain_runs > 1 { CHAIN_READ_BEHIND_BYTES } else { 0 };
+            layer.load_run(files, reader, &entry, step.max_lsn, &mut run)?;
+            reader.read_behind_bytes = 0;
+            self.add_versions(run.drain(..).rev());
+            self.continue_before(entry.key.lsn);
+        }
+        self.apply_discards(&root.discards, ancestry, start_lsn);
+        Ok(())
+    }
+
+    fn add_versions(&mut self, versions: impl Iterator<Item = Version>) {
+        for version in versions {
+            let version =
+                self.known_image.take_if(|image| image.lsn == version.lsn).unwrap_or(version);
+            self.is_complete = version.is_image();
+            self.continue_before(version.lsn);
+            self.versions.push(version);
+            if self.is_complete {
+                break;
+            }
+        }
+    }
+
+    fn continue_before(&mut self, lsn: Lsn) {
+        self.is_complete |= lsn == Lsn::ZERO;
+        self.max_lsn = Lsn(lsn.0.saturating_sub(1));
+    }
+
+    /// Ends the chain at a layer's newest visible discard. The search of that layer began at `start_lsn`.
+    fn apply_discards(&mut self, discards: &DiscardSet, ancestry: &Ancestry, start_lsn: Lsn) {
+        if discards.is_empty() {
+            return;
+        }
+        let min_lsn = if self.is_complete { self.max_lsn } else { Lsn::ZERO };
+        if let Some(lsn) = find_discard(discards, ancestry, self.page_number, min_lsn, start_lsn) {
+            self.versions.retain(|version| version.lsn >= lsn);
+            self.is_complete = true;
+        }
+    }
+
+    /// Reconstructs the page in `page`. Calls `visit(index, page)` after applying `versions[index]`.
+    pub fn reconstruct_page(
+        &self,
+        page: &mut [u8],
+        mut visit: impl FnMut(usize, &[u8]),
+    ) -> Result<()> {
+        if !self.versions.last().is_some_and(Version::is_image) {
+            page.fill(0);
+        }
+        for (index, version) in self.versions.iter().enumerate().rev() {
+            version.apply_to(self.page_number, page)?;
+            visit(index, page);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,344 @@
+//! Merges adjacent layers into one, drops garbage, and bounds delta chains.
+//!
+//! Invariants:
+//! - The output reads like the input at every retained position. Layers above the input are not
+//!   consulted, so the bases of their deltas still look current, and are kept.
+//! - A dropped version that is the base of a needed delta is folded into that delta.
+//! - A read needs at most `max_chain_runs` runs from file layers, across ancestors too, unless the
+//!   ancestry was unknown when a run was written.
+
+use std::{convert::Infallible, ops::Range, sync::Arc};
+
+use pagefork_types::{Lsn, PageEncoding, PageWrite, Result, TimelineId};
+use rustc_hash::FxHashSet;
+
+use crate::{
+    RetentionRules, Segment,
+    block_reader::{BlockReader, ReadError, ReadPurpose},
+    data_file::FileWriter,
+    discard::{Discard, DiscardSet},
+    file_layer::{FileLayer, IndexEntry, find_last_entry},
+    has_fault,
+    layer_writer::LayerWriter,
+    lineage::Ancestry,
+    lookup::{Chain, Layer},
+    scan::{PageHistory, PageScan, Run, get_rule},
+    segment::LayerStack,
+    version::{Version, VersionKey},
+};
+
+/// What the dropped deltas since the last kept version apply to.
+enum FoldBase {
+    /// The previous version in the output or below it.
+    Previous,
+    Zeros,
+    Image(Version),
+    /// The content must be looked up in the input.
+    Unknown,
+}
+
+/// The dropped versions of one page and timeline since the last kept one.
+struct Fold {
+    base: FoldBase,
+    /// Byte ranges apply in order, so concatenated deltas are a delta.
+    deltas: Vec<u8>,
+}
+
+impl Fold {
+    fn new(base: FoldBase) -> Self {
+        Self { base, deltas: Vec::new() }
+    }
+
+    fn add_version(&mut self, version: Version, page_size: usize) {
+        if version.is_image() {
+            *self = Self::new(FoldBase::Image(version));
+        } else if self.deltas.len() + version.payload.len() > page_size / 2 {
+            *self = Self::new(FoldBase::Unknown);
+        } else {
+            self.deltas.extend_from_slice(&version.payload);
+        }
+    }
+}
+
+pub(crate) struct Merge {
+    segment: Arc<Segment>,
+    stack: Arc<LayerStack>,
+    input: Range<usize>,
+    /// Supplies ancestry, even if `collection_rules` is `None`.
+    lineage_rules: Option<Arc<RetentionRules>>,
+    collection_rules: Option<Arc<RetentionRules>>,
+    scan: PageScan,
+    history: PageHistory,
+    writer: LayerWriter,
+    lookup_reader: BlockReader,
+    /// The current page's last image that a lookup produced. It shortens the next lookup.
+    last_image: Option<Version>,
+    page_buffer: Vec<u8>,
+    timeline_ids: FxHashSet<TimelineId>,
+    /// The discards that mask a version in the output.
+    masking_discards: DiscardSet,
+    pub has_dropped_garbage: bool,
+}
+
+impl Merge {
+    pub fn new(
+        segment: Arc<Segment>,
+        stack: Arc<LayerStack>,
+        input: Range<usize>,
+        rules: Option<Arc<RetentionRules>>,
+        is_collecting: bool,
+        file: &mut FileWriter,
+    ) -> Result<Self> {
+        let (files, page_size) = (&segment.files, segment.layout.page_size);
+        Ok(Self {
+            scan: PageScan::new(files.clone(), &stack.layers[input.clone()])?,
+            history: PageHistory::default(),
+            writer: LayerWriter::new(file, &files.options, page_size),
+            lookup_reader: BlockReader::new(files, ReadPurpose::Lookup),
+            last_image: None,
+            page_buffer: vec![0; page_size as usize],
+            timeline_ids: FxHashSet::default(),
+            masking_discards: DiscardSet::new(),
+            has_dropped_garbage: false,
+            collection_rules: rules.clone().filter(|_| is_collecting),
+            lineage_rules: rules,
+            segment,
+            stack,
+            input,
+        })
+    }
+
+    /// Returns the cost so far, apart from the output.
+    pub fn get_cost_bytes(&self) -> u64 {
+        self.scan.get_cost_bytes() + self.lookup_reader.read_bytes
+    }
+
+    /// Returns `false` if no page is left.
+    pub fn merge_next_page(&mut self, file: &mut FileWriter) -> Result<bool> {
+        let rules = self.collection_rules.clone();
+        let mut history = std::mem::take(&mut self.history);
+        if !self.scan.load_next_page(&mut history, rules.as_deref())? {
+            return Ok(false);
+        }
+        self.last_image = None;
+        for runs in history.list_series() {
+            self.merge_series(file, &history, runs, rules.as_deref())?;
+            self.writer.finish_run(file);
+        }
+        if let Some(rules) = rules.filter(|_| self.input.start == 0) {
+            self.find_masking_discards(&history, &rules);
+        }
+        self.writer.finish_page(file);
+        self.history = history;
+        Ok(true)
+    }
+
+    /// Merges the `runs` of one page and timeline.
+    fn merge_series(
+        &mut self,
+        file: &mut FileWriter,
+        history: &PageHistory,
+        runs: &[Run],
+        rules: Option<&RetentionRules>,
+    ) -> Result<()> {
+        let VersionKey { page_number, timeline_id, lsn: first_lsn } = runs[0].key;
+        let rule = get_rule(rules, timeline_id);
+        if !rule.is_needed(first_lsn..Lsn::MAX, &history.masks) {
+            self.has_dropped_garbage = true;
+            return Ok(());
+        }
+        // An ancestor's version is kept for a deleted timeline only while a point sees it directly.
+        let has_base = rule.is_live() || rule.is_needed(Lsn::ZERO..first_lsn, &history.masks);
+        let mut fold = Fold::new(if has_base { FoldBase::Previous } else { FoldBase::Unknown });
+        let (mut previous_lsn, mut versions) = (Lsn::ZERO, Vec::new());
+        for (index, run) in runs.iter().enumerate() {
+            let next_run_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
+            self.scan.load_run(run, &mut versions)?;
+            let mut run_versions = versions.drain(..).peekable();
+            while let Some(version) = run_versions.next() {
+                let lsn = version.lsn;
+                if history.find_next_discard(timeline_id, previous_lsn) <= lsn {
+                    fold = Fold::new(FoldBase::Zeros);
+                }
+                previous_lsn = lsn;
+                let next_lsn = run_versions.peek().map_or(next_run_lsn, |next| next.lsn);
+                if rule.is_needed(history.get_lifetime(timeline_id, lsn, next_lsn), &history.masks)
+                {
+                    let key = VersionKey::new(page_number, timeline_id, lsn);
+                    let fold = std::mem::replace(&mut fold, Fold::new(FoldBase::Previous));
+                    let version = self.apply_fold(key, fold, version)?;
+                    self.write_version(file, key, version)?;
+                } else {
+                    self.has_dropped_garbage |= rules.is_some();
+                    if !has_fault!(DropDeltaBase) {
+                        fold.add_version(version, self.page_buffer.len());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `version` in a form that does not depend on the versions in `fold`.
+    fn apply_fold(&mut self, key: VersionKey, mut fold: Fold, version: Version) -> Result<Version> {
+        if version.is_image() || matches!(fold.base, FoldBase::Previous) && fold.deltas.is_empty() {
+            return Ok(version);
+        }
+        fold.deltas.extend_from_slice(&version.payload);
+        let page = &mut self.page_buffer;
+        match fold.base {
+            FoldBase::Previous if fold.deltas.len() <= page.len() / 2 => {
+                return Ok(Version { payload: fold.deltas.into(), ..version });
+            }
+            FoldBase::Previous | FoldBase::Unknown => {
+                let ancestry = self.find_ancestry(key.timeline_id);
+                let ancestry = ancestry.ok_or(ReadError::UnknownAncestor(key.timeline_id))?;
+                return self.look_up_image(key, &version, &ancestry);
+            }
+            FoldBase::Zeros => page.fill(0),
+            FoldBase::Image(image) => image.apply_to(key.page_number, page)?,
+        }
+        let (encoding, payload) = (PageEncoding::Delta, &fold.deltas[..]);
+        PageWrite { encoding, payload, ..version.as_write(key.page_number) }.apply_to(page)?;
+        Ok(version.convert_to_image(page))
+    }
+
+    fn write_version(
+        &mut self,
+        file: &mut FileWriter,
+        key: VersionKey,
+        mut version: Version,
+    ) -> Result<()> {
+        if self.writer.extend_run(&version) {
+            return Ok(());
+        }
+        self.writer.finish_run(file);
+        let mut chain_runs = 1;
+        if !version.is_image() {
+            match self.find_ancestry(key.timeline_id) {
+                None => chain_runs = u8::MAX,
+                Some(ancestry) => match self.count_chain_runs(key, &ancestry)? {
+                    Some(run_count) => chain_runs = run_count,
+                    None => version = self.look_up_image(key, &version, &ancestry)?,
+                },
+            }
+        }
+        self.timeline_ids.insert(key.timeline_id);
+        self.writer.begin_run(key, &version, chain_runs);
+        Ok(())
+    }
+
+    /// Returns the chain length of a run that begins with the delta at `key`, or `None` if it would
+    /// exceed the bound.
+    fn count_chain_runs(&mut self, key: VersionKey, ancestry: &Ancestry) -> Result<Option<u8>> {
+        let (files, max_lsn) = (&*self.segment.files, Lsn(key.lsn.0.saturating_sub(1)));
+        let mut base = self.find_output_run(key, ancestry);
+        for layer in self.stack.layers[..self.input.start].iter().rev() {
+            match layer {
+                _ if base.is_some() => break,
+                Layer::Memory(layer) => {
+                    if layer.list_visible_versions(ancestry, key.page_number, max_lsn).is_some() {
+                        return Ok(None);
+                    }
+                }
+                Layer::File(layer) => {
+                    let reader = &mut self.lookup_reader;
+                    let root = layer.load_root(files, reader)?;
+                    base = layer
+                        .find_visible_run(files, reader, &root, ancestry, key.page_number, max_lsn)?
+                        .map(|(_, entry)| entry);
+                }
+            }
+        }
+        let Some(base) = base else { return Ok(Some(1)) };
+        // A timeline's own runs use only half of the bound. Otherwise every child of a parent whose
+        // chain is at the bound would store an image of its own.
+        let max_chain_runs = match files.options.max_chain_runs {
+            run_count if base.key.timeline_id == key.timeline_id => run_count.div_ceil(2),
+            run_count => run_count,
+        };
+        Ok((base.chain_runs < max_chain_runs).then(|| base.chain_runs + 1))
+    }
+
+    /// Returns the last finished run of the output that `ancestry` sees before `key`.
+    fn find_output_run(&self, key: VersionKey, ancestry: &Ancestry) -> Option<IndexEntry> {
+        let Ok(run) = ancestry.find_visible(Lsn(key.lsn.0.saturating_sub(1)), |step| {
+            let bound = VersionKey::new(key.page_number, step.timeline_id, step.max_lsn);
+            let entry = find_last_entry(self.writer.get_page_entries(), bound);
+            Ok::<_, Infallible>(entry.map(|entry| (entry.key.timeline_id, entry)))
+        });
+        run.map(|(_, entry)| entry)
+    }
+
+    /// Reconstructs the version at `key` from the input and the layers below it.
+    ///
+    /// The checksum is not verified: a late record on a timeline that was already collected has lost
+    /// its base, and must not fail the merge. The retained set keeps reads away from it.
+    fn look_up_image(
+        &mut self,
+        key: VersionKey,
+        version: &Version,
+        ancestry: &Ancestry,
+    ) -> Result<Version> {
+        let mut chain = Chain::new(key.page_number, key.lsn, self.last_image.take());
+        let layers = &self.stack.layers[..self.input.end];
+        chain.search_layers(&self.segment.files, &mut self.lookup_reader, layers, ancestry)?;
+        chain.reconstruct_page(&mut self.page_buffer, |_, _| ())?;
+        Ok(self.last_image.insert(version.convert_to_image(&self.page_buffer)).clone())
+    }
+
+    fn find_ancestry(&self, timeline_id: TimelineId) -> Option<Ancestry> {
+        self.segment.find_ancestry(timeline_id, self.lineage_rules.as_deref())
+    }
+
+    /// Records the discards through which a retained position would otherwise see a version of the
+    /// current page.
+    fn find_masking_discards(&mut self, history: &PageHistory, rules: &RetentionRules) {
+        let page_number = history.runs[0].key.page_number;
+        for discard @ &Discard { timeline_id, lsn, .. } in &history.discards {
+            let lifetime = history.get_lifetime(timeline_id, lsn, Lsn::MAX);
+            if self.writer.get_page_entries().is_empty()
+                || self.masking_discards.contains(discard)
+                || !rules.get_rule(timeline_id).is_needed(lifetime, &history.masks)
+            {
+                continue;
+            }
+            let key = VersionKey::new(page_number, timeline_id, lsn);
+            let ancestry = self.find_ancestry(timeline_id);
+            if ancestry.is_none_or(|ancestry| self.find_output_run(key, &ancestry).is_some()) {
+                self.masking_discards.insert(*discard);
+            }
+        }
+    }
+
+    fn is_discard_needed(&self, discard: &Discard) -> bool {
+        let Some(rules) = &self.collection_rules else { return true };
+        if discard.lsn > rules.retained_set.lsn {
+            true
+        } else if has_fault!(DropTombstone) {
+            false
+        } else if self.input.start == 0 {
+            self.masking_discards.contains(discard)
+        } else {
+            rules.get_rule(discard.timeline_id).is_needed(discard.lsn..Lsn::MAX, &[])
+        }
+    }
+
+    /// Returns `None` if everything was garbage.
+    pub fn finish_layer(&mut self, file: &mut FileWriter) -> Option<FileLayer> {
+        let discards: DiscardSet = self
+            .scan
+            .discards
+            .iter()
+            .copied()
+            .filter(|discard| self.is_discard_needed(discard))
+            .collect();
+        self.has_dropped_garbage |=
+            self.collection_rules.is_some() && discards.len() < self.scan.discards.len();
+        let timeline_ids = self.timeline_ids.iter().copied();
+        let timeline_ids = timeline_ids.chain(discards.iter().map(|discard| discard.timeline_id));
+        let links =
+            self.segment.lineage.read().list_links(timeline_ids, self.lineage_rules.as_deref());
+        self.writer.finish_layer(file, discards, &links)
+    }
+}

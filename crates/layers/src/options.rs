@@ -1,0 +1,42 @@
+/// Sizes and limits of a [`crate::Store`]. None of them affects the result of a read.
+#[derive(Clone, Debug)]
+pub struct StoreOptions {
+    /// Shared by cached blocks, lineage and retained sets.
+    pub cache_bytes: u64,
+    pub max_open_files: usize,
+    /// The unit of sequential disk transfer, and the approximate cost of one step of a job.
+    pub step_bytes: usize,
+    /// An index block ends at the first page boundary after this many entries.
+    pub index_block_entries: usize,
+    /// An index block ends within a page at this many entries.
+    pub max_index_block_entries: usize,
+    /// The deltas in one run of a layer file, and between two images that reads leave in memory.
+    pub max_run_deltas: usize,
+    /// The runs, and so the data blocks, that a read of one page needs from layer files.
+    pub max_chain_runs: u8,
+    /// The manifest's log is replaced by a snapshot when it exceeds both this size and the snapshot's.
+    pub min_manifest_log_bytes: u64,
+    /// Visits every ancestor in turn instead of skipping those that did not write the page. It gains
+    /// nothing, and exists as the benchmarks' baseline; see journal/version-lookup.md.
+    pub naive_ancestor_walk: bool,
+    /// Gives each segment of a rewrite its own file, which leaves no dead space to relocate. Off
+    /// because it costs one fsync per segment; see journal/shared-layer-files.md.
+    pub file_per_segment: bool,
+}
+
+impl Default for StoreOptions {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 256 << 20,
+            max_open_files: 256,
+            step_bytes: 512 << 10,
+            index_block_entries: 128,
+            max_index_block_entries: 65_536,
+            max_run_deltas: 64,
+            max_chain_runs: 4,
+            min_manifest_log_bytes: 1 << 20,
+            naive_ancestor_walk: false,
+            file_per_segment: false,
+        }
+    }
+}

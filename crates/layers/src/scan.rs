@@ -1,0 +1,273 @@
+//! Sequential passes over layers, one page at a time.
+
+use std::{ops::Range, sync::Arc};
+
+use pagefork_types::{Lsn, PageNumber, Result, TimelineId};
+
+use crate::{
+    Job, Progress, RetentionRules,
+    block_reader::{BlockReader, ReadPurpose},
+    data_file::DataFiles,
+    discard::Discard,
+    file_layer::{FileLayer, IndexEntry, LayerRoot},
+    lookup::Layer,
+    retained_set::StoredRetainedSet,
+    retention_rules::{Mask, TimelineRule},
+    version::{Version, VersionKey},
+};
+
+/// The computation for one run, as bytes of disk transfer that take as long.
+const RUN_COST_BYTES: u64 = 64;
+
+pub(crate) struct Run {
+    pub key: VersionKey,
+    pub layer_index: usize,
+    pub content: RunContent,
+}
+
+pub(crate) enum RunContent {
+    Memory(Version),
+    File(IndexEntry),
+}
+
+/// Everything that the scanned layers hold about one page.
+#[derive(Default)]
+pub(crate) struct PageHistory {
+    /// Sorted by key, and not empty.
+    pub runs: Vec<Run>,
+    /// The discards that cover the page, sorted.
+    pub discards: Vec<Discard>,
+    pub masks: Vec<Mask>,
+}
+
+impl PageHistory {
+    /// Returns the runs of each timeline that wrote the page.
+    pub fn list_series(&self) -> impl Iterator<Item = &[Run]> {
+        self.runs.chunk_by(|left, right| left.key.timeline_id == right.key.timeline_id)
+    }
+
+    /// Returns the LSN of the first discard on `timeline_id` after `lsn`, or `Lsn::MAX`.
+    pub fn find_next_discard(&self, timeline_id: TimelineId, lsn: Lsn) -> Lsn {
+        let index = (self.discards)
+            .partition_point(|discard| (discard.timeline_id, discard.lsn) <= (timeline_id, lsn));
+        let discard = self.discards.get(index).filter(|discard| discard.timeline_id == timeline_id);
+        discard.map_or(Lsn::MAX, |discard| discard.lsn)
+    }
+
+    /// Returns the LSNs during which the version at `lsn` is current, given the next version's.
+    pub fn get_lifetime(&self, timeline_id: TimelineId, lsn: Lsn, next_lsn: Lsn) -> Range<Lsn> {
+        lsn..next_lsn.min(self.find_next_discard(timeline_id, lsn))
+    }
+}
+
+pub(crate) fn get_rule(rules: Option<&RetentionRules>, id: TimelineId) -> TimelineRule<'_> {
+    rules.map_or(TimelineRule::KEEP_ALL, |rules| rules.get_rule(id))
+}
+
+/// A position in a file layer's index.
+struct IndexCursor {
+    root: Arc<LayerRoot>,
+    next_block_index: usize,
+    entries: Arc<[IndexEntry]>,
+    next_entry_index: usize,
+}
+
+pub(crate) struct PageScan {
+    files: Arc<DataFiles>,
+    layers: Vec<Layer>,
+    /// One for each layer; `None` for a memory layer.
+    cursors: Vec<Option<IndexCursor>>,
+    /// The page of each layer's next run.
+    next_pages: Vec<Option<PageNumber>>,
+    /// All discards of the layers, sorted by first page.
+    pub discards: Vec<Discard>,
+    next_discard_index: usize,
+    reader: BlockReader,
+    run_count: u64,
+}
+
+impl PageScan {
+    pub fn new(files: Arc<DataFiles>, layers: &[Layer]) -> Result<Self> {
+        let mut reader = BlockReader::new(&files, ReadPurpose::Scan);
+        let (mut cursors, mut next_pages, mut discards) = (Vec::new(), Vec::new(), Vec::new());
+        for layer in layers {
+            match layer {
+                Layer::Memory(layer) => {
+                    discards.extend(layer.discards.iter().copied());
+                    next_pages.push(layer.versions.keys().next().map(|key| key.page_number));
+                    cursors.push(None);
+                }
+                Layer::File(layer) => {
+                    let root = layer.load_root(&files, &mut reader)?;
+                    discards.extend(root.discards.iter().copied());
+                    next_pages.push(root.index_blocks.first().map(|(key, _)| key.page_number));
+                    let entries = Arc::default();
+                    let cursor =
+                        IndexCursor { root, next_block_index: 0, entries, next_entry_index: 0 };
+                    cursors.push(Some(cursor));
+                }
+            }
+        }
+        discards.sort_by_key(|discard| discard.start);
+        Ok(Self {
+            files,
+            layers: layers.to_vec(),
+            cursors,
+            next_pages,
+            discards,
+            next_discard_index: 0,
+            reader,
+            run_count: 0,
+        })
+    }
+
+    /// Returns the cost of the scan so far.
+    pub fn get_cost_bytes(&self) -> u64 {
+        self.reader.read_bytes + self.run_count * RUN_COST_BYTES
+    }
+
+    /// Moves `history`, which holds the previous page, to the next page that has a version. Returns
+    /// `false` at the end.
+    pub fn load_next_page(
+        &mut self,
+        history: &mut PageHistory,
+        rules: Option<&RetentionRules>,
+    ) -> Result<bool> {
+        let Some(&page_number) = self.next_pages.iter().flatten().min() else { return Ok(false) };
+        history.runs.clear();
+        for layer_index in 0..self.layers.len() {
+            if self.next_pages[layer_index] == Some(page_number) {
+                self.next_pages[layer_index] =
+                    self.collect_runs(layer_index, page_number, &mut history.runs)?;
+            }
+        }
+        history.runs.sort_by_key(|run| run.key);
+        self.run_count += history.runs.len() as u64;
+
+        let remaining_discards = &self.discards[self.next_discard_index..];
+        let new_count = remaining_discards.partition_point(|discard| discard.start <= page_number);
+        history.discards.extend_from_slice(&remaining_discards[..new_count]);
+        self.next_discard_index += new_count;
+        history.discards.retain(|discard| discard.end > page_number);
+        if new_count > 0 {
+            history.discards.sort();
+        }
+
+        let mut masks = std::mem::take(&mut history.masks);
+        masks.clear();
+        let writes = history.list_series().map(|runs| (runs[0].key.timeline_id, runs[0].key.lsn));
+        let discards = history.discards.iter().map(|discard| (discard.timeline_id, discard.lsn));
+        let changes = writes.chain(discards);
+        masks.extend(changes.filter_map(|(id, lsn)| get_rule(rules, id).create_mask(lsn)));
+        masks.sort_unstable();
+        history.masks = masks;
+        Ok(true)
+    }
+
+    /// Appends one layer's runs of `page_number` to `runs`, and returns the layer's next page.
+    fn collect_runs(
+        &mut self,
+        layer_index: usize,
+        page_number: PageNumber,
+        runs: &mut Vec<Run>,
+    ) -> Result<Option<PageNumber>> {
+        let layer = match &self.layers[layer_index] {
+            Layer::File(layer) => layer,
+            Layer::Memory(layer) => {
+                let start = VersionKey::create_page_start(page_number);
+                for (&key, version) in layer.versions.range(start..) {
+                    if key.page_number != page_number {
+                        return Ok(Some(key.page_number));
+                    }
+                    runs.push(Run {
+                        key,
+                        layer_index,
+                        content: RunContent::Memory(version.clone()),
+                    });
+                }
+                return Ok(None);
+            }
+        };
+        let cursor = self.cursors[layer_index].as_mut().expect("a file layer has a cursor");
+        loop {
+            if let Some(&entry) = cursor.entries.get(cursor.next_entry_index) {
+                if entry.key.page_number != page_number {
+                    return Ok(Some(entry.key.page_number));
+                }
+                let entry = layer.label_entry(entry);
+                runs.push(Run { key: entry.key, layer_index, content: RunContent::File(entry) });
+                cursor.next_entry_index += 1;
+            } else if let Some(&(_, handle)) = cursor.root.index_blocks.get(cursor.next_block_index)
+            {
+                cursor.entries = layer.load_index_block(&self.files, &mut self.reader, handle)?;
+                (cursor.next_block_index, cursor.next_entry_index) =
+                    (cursor.next_block_index + 1, 0);
+            } else {
+                return Ok(None);
+            }
+        }
+    }
+
+    /// Appends the versions of `run` to `versions`, oldest first.
+    pub fn load_run(&mut self, run: &Run, versions: &mut Vec<Version>) -> Result<()> {
+        match &run.content {
+            RunContent::Memory(version) => versions.push(version.clone()),
+            RunContent::File(entry) => {
+                let layer = self.layers[run.layer_index].as_file().expect("the run is in a file");
+                layer.load_run(&self.files, &mut self.reader, entry, Lsn::MAX, versions)?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reads every block of a segment from the disk, and fails with `Corrupt` if one is damaged.
+pub struct Scrub {
+    files: Arc<DataFiles>,
+    layers: Vec<FileLayer>,
+    retained_set: Option<StoredRetainedSet>,
+    scan: Option<(PageScan, PageHistory)>,
+}
+
+impl Scrub {
+    pub(crate) fn new(
+        files: Arc<DataFiles>,
+        layers: Vec<FileLayer>,
+        retained_set: Option<StoredRetainedSet>,
+    ) -> Self {
+        Self { files, layers, retained_set, scan: None }
+    }
+}
+
+impl Job for Scrub {
+    fn run_step(&mut self) -> Result<Progress> {
+        let Some((scan, history)) = &mut self.scan else {
+            let mut reader = BlockReader::new(&self.files, ReadPurpose::Scan);
+            if let Some(StoredRetainedSet { object, .. }) = self.retained_set.take() {
+                reader.read_block(&self.files, &object, object.location.root)?;
+            }
+            if let Some(layer) = self.layers.pop() {
+                layer.read_links(&self.files, &mut reader)?;
+                let scan = PageScan::new(self.files.clone(), &[Layer::File(layer)])?;
+                self.scan = Some((scan, PageHistory::default()));
+            }
+            return Ok(Progress {
+                cost_bytes: reader.read_bytes,
+                is_finished: self.scan.is_none(),
+            });
+        };
+        let (start_cost, mut versions) = (scan.get_cost_bytes(), Vec::new());
+        loop {
+            let has_page = scan.load_next_page(history, None)?;
+            for run in history.runs.drain(..).filter(|_| has_page) {
+                scan.load_run(&run, &mut versions)?;
+                versions.clear();
+            }
+            let cost_bytes = scan.get_cost_bytes() - start_cost;
+            if !has_page || cost_bytes >= self.files.options.step_bytes as u64 {
+                self.scan.take_if(|_| !has_page);
+                return Ok(Progress { cost_bytes, is_finished: false });
+            }
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! One segment's state, and ingest.
+
+use std::{
+    collections::BTreeMap,
+    ops::Deref,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use pagefork_protocol::{
+    retention::TimelineLink,
+    storage::{SegmentChange, SegmentRecord, SegmentStatus},
+};
+use pagefork_types::{Lsn, PageBatch, Result, SegmentKey, StageId, TenantLayout, ensure};
+use parking_lot::RwLock;
+
+use crate::{
+    Scrub,
+    data_file::DataFiles,
+    file_layer::{FileLayer, StageCommit},
+    lineage::Lineage,
+    lookup::Layer,
+    memory::MemoryCharge,
+    memory_layer::MemoryLayer,
+    retained_set::StoredRetainedSet,
+};
+
+/// The immutable part of a segment, which a read uses without a lock.
+#[derive(Clone, Default)]
+pub(crate) struct LayerStack {
+    /// Oldest first.
+    pub layers: Vec<Layer>,
+    /// Present once a collection has dropped anything.
+    pub retained_set: Option<StoredRetainedSet>,
+}
+
+pub(crate) struct StagedChunk {
+    pub pages: PageBatch,
+    charge: MemoryCharge,
+}
+
+/// The invisible pages of a large transaction.
+#[derive(Clone, Default)]
+pub(crate) struct Stage {
+    pub layers: Vec<FileLayer>,
+    /// In arrival order, all after those in `layers`.
+    pub chunks: Vec<Arc<StagedChunk>>,
+}
+
+pub(crate) struct SegmentState {
+    pub applied_lsn: Lsn,
+    pub durable_lsn: Lsn,
+    /// Receives commits, and lies above `stack`.
+    pub active_layer: MemoryLayer,
+    pub stack: Arc<LayerStack>,
+    pub stages: BTreeMap<StageId, Stage>,
+}
+
+impl SegmentState {
+    pub fn new(files: &DataFiles) -> Self {
+        Self {
+            applied_lsn: Lsn::ZERO,
+            durable_lsn: Lsn::ZERO,
+            active_layer: MemoryLayer::new(&files.unflushed_memory),
+            stack: Arc::default(),
+            stages: BTreeMap::new(),
+        }
+    }
+
+    pub fn freeze_active_layer(&mut self, files: &DataFiles) {
+        if !self.active_layer.is_empty() {
+            let empty_layer = MemoryLayer::new(&files.unflushed_memory);
+            let layer = std::mem::replace(&mut self.active_layer, empty_layer);
+            Arc::make_mut(&mut self.stack).layers.push(Layer::Memory(Arc::new(layer)));
+        }
+    }
+
+    fn list_file_layers(&self) -> impl Iterator<Item = &FileLayer> {
+        let staged_layers = self.stages.values().flat_map(|stage| &stage.layers);
+        self.stack.layers.iter().filter_map(Layer::as_file).chain(staged_layers)
+    }
+
+    /// Makes a stage visible. Its file layers join the stack as they are, so nothing is rewritten.
+    fn commit_stage(&mut self, files: &DataFiles, stage: Stage, commit: StageCommit) {
+        for chunk in stage.chunks {
+            self.active_layer.add_pages(commit.timeline.id, commit.lsn, &chunk.pages);
+        }
+        for mut layer in stage.layers {
+            self.freeze_active_layer(files);
+            (layer.summary.min_lsn, layer.summary.stage_commit) = (commit.lsn, Some(commit));
+            Arc::make_mut(&mut self.stack).layers.push(Layer::File(layer));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SegmentSummary {
+    pub applied_lsn: Lsn,
+    pub durable_lsn: Lsn,
+    pub memory_bytes: u64,
+    pub file_bytes: u64,
+    /// Staged pages in memory are not counted.
+    pub version_count: u64,
+    pub discard_count: u64,
+    /// The most commits that one timeline has in the active in-memory layer.
+    pub max_commit_count: u32,
+}
+
+impl SegmentSummary {
+    pub fn to_status(self) -> SegmentStatus {
+        let Self { applied_lsn, durable_lsn, .. } = self;
+        SegmentStatus {
+            applied_lsn,
+            durable_lsn,
+            physical_bytes: self.memory_bytes + self.file_bytes,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IngestOutcome {
+    Applied,
+    Duplicate,
+    /// The record's predecessor has not been applied.
+    Gap,
+}
+
+pub struct Segment {
+    pub key: SegmentKey,
+    pub layout: TenantLayout,
+    pub(crate) files: Arc<DataFiles>,
+    pub(crate) state: RwLock<SegmentState>,
+    pub(crate) lineage: RwLock<Lineage>,
+    is_locked: AtomicBool,
+}
+
+/// The exclusive right to replace a segment's layers. It does not exclude reads or ingest.
+pub struct SegmentGuard {
+    segment: Arc<Segment>,
+    is_permanent: bool,
+}
+
+impl SegmentGuard {
+    pub(crate) fn lock_permanently(mut self) {
+        self.is_permanent = true;
+    }
+}
+
+impl Deref for SegmentGuard {
+    type Target = Arc<Segment>;
+
+    fn deref(&self) -> &Arc<Segment> {
+        &self.segment
+    }
+}
+
+impl Drop for SegmentGuard {
+    fn drop(&mut self) {
+        self.segment.is_locked.store(self.is_permanent, Ordering::Release);
+    }
+}
+
+impl Segment {
+    pub(crate) fn new(
+        files: Arc<DataFiles>,
+        key: SegmentKey,
+        layout: TenantLayout,
+        state: SegmentState,
+    ) -> Self {
+        let lineage = Lineage::new(&files.metadata_memory, files.options.naive_ancestor_walk);
+        let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
+        Self { key, layout, files, state, lineage, is_locked: AtomicBool::new(false) }
+    }
+
+    pub fn try_lock(self: &Arc<Self>) -> Option<SegmentGuard> {
+        (!self.is_locked.swap(true, Ordering::Acquire))
+            .then(|| SegmentGuard { segment: self.clone(), is_permanent: false })
+    }
+
+    pub fn is_locked(&self) -> bool {
+        self.is_locked.load(Ordering::Relaxed)
+    }
+
+    pub fn get_applied_lsn(&self) -> Lsn {
+        self.state.read().applied_lsn
+    }
+
+    pub fn get_summary(&self) -> SegmentSummary {
+        let state = self.state.read();
+        let mut summary = SegmentSummary {
+            applied_lsn: state.applied_lsn,
+            durable_lsn: state.durable_lsn,
+            max_commit_count: state.active_layer.max_commit_count,
+            file_bytes: state
+                .stack
+                .retained_set
+                .as_ref()
+                .map_or(0, |set| set.object.location.length),
+            ..SegmentSummary::default()
+        };
+        let frozen_layers = state.stack.layers.iter().filter_map(|layer| match layer {
+            Layer::Memory(layer) => Some(&**layer),
+            Layer::File(_) => None,
+        });
+        for layer in frozen_layers.chain([&state.active_layer]) {
+            summary.memory_bytes += layer.get_size_bytes();
+            summary.version_count += layer.versions.len() as u64;
+            summary.discard_count += layer.discards.len() as u64;
+        }
+        for layer in state.list_file_layers() {
+            summary.file_bytes += layer.object.location.length;
+            summary.version_count += layer.summary.version_count;
+            summary.discard_count += layer.summary.discard_count;
+        }
+        let chunks = state.stages.values().flat_map(|stage| &stage.chunks);
+        summary.memory_bytes += chunks.map(|chunk| chunk.charge.get_bytes()).sum::<u64>();
+        summary
+    }
+
+    /// Returns the size of each layer that a rewrite would find now, oldest first.
+    pub fn list_layer_sizes(&self) -> Vec<u64> {
+        let state = self.state.read();
+        let active_size =
+            (!state.active_layer.is_empty()).then(|| state.active_layer.get_size_bytes());
+        state.stack.layers.iter().map(Layer::get_size_bytes).chain(active_size).collect()
+    }
+
+    pub fn create_scrub(&self) -> Scrub {
+        let state = self.state.read();
+        let layers = state.list_file_layers().cloned().collect();
+        Scrub::new(self.files.clone(), layers, state.stack.retained_set.clone())
+    }
+
+    pub fn add_links(&self, links: &[TimelineLink]) -> Result<()> {
+        let mut lineage = self.lineage.write();
+        links.iter().try_for_each(|&link| lineage.add_link(link))
+    }
+
+    /// Applies `record` in memory. Fails, and changes nothing, if it is malformed.
+    pub fn ingest_record(&self, record: &SegmentRecord) -> Result<IngestOutcome> {
+        ensure!(
+            record.layout == self.layout,
+            InvalidArgument,
+            "segment {} has {:?}, but the record has {:?}",
+            self.key,
+            self.layout,
+            record.layout
+        );
+        match &record.change {
+            SegmentChange::Commit { timeline, pages, .. } => {
+                pages.validate(self.layout.page_size)?;
+                self.add_links(&[*timeline])?;
+            }
+            SegmentChange::StageChunk { stage_id, pages } => {
+                pages.validate(self.layout.page_size)?;
+                let has_only_images = pages.iter().all(|write| write.is_image());
+                ensure!(has_only_images, InvalidArgument, "stage_id={stage_id} contains a delta");
+            }
+            SegmentChange::AbortStage { .. } => {}
+        }
+
+        let (mut state, lsn) = (self.state.write(), record.lsn);
+        if lsn <= state.applied_lsn {
+            return Ok(IngestOutcome::Duplicate);
+        }
+        if record.previous_lsn != state.applied_lsn {
+            return Ok(IngestOutcome::Gap);
+        }
+        match &record.change {
+            SegmentChange::Commit { timeline, discards, stage_id, pages } => {
+                state.active_layer.add_discards(timeline.id, lsn, discards);
+                state.active_layer.add_pages(timeline.id, lsn, pages);
+                if let Some(stage) = stage_id.and_then(|stage_id| state.stages.remove(&stage_id)) {
+                    state.commit_stage(
+                        &self.files,
+                        stage,
+                        StageCommit { timeline: *timeline, lsn },
+                    );
+                }
+            }
+            SegmentChange::StageChunk { stage_id, pages } => {
+                let charge = self.files.unflushed_memory.create_charge(pages.as_bytes().len());
+                let chunk = Arc::new(StagedChunk { pages: pages.clone(), charge });
+                state.stages.entry(*stage_id).or_default().chunks.push(chunk);
+            }
+            SegmentChange::AbortStage { stage_id } => drop(state.stages.remove(stage_id)),
+        }
+        state.applied_lsn = lsn;
+        Ok(IngestOutcome::Applied)
+    }
+}

@@ -1,0 +1,258 @@
+//! One segment's part of a rewrite.
+//!
+//! A rewrite captures the segment at its applied LSN and makes all of that durable, so the manifest
+//! always describes the segment at one LSN. Ingest continues above the captured layers.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
+
+use pagefork_types::{Lsn, Result, StageId, codec};
+
+use crate::{
+    FileId, RetentionRules, SegmentGuard, SegmentManifest,
+    block_reader::{BlockReader, ReadPurpose},
+    data_file::{FileWriter, Object},
+    discard::DiscardSet,
+    file_layer::FileLayer,
+    layer_writer::LayerWriter,
+    lookup::Layer,
+    merge::Merge,
+    retained_set::StoredRetainedSet,
+    segment::{LayerStack, Stage},
+    version::{Version, VersionKey},
+};
+
+pub struct RewriteRequest {
+    pub segment: SegmentGuard,
+    /// Merges the layers from this index up into one. In-memory layers below it are only flushed.
+    pub merge_from: Option<usize>,
+    /// A source of ancestry, and if `is_collecting`, of what to keep.
+    pub rules: Option<Arc<RetentionRules>>,
+    pub is_collecting: bool,
+}
+
+enum Task {
+    Keep(FileLayer),
+    Merge(Range<usize>),
+    FlushStage(StageId),
+    WriteRetainedSet,
+    /// Copies an object out of a file that is mostly dead.
+    Relocate(Object),
+}
+
+pub(crate) struct SegmentRewrite {
+    pub request: RewriteRequest,
+    lsn: Lsn,
+    stack: Arc<LayerStack>,
+    stages: BTreeMap<StageId, Stage>,
+    tasks: VecDeque<Task>,
+    /// The state of the first task, if it is a merge that has begun.
+    merge: Option<Box<Merge>>,
+    /// The progress of the first task, if it is a relocation.
+    copied_bytes: u64,
+    has_dropped_garbage: bool,
+    new_layers: Vec<FileLayer>,
+    new_stage_layers: BTreeMap<StageId, FileLayer>,
+    new_retained_set: Option<StoredRetainedSet>,
+    /// Each relocated object's old file and offset, and its copy.
+    copies: BTreeMap<(FileId, u64), Object>,
+}
+
+impl SegmentRewrite {
+    pub fn new(mut request: RewriteRequest, sparse_files: &BTreeSet<FileId>) -> Result<Self> {
+        let segment = &request.segment;
+        segment.load_lineage(&mut BlockReader::new(&segment.files, ReadPurpose::Lookup))?;
+        let mut state = segment.state.write();
+        state.freeze_active_layer(&segment.files);
+        let (lsn, stack, stages) = (state.applied_lsn, state.stack.clone(), state.stages.clone());
+        drop(state);
+
+        // An older snapshot would admit reads of versions that are already gone.
+        let stored_version = stack.retained_set.as_ref().map_or(0, |set| set.version);
+        request.is_collecting &=
+            request.rules.as_ref().is_some_and(|rules| rules.get_version() >= stored_version);
+
+        let mut tasks = VecDeque::new();
+        let merge_from = request.merge_from.unwrap_or(usize::MAX);
+        for (index, layer) in stack.layers.iter().enumerate() {
+            match (layer, tasks.back_mut()) {
+                (Layer::File(layer), _) if index < merge_from => {
+                    tasks.push_back(Task::Keep(layer.clone()));
+                }
+                (_, Some(Task::Merge(input))) => input.end = index + 1,
+                _ => tasks.push_back(Task::Merge(index..index + 1)),
+            }
+        }
+        let kept_layers = tasks.iter().filter_map(|task| match task {
+            Task::Keep(layer) => Some(layer),
+            _ => None,
+        });
+        let relocations: Vec<_> = (kept_layers
+            .chain(stages.values().flat_map(|stage| &stage.layers)))
+        .map(|layer| &layer.object)
+        .chain(stack.retained_set.as_ref().map(|set| &set.object))
+        .filter(|object| sparse_files.contains(&object.location.file_id))
+        .map(|object| Task::Relocate(object.clone()))
+        .collect();
+        tasks.extend(relocations);
+        tasks.extend(stages.keys().map(|&stage_id| Task::FlushStage(stage_id)));
+        tasks.push_back(Task::WriteRetainedSet);
+        Ok(Self {
+            request,
+            lsn,
+            stack,
+            stages,
+            tasks,
+            merge: None,
+            copied_bytes: 0,
+            has_dropped_garbage: false,
+            new_layers: Vec::new(),
+            new_stage_layers: BTreeMap::new(),
+            new_retained_set: None,
+            copies: BTreeMap::new(),
+        })
+    }
+
+    pub fn is_finished(&self) -> bool {
+        self.tasks.is_empty()
+    }
+
+    /// Does a small part of the first task. Returns its cost, apart from the output.
+    pub fn advance_task(&mut self, file: &mut FileWriter) -> Result<u64> {
+        let RewriteRequest { segment, rules, is_collecting, .. } = &self.request;
+        let mut cost_bytes = 0;
+        match &self.tasks[0] {
+            Task::Keep(layer) => self.new_layers.push(layer.clone()),
+            Task::Merge(input) => {
+                let merge = match &mut self.merge {
+                    Some(merge) => merge,
+                    None => self.merge.insert(Box::new(Merge::new(
+                        Arc::clone(segment),
+                        self.stack.clone(),
+                        input.clone(),
+                        rules.clone(),
+                        *is_collecting,
+                        file,
+                    )?)),
+                };
+                let start_cost = merge.get_cost_bytes();
+                if merge.merge_next_page(file)? {
+                    return Ok(merge.get_cost_bytes() - start_cost);
+                }
+                self.new_layers.extend(merge.finish_layer(file));
+                self.has_dropped_garbage |= merge.has_dropped_garbage;
+                self.merge = None;
+            }
+            &Task::FlushStage(stage_id) => {
+                let layer = self.write_stage_layer(stage_id, file);
+                self.new_stage_layers.extend(layer.map(|layer| (stage_id, layer)));
+            }
+            Task::WriteRetainedSet => {
+                if let Some(rules) = rules.as_ref().filter(|_| self.has_dropped_garbage) {
+                    file.begin_object();
+                    let root = file.append_block(&codec::encode(&*rules.retained_set));
+                    self.new_retained_set = Some(StoredRetainedSet {
+                        object: file.finish_object(root),
+                        version: rules.get_version(),
+                        set: rules.retained_set.clone().into(),
+                    });
+                }
+            }
+            Task::Relocate(object) => {
+                if self.copied_bytes == 0 {
+                    file.begin_object();
+                }
+                let append = |bytes: &[u8]| file.append_bytes(bytes);
+                segment.files.read_object_part(object, self.copied_bytes, append)?;
+                cost_bytes = file.get_object_length() - self.copied_bytes;
+                self.copied_bytes += cost_bytes;
+                let location = object.location;
+                if self.copied_bytes < location.length {
+                    return Ok(cost_bytes);
+                }
+                let copy = file.finish_object(location.root);
+                self.copies.insert((location.file_id, location.offset), copy);
+                self.copied_bytes = 0;
+            }
+        }
+        self.tasks.pop_front();
+        Ok(cost_bytes)
+    }
+
+    fn write_stage_layer(&self, stage_id: StageId, file: &mut FileWriter) -> Option<FileLayer> {
+        let segment = &self.request.segment;
+        let batches = self.stages[&stage_id].chunks.iter().map(|chunk| &chunk.pages);
+        let writes = batches.flat_map(|batch| batch.iter().map(move |write| (batch, write)));
+        let images: BTreeMap<_, _> = writes
+            .map(|(batch, write)| (write.page_number, Version::from_write(Lsn::ZERO, batch, write)))
+            .collect();
+        let mut writer = LayerWriter::new(file, &segment.files.options, segment.layout.page_size);
+        for (page_number, image) in images {
+            writer.begin_run(VersionKey::create_page_start(page_number), &image, 1);
+            writer.finish_page(file);
+        }
+        writer.finish_layer(file, DiscardSet::new(), &[])
+    }
+
+    /// Returns the copy of `object` if it was relocated, else `object`.
+    fn get_current_object<'a>(&'a self, object: &'a Object) -> &'a Object {
+        self.copies.get(&(object.location.file_id, object.location.offset)).unwrap_or(object)
+    }
+
+    fn get_retained_set(&self) -> Option<&StoredRetainedSet> {
+        self.new_retained_set.as_ref().or(self.stack.retained_set.as_ref())
+    }
+
+    pub fn create_manifest(&self) -> SegmentManifest {
+        let staged_layers = self.stages.iter().flat_map(|(stage_id, stage)| {
+            let layers = stage.layers.iter().chain(self.new_stage_layers.get(stage_id));
+            layers.map(|layer| (layer, Some(*stage_id)))
+        });
+        let layers = self.new_layers.iter().map(|layer| (layer, None)).chain(staged_layers);
+        let locate = |object| self.get_current_object(object).location;
+        SegmentManifest {
+            key: self.request.segment.key,
+            layout: self.request.segment.layout,
+            lsn: self.lsn,
+            layers: layers.map(|(layer, id)| (locate(&layer.object), layer.summary, id)).collect(),
+            retained_set: self.get_retained_set().map(|set| (locate(&set.object), set.version)),
+        }
+    }
+
+    /// Makes the result visible to reads. The manifest must be durable.
+    ///
+    /// A stage that was committed meanwhile has taken its chunks from memory, so its new layer serves
+    /// only the manifest.
+    pub fn install_result(&self) {
+        let segment = &self.request.segment;
+        let mut state = segment.state.write();
+        let later_layers = state.stack.layers[self.stack.layers.len()..].iter().cloned();
+        let mut stack = LayerStack {
+            layers: self.new_layers.iter().cloned().map(Layer::File).chain(later_layers).collect(),
+            retained_set: self.get_retained_set().cloned(),
+        };
+        for (stage_id, layer) in &self.new_stage_layers {
+            if let Some(stage) = state.stages.get_mut(stage_id) {
+                stage.chunks.drain(..self.stages[stage_id].chunks.len());
+                stage.layers.push(layer.clone());
+            }
+        }
+        let file_layers = stack.layers.iter_mut().filter_map(|layer| match layer {
+            Layer::File(layer) => Some(layer),
+            Layer::Memory(_) => None,
+        });
+        let staged_layers = state.stages.values_mut().flat_map(|stage| &mut stage.layers);
+        let objects = file_layers.chain(staged_layers).map(|layer| &mut layer.object);
+        for object in objects.chain(stack.retained_set.as_mut().map(|set| &mut set.object)) {
+            *object = self.get_current_object(object).clone();
+        }
+        (state.stack, state.durable_lsn) = (Arc::new(stack), self.lsn);
+        drop(state);
+        if let Some(rules) = self.request.rules.as_ref().filter(|_| self.request.is_collecting) {
+            segment.lineage.write().remove_garbage(rules);
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! All segments of one node.
+
+use std::{
+    collections::BTreeSet,
+    path::PathBuf,
+    sync::{Arc, atomic::Ordering},
+};
+
+use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment};
+use pagefork_types::{ErrorCode, Result, SegmentKey, TenantLayout};
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    FileId, Segment, SegmentGuard, SegmentManifest, StoreOptions,
+    data_file::DataFiles,
+    manifest::{Manifest, ManifestChange},
+    segment::SegmentState,
+};
+
+/// The cache keeps at least this fraction of `cache_bytes`, however large the metadata grows.
+const MIN_CACHE_DIVISOR: u64 = 4;
+
+/// Counters are totals since the store was opened.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct StoreStatistics {
+    /// Disk reads on behalf of page reads.
+    pub disk_read_count: u64,
+    /// Bytes read from data files for any purpose.
+    pub disk_read_bytes: u64,
+    /// Bytes written to data files and to the manifest's log.
+    pub written_bytes: u64,
+    pub segment_count: u64,
+    pub layer_count: u64,
+    pub version_count: u64,
+    pub discard_count: u64,
+    pub file_count: u64,
+    /// The total length of the data files.
+    pub disk_bytes: u64,
+    /// The part of `disk_bytes` that segments refer to.
+    pub live_bytes: u64,
+    pub cache_bytes: u64,
+    /// In-memory layers and staged chunks.
+    pub unflushed_bytes: u64,
+    /// Lineage, retained sets and retention rules in memory.
+    pub metadata_bytes: u64,
+}
+
+pub struct Store {
+    pub(crate) files: Arc<DataFiles>,
+    /// Held across disk writes, so only blocking methods take it.
+    pub(crate) manifest: Mutex<Manifest>,
+    segments: RwLock<FxHashMap<SegmentKey, Arc<Segment>>>,
+}
+
+impl Store {
+    /// Recovers the durable state without reading a data file. Blocks.
+    ///
+    /// A segment whose data file is missing is dropped, and so are all if the manifest is corrupt.
+    /// Unless `has_replicas`, the data cannot be replaced, so either case is an error instead.
+    pub fn open(
+        environment: Environment,
+        directory: PathBuf,
+        options: StoreOptions,
+        has_replicas: bool,
+    ) -> Result<Self> {
+        environment.file_system.create_directory(&directory)?;
+        let file_names = environment.file_system.list_directory(&directory)?;
+        let files = Arc::new(DataFiles::new(environment, directory, options));
+        for file_id in file_names.iter().filter_map(|name| FileId::parse_file_name(name)) {
+            files.register_file(file_id)?;
+        }
+        let mut manifest = Manifest::new(files.clone());
+        match manifest.load_files() {
+            Err(error) if error.code == ErrorCode::Corrupt && has_replicas => {
+                tracing::error!(%error, "dropping all segments, which other replicas will restore");
+            }
+            result => result?,
+        }
+
+        let (mut segments, mut removals) = (FxHashMap::default(), Vec::new());
+        for (&key, segment) in &manifest.segments {
+            match segment.open_state(&files) {
+                Ok(state) => {
+                    let segment = Segment::new(files.clone(), key, segment.layout, state);
+                    segments.insert(key, Arc::new(segment));
+                }
+                Err(error) if has_replicas => {
+                    tracing::error!(%error, %key, "dropping a segment, which another replica will restore");
+                    removals.push(ManifestChange::Remove(key));
+                }
+                Err(error) => return Err(error.add_context(format_args!("segment {key}"))),
+            }
+        }
+        manifest.apply_changes(removals);
+        if let Err(error) = manifest.prepare_log() {
+            tracing::warn!(%error, "cannot write the manifest; flushes will retry");
+        }
+        Ok(Self { files, manifest: Mutex::new(manifest), segments: RwLock::new(segments) })
+    }
+
+    pub fn get_segment(&self, key: SegmentKey) -> Option<Arc<Segment>> {
+        self.segments.read().get(&key).cloned()
+    }
+
+    /// A new segment is empty, with an applied LSN of zero.
+    pub fn get_or_create_segment(
+        &self,
+        key: SegmentKey,
+        layout: TenantLayout,
+    ) -> Result<Arc<Segment>> {
+        if let Some(segment) = self.get_segment(key) {
+            return Ok(segment);
+        }
+        layout.validate()?;
+        let create_segment = || {
+            let state = SegmentState::new(&self.files);
+            Arc::new(Segment::new(self.files.clone(), key, layout, state))
+        };
+        Ok(self.segments.write().entry(key).or_insert_with(create_segment).clone())
+    }
+
+    /// Returns the segments in key order.
+    pub fn list_segments(&self) -> Vec<Arc<Segment>> {
+        let mut segments: Vec<_> = self.segments.read().values().cloned().collect();
+        segments.sort_unstable_by_key(|segment| segment.key);
+        segments
+    }
+
+    /// Durably removes segments. They stay locked, so that nothing rewrites them later. Blocks.
+    pub fn remove_segments(&self, guards: Vec<SegmentGuard>) -> Result<()> {
+        let changes = guards.iter().map(|guard| ManifestChange::Remove(guard.key)).collect();
+        self.manifest.lock().commit_changes(changes)?;
+        for guard in guards {
+            self.segments.write().remove(&guard.key);
+            guard.lock_permanently();
+        }
+        Ok(())
+    }
+
+    /// Removes the data files that nothing refers to, and fits the cache to the memory that the
+    /// metadata leaves. Blocks.
+    pub fn release_resources(&self) {
+        self.manifest.lock().remove_unused_files();
+        let (cache_bytes, cache) = (self.files.options.cache_bytes, &self.files.cache);
+        let capacity = cache_bytes.saturating_sub(self.files.metadata_memory.get_bytes());
+        cache.set_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
+    }
+
+    /// Chooses the files to empty, those with the largest dead share first, so that dead space is at
+    /// most `max_dead_ratio` of the live bytes. Returns them, and each segment with its bytes in
+    /// them. Blocks.
+    pub fn plan_relocation(
+        &self,
+        max_dead_ratio: f64,
+    ) -> (BTreeSet<FileId>, Vec<(SegmentKey, u64)>) {
+        let manifest = self.manifest.lock();
+        let mut candidates: Vec<_> = (self.files.files.lock().iter())
+            .filter_map(|(&file_id, file)| {
+                let live_bytes = *manifest.live_bytes.get(&file_id)?;
+                let padded_bytes = live_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
+                let dead_bytes = file.length.load(Ordering::Relaxed).saturating_sub(padded_bytes);
+                Some((dead_bytes as f64 / live_bytes as f64, file_id, dead_bytes))
+            })
+            .collect();
+        candidates.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let max_dead_bytes = manifest.live_bytes.values().sum::<u64>() as f64 * max_dead_ratio;
+        let mut kept_dead_bytes = 0;
+        let file_ids: BTreeSet<_> = (candidates.into_iter())
+            .filter_map(|(_, file_id, dead_bytes)| {
+                kept_dead_bytes += dead_bytes;
+                (kept_dead_bytes as f64 > max_dead_bytes).then_some(file_id)
+            })
+            .collect();
+        if file_ids.is_empty() {
+            return (file_ids, Vec::new());
+        }
+        let measure_segment = |segment: &SegmentManifest| {
+            let locations = segment.list_locations();
+            let sparse_locations =
+                locations.filter(|location| file_ids.contains(&location.file_id));
+            let size_bytes = sparse_locations.map(|location| location.length).sum();
+            (size_bytes > 0).then_some((segment.key, size_bytes))
+        };
+        let segments = manifest.segments.values().filter_map(measure_segment).collect();
+        (file_ids, segments)
+    }
+
+    pub fn drop_cache(&self) {
+        self.files.cache.clear();
+    }
+
+    /// Returns the bytes of all in-memory layers and staged chunks.
+    pub fn get_unflushed_bytes(&self) -> u64 {
+        self.files.unflushed_memory.get_bytes()
+    }
+
+    /// Visits every segment.
+    pub fn get_statistics(&self) -> StoreStatistics {
+        let counters = &self.files.counters;
+        let mut statistics = StoreStatistics {
+            disk_read_count: counters.foreground_read_count.load(Ordering::Relaxed),
+            disk_read_bytes: counters.read_bytes.load(Ordering::Relaxed),
+            written_bytes: counters.written_bytes.load(Ordering::Relaxed),
+            cache_bytes: self.files.cache.weight(),
+            unflushed_bytes: self.get_unflushed_bytes(),
+            metadata_bytes: self.files.metadata_memory.get_bytes(),
+            ..StoreStatistics::default()
+        };
+        for segment in self.list_segments() {
+            let summary = segment.get_summary();
+            statistics.segment_count += 1;
+            statistics.layer_count += segment.list_layer_sizes().len() as u64;
+            statistics.version_count += summary.version_count;
+            statistics.discard_count += summary.discard_count;
+            statistics.live_bytes += summary.file_bytes;
+        }
+        for file in self.files.files.lock().values() {
+            let length = file.length.load(Ordering::Relaxed);
+            statistics.file_count += u64::from(length > 0);
+            statistics.disk_bytes += length;
+        }
+        statistics
+    }
+}
