@@ -1,1 +1,26 @@
-//! The storage node.
+//! The storage node: serves `pagefork_protocol::storage` from a `pagefork_layers::Store`, and
+//! schedules that store's flushes, compactions, garbage collection and repairs.
+//!
+//! Invariants:
+//! - Ingest and cached reads run on the connection's task, and never wait for the disk.
+//! - The number of tasks and timers does not depend on the number of segments or branches.
+//! - Flushes and reads of known timelines do not depend on the log being available.
+
+pub mod admin;
+mod compaction;
+mod config;
+mod export;
+mod flush;
+mod ingest;
+mod node;
+mod pacer;
+mod policy;
+mod read;
+mod repair;
+mod retention;
+mod rewrite;
+mod sweep;
+
+pub use config::{StorageConfig, StorageFlags};
+pub use node::{StorageNode, start_storage_node};
+pub use pagefork_layers::StoreOptions;

@@ -1,0 +1,123 @@
+use std::time::Duration;
+
+use pagefork_layers::StoreOptions;
+
+/// Sizes, intervals and switches of a storage node. None of them affects the result of a read.
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    /// Its `cache_bytes` is replaced by the value that [`Self::cache_bytes`] selects.
+    pub store: StoreOptions,
+    /// `None` selects half of the node's memory budget.
+    pub cache_bytes: Option<u64>,
+    /// The limit on all unflushed data. `None` selects a quarter of the node's memory budget.
+    pub max_unflushed_bytes: Option<u64>,
+
+    /// A segment is flushed when it has this much in memory.
+    pub flush_bytes: u64,
+    /// A segment is flushed when one timeline has this many commits in memory, which bounds the delta
+    /// chain that a first read applies.
+    pub flush_commit_count: u32,
+    /// A record is flushed after at most this long.
+    pub flush_age: Duration,
+    /// Work below this size shares a file with other segments, and a flush does it without queueing
+    /// for compaction.
+    pub small_rewrite_bytes: u64,
+    pub flush_bytes_per_second: u64,
+
+    /// A merge of similar layers needs at least this many.
+    pub min_merge_layers: usize,
+    /// A segment with more layers is merged even if their sizes are dissimilar.
+    pub max_layers: usize,
+    /// Shared by compaction, garbage collection and relocation. Counts reads and writes.
+    pub compaction_bytes_per_second: u64,
+
+    pub sweep_interval: Duration,
+    /// A segment is collected when this fraction of it is garbage.
+    pub max_garbage_ratio: f64,
+    /// A segment without a write for this long is collected at a tenth of `max_garbage_ratio`.
+    pub idle_duration: Duration,
+    /// Shared files are emptied when their dead space exceeds this fraction of the live bytes.
+    pub max_dead_ratio: f64,
+    /// A flush or sweep continues with older snapshots if the log takes longer to answer.
+    pub retention_timeout: Duration,
+
+    /// How long a read waits for its `wait_lsn`.
+    pub read_wait_timeout: Duration,
+    /// The delay after a failed flush or repair, and between two removals of unused files.
+    pub retry_interval: Duration,
+    pub repair_concurrency: usize,
+    pub repair_bytes_per_second: u64,
+    /// The pause before each pass of the scrubber.
+    pub scrub_interval: Duration,
+    pub scrub_bytes_per_second: u64,
+
+    /// Keeps every version forever. It gains nothing but the sweep's time, and exists as the
+    /// benchmarks' baseline; see journal/garbage-collection.md.
+    pub disable_garbage_collection: bool,
+}
+
+impl Default for StorageConfig {
+    fn default() -> Self {
+        Self {
+            store: StoreOptions::default(),
+            cache_bytes: None,
+            max_unflushed_bytes: None,
+            flush_bytes: 64 << 20,
+            flush_commit_count: 4096,
+            flush_age: Duration::from_secs(15),
+            small_rewrite_bytes: 4 << 20,
+            flush_bytes_per_second: 512 << 20,
+            min_merge_layers: 4,
+            max_layers: 10,
+            compaction_bytes_per_second: 256 << 20,
+            sweep_interval: Duration::from_secs(10),
+            max_garbage_ratio: 0.2,
+            idle_duration: Duration::from_secs(60),
+            max_dead_ratio: 0.08,
+            retention_timeout: Duration::from_secs(2),
+            read_wait_timeout: Duration::from_secs(1),
+            retry_interval: Duration::from_secs(1),
+            repair_concurrency: 4,
+            repair_bytes_per_second: 128 << 20,
+            scrub_interval: Duration::from_secs(3600),
+            scrub_bytes_per_second: 8 << 20,
+            disable_garbage_collection: false,
+        }
+    }
+}
+
+/// The command-line flags of a storage node.
+#[derive(Clone, Debug, Default, clap::Args)]
+#[command(next_help_heading = "Storage nodes")]
+pub struct StorageFlags {
+    /// Size of the block cache [default: half of the memory budget]
+    #[arg(long, value_name = "MIB")]
+    pub storage_cache_mib: Option<u32>,
+    /// Longest time that a record stays only in memory [default: 15000]
+    #[arg(long, value_name = "MS")]
+    pub flush_age_ms: Option<u64>,
+    /// Time between two garbage collection sweeps [default: 10000]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub sweep_interval_ms: Option<u64>,
+    /// Keep every version forever (a baseline for benchmarks)
+    #[arg(long)]
+    pub disable_garbage_collection: bool,
+    /// Visit every ancestor on each read (a baseline for benchmarks)
+    #[arg(long)]
+    pub naive_ancestor_walk: bool,
+}
+
+impl From<StorageFlags> for StorageConfig {
+    fn from(flags: StorageFlags) -> Self {
+        let default = Self::default();
+        Self {
+            store: StoreOptions { naive_ancestor_walk: flags.naive_ancestor_walk, ..default.store },
+            cache_bytes: flags.storage_cache_mib.map(|mebibytes| u64::from(mebibytes) << 20),
+            flush_age: flags.flush_age_ms.map_or(default.flush_age, Duration::from_millis),
+            sweep_interval: (flags.sweep_interval_ms)
+                .map_or(default.sweep_interval, Duration::from_millis),
+            disable_garbage_collection: flags.disable_garbage_collection,
+            ..default
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Decides when in-memory layers are written to the disk.
+//!
+//! Invariant: a segment whose durable LSN trails its applied LSN is in the queue or in a running flush.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use pagefork_layers::{SegmentGuard, SegmentSummary};
+use pagefork_types::SegmentKey;
+use parking_lot::Mutex;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{self, Instant},
+};
+
+use crate::{
+    node::Node,
+    policy::choose_compaction,
+    rewrite::{RewriteKind, RewritePlan},
+};
+
+/// Large and small flushes each have this many slots, so that a bulk load delays no small tenant.
+const CONCURRENT_FLUSHES: usize = 2;
+/// The queue is examined at least this many times per `flush_age`.
+const CHECKS_PER_FLUSH_AGE: u32 = 64;
+/// Requests that arrive within this time share one examination, and so one file.
+const MIN_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy)]
+struct QueuedFlush {
+    first_write_time: Instant,
+    is_requested: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct FlushQueue {
+    segments: Mutex<BTreeMap<SegmentKey, QueuedFlush>>,
+    signal: Notify,
+}
+
+impl FlushQueue {
+    fn add_segment(&self, key: SegmentKey, is_requested: bool) {
+        let create_entry = || QueuedFlush { first_write_time: Instant::now(), is_requested };
+        self.segments.lock().entry(key).or_insert_with(create_entry).is_requested |= is_requested;
+    }
+}
+
+impl Node {
+    /// Notes that a record was applied to the segment of `summary`.
+    pub fn queue_flush(&self, key: SegmentKey, summary: &SegmentSummary) {
+        self.flush_queue.add_segment(key, false);
+        if self.is_full(summary) || self.get_excess_bytes() > 0 {
+            self.flush_queue.signal.notify_one();
+        }
+    }
+
+    pub fn request_flush(&self, key: SegmentKey) {
+        self.flush_queue.add_segment(key, true);
+        self.flush_queue.signal.notify_one();
+    }
+
+    fn is_full(&self, summary: &SegmentSummary) -> bool {
+        summary.memory_bytes >= self.config.flush_bytes.min(self.max_unflushed_bytes / 8)
+            || summary.max_commit_count >= self.config.flush_commit_count
+    }
+
+    fn get_excess_bytes(&self) -> u64 {
+        self.store.get_unflushed_bytes().saturating_sub(self.max_unflushed_bytes / 2)
+    }
+
+    pub async fn run_flushes(self: Arc<Self>) {
+        let [small_slots, large_slots] =
+            [(); 2].map(|()| Arc::new(Semaphore::new(CONCURRENT_FLUSHES)));
+        let check_interval = self.config.flush_age / CHECKS_PER_FLUSH_AGE;
+        loop {
+            let _ = time::timeout(check_interval, self.flush_queue.signal.notified()).await;
+            if small_slots.available_permits() + large_slots.available_permits() > 0 {
+                for plans in self.split_into_batches(self.plan_flushes()) {
+                    let is_large = self.is_large_rewrite(&plans[0]);
+                    let slots = if is_large { &large_slots } else { &small_slots };
+                    let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
+                    let (node, batch) = (self.clone(), self.lock_batch(plans));
+                    if !batch.is_empty() {
+                        tokio::spawn(async move {
+                            node.flush_batch(batch).await;
+                            drop(slot);
+                            node.flush_queue.signal.notify_one();
+                        });
+                    }
+                }
+            }
+            time::sleep(MIN_CHECK_INTERVAL).await;
+        }
+    }
+
+    /// Returns the flushes that are due, those that have waited longest first.
+    fn plan_flushes(&self) -> Vec<RewritePlan> {
+        let mut candidates = Vec::new();
+        self.flush_queue.segments.lock().retain(|&key, &mut queued| {
+            let Some(segment) = self.store.get_segment(key) else { return false };
+            let summary = segment.get_summary();
+            let is_dirty = summary.durable_lsn < summary.applied_lsn;
+            // A segment that is being rewritten stays queued, and is examined afterwards.
+            if is_dirty && !segment.is_locked() {
+                candidates.push((queued, summary, segment));
+            }
+            is_dirty
+        });
+
+        // Once one segment is old enough, those that nearly are join it and share its fsync.
+        let (now, flush_age) = (Instant::now(), self.config.flush_age);
+        let has_old_segment =
+            candidates.iter().any(|(queued, ..)| now - queued.first_write_time >= flush_age);
+        let min_age = if has_old_segment { flush_age * 3 / 4 } else { flush_age };
+        // When memory is short, the largest segments go, until a quarter of the limit is in use.
+        let mut excess_bytes = 0;
+        if self.get_excess_bytes() > 0 {
+            candidates.sort_by_key(|(_, summary, _)| std::cmp::Reverse(summary.memory_bytes));
+            let queued_bytes: u64 =
+                candidates.iter().map(|(_, summary, _)| summary.memory_bytes).sum();
+            excess_bytes = queued_bytes.saturating_sub(self.max_unflushed_bytes / 4);
+        }
+        candidates.retain(|(queued, summary, _)| {
+            let is_excess = excess_bytes > 0;
+            excess_bytes = excess_bytes.saturating_sub(summary.memory_bytes);
+            is_excess
+                || queued.is_requested
+                || self.is_full(summary)
+                || now - queued.first_write_time >= min_age
+        });
+        candidates.sort_by_key(|(queued, ..)| queued.first_write_time);
+
+        let plans = candidates.iter().map(|(_, summary, segment)| {
+            let (key, sizes) = (segment.key, segment.list_layer_sizes());
+            let merge = choose_compaction(&sizes, &self.config).map(|index| RewritePlan {
+                key,
+                merge_from: Some(index),
+                size_bytes: summary.memory_bytes.max(sizes[index..].iter().sum()),
+            });
+            let small_merge =
+                merge.filter(|plan| !self.is_large_rewrite(plan) && !self.is_damaged(key));
+            small_merge.unwrap_or(RewritePlan {
+                key,
+                merge_from: None,
+                size_bytes: summary.memory_bytes,
+            })
+        });
+        plans.collect()
+    }
+
+    /// Takes the segments that are not being rewritten out of the queue.
+    fn lock_batch(&self, plans: Vec<RewritePlan>) -> Vec<(SegmentGuard, RewritePlan)> {
+        let lock_segment = |plan: RewritePlan| {
+            let guard = self.store.get_segment(plan.key)?.try_lock()?;
+            self.flush_queue.segments.lock().remove(&plan.key);
+            Some((guard, plan))
+        };
+        plans.into_iter().filter_map(lock_segment).collect()
+    }
+
+    async fn flush_batch(&self, batch: Vec<(SegmentGuard, RewritePlan)>) {
+        let keys: Vec<_> = batch.iter().map(|(_, plan)| plan.key).collect();
+        self.refresh_retention(keys.iter().map(|key| key.tenant_id)).await;
+        if self.rewrite_batch(RewriteKind::Flush, batch, Arc::default()).await.is_err() {
+            time::sleep(self.config.retry_interval).await;
+            keys.into_iter().for_each(|key| self.flush_queue.add_segment(key, true));
+        }
+    }
+}

@@ -1,0 +1,211 @@
+//! The state that a node's handlers and background tasks share.
+
+use std::{
+    hash::BuildHasher,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use pagefork_layers::{Segment, SegmentGuard, Store};
+use pagefork_membership::{Cluster, NodeContext};
+use pagefork_platform::Environment;
+use pagefork_protocol::storage::Incarnation;
+use pagefork_rpc::Router;
+use pagefork_types::{Result, SegmentKey};
+use rustc_hash::FxBuildHasher;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::{self, Instant},
+};
+
+use crate::{
+    StorageConfig,
+    admin::{CompactEverything, DropCaches, GetStorageStatistics, StorageStatistics},
+    compaction::CompactionQueue,
+    export::{EndExport, Exports},
+    flush::FlushQueue,
+    pacer::Pacer,
+    repair::Repairs,
+    retention::RetentionCache,
+};
+
+const DIRECTORY_NAME: &str = "layers";
+/// Segments share this many signals, so that waiting needs no state per segment.
+const PROGRESS_SIGNAL_COUNT: usize = 1024;
+const MAX_CONCURRENT_DISK_READS: usize = 64;
+const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub(crate) struct Counters {
+    pub page_read_count: AtomicU64,
+    pub ingested_bytes: AtomicU64,
+    pub throttled_record_count: AtomicU64,
+    pub flush_count: AtomicU64,
+    pub compaction_count: AtomicU64,
+    pub collection_count: AtomicU64,
+    pub sweep_count: AtomicU64,
+    pub repair_count: AtomicU64,
+}
+
+pub(crate) struct Node {
+    pub environment: Environment,
+    pub cluster: Cluster,
+    pub address: String,
+    pub config: StorageConfig,
+    pub max_unflushed_bytes: u64,
+    pub store: Arc<Store>,
+    pub counters: Counters,
+    pub disk_read_permits: Semaphore,
+    pub flush_queue: FlushQueue,
+    pub flush_pacer: Pacer,
+    pub compaction_queue: CompactionQueue,
+    pub compaction_pacer: Pacer,
+    pub retention: RetentionCache,
+    pub repairs: Repairs,
+    pub exports: Exports,
+    incarnation: AtomicU64,
+    progress_signals: Vec<Notify>,
+}
+
+/// A handle to a running storage node. Dropping it does not stop the node.
+#[derive(Clone)]
+pub struct StorageNode(Arc<Node>);
+
+impl StorageNode {
+    pub fn get_statistics(&self) -> StorageStatistics {
+        self.0.get_statistics()
+    }
+
+    /// Does what [`CompactEverything`] does.
+    pub async fn compact_everything(&self) -> Result<()> {
+        self.0.compact_everything().await
+    }
+}
+
+/// Recovers the node's segments, adds its routes to `router` and spawns its background tasks.
+pub async fn start_storage_node(
+    context: NodeContext,
+    mut config: StorageConfig,
+    router: &mut Router,
+) -> Result<StorageNode> {
+    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } =
+        context;
+    config.store.cache_bytes = config.cache_bytes.unwrap_or(memory_budget_bytes / 2);
+    let has_replicas = cluster.get_map().storage_replica_count > 1;
+    let (store_environment, options) = (environment.clone(), config.store.clone());
+    let directory = data_directory.join(DIRECTORY_NAME);
+    let open_store = move || Store::open(store_environment, directory, options, has_replicas);
+    let node = Arc::new(Node {
+        store: Arc::new(environment.run_blocking(open_store).await?),
+        max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
+        counters: Counters::default(),
+        disk_read_permits: Semaphore::new(MAX_CONCURRENT_DISK_READS),
+        flush_queue: FlushQueue::default(),
+        flush_pacer: Pacer::new(config.flush_bytes_per_second),
+        compaction_queue: CompactionQueue::default(),
+        compaction_pacer: Pacer::new(config.compaction_bytes_per_second),
+        retention: RetentionCache::default(),
+        repairs: Repairs::new(&environment, &config),
+        exports: Exports::default(),
+        incarnation: environment.random.generate_u64().into(),
+        progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),
+        environment,
+        cluster,
+        address,
+        config,
+    });
+    add_routes(&node, router);
+    tokio::spawn(node.clone().run_flushes());
+    tokio::spawn(node.clone().run_compactions());
+    tokio::spawn(node.clone().run_sweeps());
+    tokio::spawn(node.clone().run_scrubs());
+    tokio::spawn(node.clone().run_cleanup());
+    Ok(StorageNode(node))
+}
+
+fn add_routes(node: &Arc<Node>, router: &mut Router) {
+    router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request)));
+    router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
+    router.add_route(node.clone(), async |node, request| node.start_repair(request));
+    router.add_route(node.clone(), Node::read_pages);
+    router.add_route(node.clone(), Node::begin_export);
+    router.add_route(node.clone(), Node::read_export);
+    router.add_route(node.clone(), async |node, EndExport { export_id }| {
+        node.exports.remove_export(export_id);
+        Ok(())
+    });
+    router.add_route(node.clone(), async |node, GetStorageStatistics| Ok(node.get_statistics()));
+    router.add_route(node.clone(), async |node, DropCaches| {
+        node.store.drop_cache();
+        Ok(())
+    });
+    router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
+}
+
+impl Node {
+    pub fn get_incarnation(&self) -> Incarnation {
+        self.incarnation.load(Ordering::SeqCst)
+    }
+
+    /// Voids every claim that the node has made, so that the log checks its segments again.
+    pub fn change_incarnation(&self) {
+        self.incarnation.store(self.environment.random.generate_u64(), Ordering::SeqCst);
+    }
+
+    fn get_progress_signal(&self, key: SegmentKey) -> &Notify {
+        &self.progress_signals[FxBuildHasher.hash_one(key) as usize % PROGRESS_SIGNAL_COUNT]
+    }
+
+    /// Must follow every advance of the segment's applied or durable LSN.
+    pub fn signal_progress(&self, key: SegmentKey) {
+        self.get_progress_signal(key).notify_waiters();
+    }
+
+    /// Returns the segment once it exists and `is_ready` holds, or `None` after `timeout`.
+    pub async fn wait_for_segment(
+        &self,
+        key: SegmentKey,
+        timeout: Duration,
+        is_ready: impl Fn(&Segment) -> bool,
+    ) -> Option<Arc<Segment>> {
+        let mut deadline = None;
+        loop {
+            let progress = self.get_progress_signal(key).notified();
+            if let Some(segment) = self.store.get_segment(key).filter(|segment| is_ready(segment)) {
+                return Some(segment);
+            }
+            let deadline = *deadline.get_or_insert_with(|| Instant::now() + timeout);
+            time::timeout_at(deadline, progress)
+                .await
+                .ok()
+                .filter(|()| Instant::now() < deadline)?;
+        }
+    }
+
+    /// Waits for the segment's current rewrite. Returns `None` if the segment does not exist.
+    pub async fn lock_segment(&self, key: SegmentKey) -> Option<SegmentGuard> {
+        loop {
+            if let Some(guard) = self.store.get_segment(key)?.try_lock() {
+                return Some(guard);
+            }
+            time::sleep(LOCK_POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn release_resources(&self) {
+        let store = self.store.clone();
+        self.environment.run_blocking(move || store.release_resources()).await;
+    }
+
+    async fn run_cleanup(self: Arc<Self>) {
+        loop {
+            self.exports.remove_expired();
+            self.release_resources().await;
+            self.start_damage_repairs();
+            time::sleep(self.config.retry_interval).await;
+        }
+    }
+}

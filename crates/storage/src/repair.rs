@@ -1,0 +1,213 @@
+//! Replaces a segment with a peer's copy: on the log's request, or after finding a corrupt block.
+//!
+//! Invariant: a segment keeps serving what it can until a verified copy is durable, so a repair never
+//! reduces the number of replicas of any block.
+
+use std::{
+    collections::BTreeSet,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use pagefork_layers::{SegmentImport, SegmentManifest};
+use pagefork_platform::Environment;
+use pagefork_protocol::{lookup::GetTenant, storage::RepairSegment, tenant::Principal};
+use pagefork_rpc::RpcClient;
+use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, ensure, error};
+use parking_lot::Mutex;
+use tokio::{sync::Semaphore, time};
+
+use crate::{
+    StorageConfig,
+    export::{BeginExport, EndExport, ReadExport},
+    node::Node,
+    pacer::Pacer,
+};
+
+const MAX_QUEUED_REPAIRS: usize = 65_536;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
+/// A damaged segment that could not be repaired waits this many times `retry_interval`.
+const DAMAGE_RETRY_FACTOR: u32 = 10;
+
+pub(crate) struct Repairs {
+    pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
+    /// Paces the bytes that this node sends, receives and verifies.
+    pub pacer: Pacer,
+    /// The segments whose repair is queued or running.
+    active_segments: Mutex<BTreeSet<SegmentKey>>,
+    slots: Semaphore,
+    /// Has its own connections, so that copies do not delay other requests.
+    rpc: RpcClient,
+}
+
+impl Repairs {
+    pub fn new(environment: &Environment, config: &StorageConfig) -> Self {
+        Self {
+            damaged_segments: Mutex::default(),
+            pacer: Pacer::new(config.repair_bytes_per_second),
+            active_segments: Mutex::default(),
+            slots: Semaphore::new(config.repair_concurrency),
+            rpc: RpcClient::new(environment.network.clone()),
+        }
+    }
+}
+
+impl Node {
+    /// Schedules a repair if `error`, which came from reading the segment, shows damage.
+    pub fn report_error(&self, key: SegmentKey, error: &Error) {
+        if error.code == ErrorCode::Corrupt && self.repairs.damaged_segments.lock().insert(key) {
+            tracing::error!(%error, %key, "a segment is damaged");
+        }
+    }
+
+    pub fn is_damaged(&self, key: SegmentKey) -> bool {
+        self.repairs.damaged_segments.lock().contains(&key)
+    }
+
+    fn get_applied_lsn(&self, key: SegmentKey) -> Lsn {
+        self.store.get_segment(key).map_or(Lsn::ZERO, |segment| segment.get_applied_lsn())
+    }
+
+    pub fn start_repair(self: Arc<Self>, request: RepairSegment) -> Result<()> {
+        let RepairSegment { segment: key, min_lsn, sources } = request;
+        let mut active_segments = self.repairs.active_segments.lock();
+        ensure!(
+            active_segments.len() < MAX_QUEUED_REPAIRS,
+            Unavailable,
+            "{MAX_QUEUED_REPAIRS} repairs are queued"
+        );
+        if self.get_applied_lsn(key) >= min_lsn || !active_segments.insert(key) {
+            return Ok(());
+        }
+        let node = self.clone();
+        tokio::spawn(async move {
+            let _slot = node.repairs.slots.acquire().await;
+            if node.get_applied_lsn(key) < min_lsn
+                && let Err(error) =
+                    Box::pin(node.copy_from_any_source(key, min_lsn, &sources)).await
+            {
+                tracing::warn!(%error, %key, "cannot repair a segment");
+            }
+            node.repairs.active_segments.lock().remove(&key);
+        });
+        Ok(())
+    }
+
+    pub fn start_damage_repairs(self: &Arc<Self>) {
+        let keys = self.repairs.damaged_segments.lock().clone();
+        for key in keys.into_iter().filter(|&key| self.repairs.active_segments.lock().insert(key)) {
+            let node = self.clone();
+            tokio::spawn(async move {
+                match Box::pin(node.repair_damage(key)).await {
+                    Ok(()) => drop(node.repairs.damaged_segments.lock().remove(&key)),
+                    Err(error) => {
+                        tracing::error!(%error, %key, "cannot repair a damaged segment");
+                        time::sleep(node.config.retry_interval * DAMAGE_RETRY_FACTOR).await;
+                    }
+                }
+                node.repairs.active_segments.lock().remove(&key);
+            });
+        }
+    }
+
+    async fn repair_damage(&self, key: SegmentKey) -> Result<()> {
+        let _slot = self.repairs.slots.acquire().await;
+        let Some(segment) = self.store.get_segment(key) else { return Ok(()) };
+        // The error may have been transient, or in a layer that has since been replaced.
+        if self.repairs.pacer.run_job(&self.environment, segment.create_scrub()).await.is_ok() {
+            return Ok(());
+        }
+        let tenant_id = key.tenant_id;
+        let request = GetTenant { tenant_id, principal: Principal::Admin };
+        let (_, segments) =
+            self.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+        let placement = segments.iter().find(|segment| segment.index == key.index);
+        let sources = placement.map_or(&[][..], |placement| &placement.replicas);
+        self.copy_from_any_source(key, segment.get_applied_lsn(), sources).await
+    }
+
+    async fn copy_from_any_source(
+        &self,
+        key: SegmentKey,
+        min_lsn: Lsn,
+        sources: &[NodeId],
+    ) -> Result<()> {
+        let map = self.cluster.get_map();
+        let mut addresses: Vec<_> = (sources.iter())
+            .filter_map(|&node_id| Some(&map.get_node(node_id)?.descriptor.address))
+            .filter(|&address| *address != self.address)
+            .collect();
+        // A random first choice spreads the copies of a whole node over its peers.
+        let first_index = self.environment.random.generate_u64() as usize % addresses.len().max(1);
+        addresses.rotate_left(first_index);
+        let mut result = Err(error!(Unavailable, "segment {key} has no other known replica"));
+        for address in addresses {
+            result = self.copy_from_source(key, min_lsn, address).await;
+            if result.is_ok() {
+                break;
+            }
+        }
+        result
+    }
+
+    async fn copy_from_source(&self, key: SegmentKey, min_lsn: Lsn, address: &str) -> Result<()> {
+        let (rpc, request) = (&self.repairs.rpc, BeginExport { segment: key, min_lsn });
+        let (export_id, manifest) = rpc.call(address, &request, REQUEST_TIMEOUT).await?;
+        let (layout, lsn) = (manifest.layout, manifest.lsn);
+        let import = self.download_export(address, export_id, manifest).await;
+        // The export expires by itself if this request is lost.
+        drop(rpc.send_request(address, &EndExport { export_id }));
+        let mut import = import?;
+
+        let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
+        let (import, scrub) = self.environment.run_blocking(finish_file).await?;
+        self.repairs.pacer.run_job(&self.environment, scrub).await?;
+
+        self.store.get_or_create_segment(key, layout)?;
+        let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
+        if guard.get_applied_lsn() >= lsn && !self.is_damaged(key) {
+            return Ok(());
+        }
+        if self.environment.run_blocking(move || import.install_copy(&guard)).await? {
+            self.change_incarnation();
+        }
+        self.signal_progress(key);
+        self.counters.repair_count.fetch_add(1, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn download_export(
+        &self,
+        address: &str,
+        export_id: u64,
+        manifest: SegmentManifest,
+    ) -> Result<SegmentImport> {
+        let mut import = SegmentImport::new(self.store.clone(), manifest);
+        while let Some((object_index, offset)) = import.get_next_position() {
+            let request = ReadExport { export_id, object_index, offset };
+            let part = self.repairs.rpc.call(address, &request, REQUEST_TIMEOUT).await?;
+            self.repairs.pacer.pay_for_bytes(part.len() as u64).await;
+            let append_part = move || import.append_part(&part).map(|()| import);
+            import = self.environment.run_blocking(append_part).await?;
+        }
+        Ok(import)
+    }
+
+    /// Finds the corrupt blocks that no read touches.
+    pub async fn run_scrubs(self: Arc<Self>) {
+        let pacer = Pacer::new(self.config.scrub_bytes_per_second);
+        loop {
+            time::sleep(self.config.scrub_interval).await;
+            let keys: Vec<_> =
+                self.store.list_segments().iter().map(|segment| segment.key).collect();
+            for key in keys {
+                let scrub = self.store.get_segment(key).map(|segment| segment.create_scrub());
+                if let Some(scrub) = scrub
+                    && let Err(error) = pacer.run_job(&self.environment, scrub).await
+                {
+                    self.report_error(key, &error);
+                }
+            }
+        }
+    }
+}
