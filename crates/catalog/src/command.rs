@@ -51,6 +51,8 @@ impl Command {
 /// What the catalog needs to know about the cluster. The leader installs it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionSettings {
+    /// The version of the cluster map that these settings come from.
+    pub map_version: u64,
     pub storage_nodes: Vec<StorageNode>,
     pub storage_replica_count: u32,
     /// The memory for records that storage nodes have not made durable yet.

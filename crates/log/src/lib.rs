@@ -1,1 +1,17 @@
-//! The log node.
+//! The log node: replicates the catalogs of its partitions, answers lookups, orders writers, and
+//! delivers committed records to storage nodes.
+//!
+//! Invariant: everything outside the catalog (locks, change events, delivery cursors) belongs to one
+//! term of one leader, and losing it costs time but never a right answer.
+
+mod admin;
+mod change_feed;
+mod delivery;
+mod handlers;
+mod leader;
+mod locks;
+mod node;
+mod partition;
+
+pub use admin::{GetPartitionStatistics, PartitionStatistics};
+pub use node::{LogConfig, start_log_node};

@@ -135,16 +135,7 @@ impl Cluster {
         request: &R,
         timeout: Duration,
     ) -> Result<R::Response> {
-        let list_addresses = || {
-            let map = self.get_map();
-            let replicas = map
-                .get_partition(partition_id)
-                .into_iter()
-                .flat_map(|partition| &partition.replicas);
-            replicas
-                .filter_map(|&node_id| Some(map.get_node(node_id)?.descriptor.address.clone()))
-                .collect()
-        };
+        let list_addresses = || self.get_map().list_replica_addresses(partition_id);
         let route = self.0.partition_routes.read().get(&partition_id).cloned();
         let route = route.unwrap_or_else(|| {
             self.0.partition_routes.write().entry(partition_id).or_default().clone()

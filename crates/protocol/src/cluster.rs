@@ -72,6 +72,15 @@ impl ClusterMap {
         Some(&self.partitions[index])
     }
 
+    /// Returns the addresses of a partition's replicas, preferred leader first.
+    pub fn list_replica_addresses(&self, partition_id: PartitionId) -> Vec<String> {
+        let replicas =
+            self.get_partition(partition_id).into_iter().flat_map(|partition| &partition.replicas);
+        replicas
+            .filter_map(|&node_id| Some(self.get_node(node_id)?.descriptor.address.clone()))
+            .collect()
+    }
+
     pub fn list_nodes(&self, role: NodeRole) -> impl Iterator<Item = &NodeInfo> {
         self.nodes.iter().filter(move |node| node.descriptor.role == role)
     }

@@ -1,0 +1,67 @@
+//! Each tenant's recent events, which query nodes use to keep their caches warm.
+
+use std::collections::VecDeque;
+
+use pagefork_protocol::lookup::TimelineEvent;
+use pagefork_types::{Lsn, TenantId};
+use rustc_hash::FxHashMap;
+
+const MAX_FEED_BYTES: usize = 16 * 1024 * 1024;
+/// A tenant keeps this many events however old they are, so that busy tenants cannot displace them.
+const MIN_TENANT_EVENT_COUNT: usize = 16;
+const MAX_RESPONSE_EVENT_COUNT: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct ChangeFeed {
+    tenant_events: FxHashMap<TenantId, VecDeque<(Lsn, TimelineEvent)>>,
+    /// The tenant and size of each recent event, oldest first.
+    arrivals: VecDeque<(TenantId, usize)>,
+    arrival_bytes: usize,
+}
+
+impl ChangeFeed {
+    pub fn add_event(&mut self, tenant_id: TenantId, lsn: Lsn, event: TimelineEvent) {
+        let size_bytes = size_of::<(Lsn, TimelineEvent)>()
+            + match &event {
+                TimelineEvent::Committed { pages, ranges, .. } => {
+                    size_of_val(&pages[..]) + size_of_val(&ranges[..])
+                }
+                TimelineEvent::Created(_) | TimelineEvent::Removed(_) => 0,
+            };
+        let events = self.tenant_events.entry(tenant_id).or_default();
+        events.push_back((lsn, event));
+        self.arrivals.push_back((tenant_id, size_bytes));
+        self.arrival_bytes += size_bytes;
+
+        while self.arrival_bytes > MAX_FEED_BYTES
+            && let Some((tenant_id, size_bytes)) = self.arrivals.pop_front()
+        {
+            self.arrival_bytes -= size_bytes;
+            if let Some(events) = self
+                .tenant_events
+                .get_mut(&tenant_id)
+                .filter(|events| events.len() > MIN_TENANT_EVENT_COUNT)
+            {
+                events.pop_front();
+                if events.len() * 4 < events.capacity() {
+                    events.shrink_to(events.len() * 2);
+                }
+            }
+        }
+    }
+
+    pub fn remove_tenant(&mut self, tenant_id: TenantId) {
+        self.tenant_events.remove(&tenant_id);
+    }
+
+    pub fn list_events_after(&self, tenant_id: TenantId, known_lsn: Lsn) -> Vec<TimelineEvent> {
+        let Some(events) = self.tenant_events.get(&tenant_id) else { return Vec::new() };
+        // Clients are rarely more than a few events behind, so a scan from the end is fastest.
+        let new_events = events
+            .iter()
+            .rev()
+            .take(MAX_RESPONSE_EVENT_COUNT)
+            .take_while(|(lsn, _)| *lsn > known_lsn);
+        events.range(events.len() - new_events.count()..).map(|(_, event)| event.clone()).collect()
+    }
+}

@@ -1,0 +1,120 @@
+//! One storage node's progress in each segment that it may not hold durably yet.
+
+use std::collections::VecDeque;
+
+use pagefork_catalog::{Catalog, Segment};
+use pagefork_protocol::storage::{SegmentRecord, SegmentStatus};
+use pagefork_types::{Lsn, SegmentKey};
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+/// A segment's turn ends after this many bytes, so that one tenant's backlog does not delay others.
+const SEGMENT_QUANTUM_BYTES: usize = 256 * 1024;
+
+#[derive(Default)]
+pub(super) struct Cursors {
+    pub by_segment: FxHashMap<SegmentKey, Cursor>,
+    /// The segments that may have unsent records, in round-robin order.
+    ready_segments: VecDeque<SegmentKey>,
+}
+
+pub(super) struct Cursor {
+    /// The node is assumed to have applied the records up to this LSN.
+    pub sent_lsn: Lsn,
+    /// From the node's last report; `Lsn::ZERO` if that report is void.
+    pub durable_lsn: Lsn,
+    /// When the node last had nothing to do in this segment, or made more of it durable.
+    pub progressed_at: Instant,
+    pub repair_requested_at: Option<Instant>,
+    is_ready: bool,
+    /// The node rejected a record. Nothing more is sent until its next report.
+    is_suspended: bool,
+}
+
+impl Cursors {
+    /// Starts to track the segment, assuming until the next report that the node has `sent_lsn`.
+    pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) {
+        self.by_segment.entry(key).or_insert_with(|| Cursor {
+            sent_lsn,
+            durable_lsn: Lsn::ZERO,
+            progressed_at: Instant::now(),
+            repair_requested_at: None,
+            is_ready: false,
+            is_suspended: false,
+        });
+    }
+
+    /// Returns whether the segment was not ready before.
+    pub fn mark_ready(&mut self, key: SegmentKey) -> bool {
+        let was_added = self
+            .by_segment
+            .get_mut(&key)
+            .is_some_and(|cursor| !std::mem::replace(&mut cursor.is_ready, true));
+        if was_added {
+            self.ready_segments.push_back(key);
+        }
+        was_added
+    }
+
+    /// Returns the next records to send, and moves the cursors past them.
+    pub fn take_batch(&mut self, catalog: &Catalog) -> Vec<SegmentRecord> {
+        let (mut records, mut batch_bytes) = (Vec::new(), 0);
+        while batch_bytes < MAX_BATCH_BYTES
+            && let Some(key) = self.ready_segments.pop_front()
+        {
+            let Some(cursor) = self.by_segment.get_mut(&key) else { continue };
+            cursor.is_ready = false;
+            // A node that lacks trimmed records waits for repair.
+            let Some(segment) = catalog
+                .get_segment(key)
+                .filter(|segment| !cursor.is_suspended && cursor.sent_lsn >= segment.trimmed_lsn)
+            else {
+                continue;
+            };
+            let quantum_end = batch_bytes + SEGMENT_QUANTUM_BYTES;
+            for record in segment.list_records_after(cursor.sent_lsn) {
+                if batch_bytes >= quantum_end {
+                    self.mark_ready(key);
+                    break;
+                }
+                batch_bytes += record.get_size_bytes();
+                cursor.sent_lsn = record.lsn;
+                records.push(SegmentRecord::clone(record));
+            }
+        }
+        records
+    }
+
+    /// Applies a report that the node made after it had answered every batch.
+    pub fn apply_status(
+        &mut self,
+        key: SegmentKey,
+        status: SegmentStatus,
+        segment: Option<&Segment>,
+    ) {
+        let (Some(segment), Some(cursor)) = (segment, self.by_segment.get_mut(&key)) else {
+            self.by_segment.remove(&key);
+            return;
+        };
+        if status.durable_lsn > cursor.durable_lsn || status.durable_lsn >= segment.last_write_lsn {
+            cursor.progressed_at = Instant::now();
+        }
+        cursor.is_suspended = false;
+        cursor.repair_requested_at.take_if(|_| status.applied_lsn >= segment.trimmed_lsn);
+        (cursor.sent_lsn, cursor.durable_lsn) = (status.applied_lsn, status.durable_lsn);
+        if status.applied_lsn < segment.last_write_lsn {
+            self.mark_ready(key);
+        } else if status.durable_lsn.min(segment.trimmed_lsn) >= segment.last_write_lsn {
+            self.by_segment.remove(&key);
+        }
+    }
+
+    pub fn suspend_segment(&mut self, key: SegmentKey) {
+        self.by_segment.entry(key).and_modify(|cursor| cursor.is_suspended = true);
+    }
+
+    pub fn void_reports(&mut self) {
+        self.by_segment.values_mut().for_each(|cursor| cursor.durable_lsn = Lsn::ZERO);
+    }
+}

@@ -1,0 +1,116 @@
+//! Delivers committed records to the replicas of each segment, and trims the backlog once they are
+//! durable there.
+//!
+//! Invariant: while a segment has a backlog, each of its replicas has a cursor, and a replica without
+//! a recent report of its own counts as holding nothing.
+//!
+//! Lock order: the partition's state, then `Delivery::queues`, then one queue's cursors.
+
+mod cursors;
+mod sender;
+mod trimmer;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_membership::Cluster;
+use pagefork_protocol::storage::SegmentRecord;
+use pagefork_types::NodeId;
+use parking_lot::{Mutex, RwLock};
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::{sync::Notify, task::JoinSet, time};
+
+use self::{cursors::Cursors, sender::Sender};
+use crate::{LogConfig, partition::Partition};
+
+/// Every replica of every segment is checked this often, so that a lost one is found and repaired
+/// even if its tenant is idle.
+const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+
+#[derive(Default)]
+pub(crate) struct Delivery {
+    queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
+    queue_added: Notify,
+    /// Set when a storage node restarts or becomes reachable again.
+    full_check_requested: Notify,
+    status_reported: Notify,
+}
+
+/// The work for one storage node.
+#[derive(Default)]
+struct NodeQueue {
+    cursors: Mutex<Cursors>,
+    work_added: Notify,
+}
+
+impl Delivery {
+    /// Must be called in the same critical section in which the records entered the catalog.
+    pub fn announce_records<R: AsRef<[NodeId]>>(&self, records: &[(Arc<SegmentRecord>, R)]) {
+        for (record, replicas) in records {
+            for &node_id in replicas.as_ref() {
+                let queue = self.get_queue(node_id);
+                let mut cursors = queue.cursors.lock();
+                cursors.track_segment(record.segment, record.previous_lsn);
+                if cursors.mark_ready(record.segment) {
+                    queue.work_added.notify_one();
+                }
+            }
+        }
+    }
+
+    fn get_queue(&self, node_id: NodeId) -> Arc<NodeQueue> {
+        let queue = self.queues.read().get(&node_id).cloned();
+        queue.unwrap_or_else(|| {
+            self.queue_added.notify_one();
+            self.queues.write().entry(node_id).or_default().clone()
+        })
+    }
+}
+
+/// Runs until the returned future is dropped.
+pub(crate) async fn run_delivery(
+    partition: &Partition,
+    delivery: Arc<Delivery>,
+    cluster: &Cluster,
+    config: &LogConfig,
+) {
+    let start_senders = async {
+        let (mut senders, mut started_node_ids) = (JoinSet::new(), FxHashSet::default());
+        loop {
+            for (&node_id, queue) in delivery
+                .queues
+                .read()
+                .iter()
+                .filter(|(node_id, _)| started_node_ids.insert(**node_id))
+            {
+                let sender = Sender::new(
+                    node_id,
+                    queue.clone(),
+                    delivery.clone(),
+                    partition.machine.clone(),
+                    cluster.clone(),
+                );
+                senders.spawn(sender.run());
+            }
+            delivery.queue_added.notified().await;
+        }
+    };
+    let check_all_segments = async {
+        loop {
+            let catalog = partition.machine.0.read().catalog.clone();
+            for (key, segment) in catalog.list_segments() {
+                for &node_id in &segment.replicas {
+                    delivery
+                        .get_queue(node_id)
+                        .cursors
+                        .lock()
+                        .track_segment(key, segment.last_write_lsn);
+                }
+                tokio::task::coop::consume_budget().await;
+            }
+            drop(catalog);
+            let _ =
+                time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
+        }
+    };
+    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config));
+}

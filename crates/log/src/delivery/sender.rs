@@ -1,0 +1,195 @@
+//! The task that talks to one storage node. It has one request in flight, so the records that commit
+//! meanwhile form the next batch, and a status report never races with an ingest.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    Request,
+    storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegment},
+};
+use pagefork_types::{NodeId, Result, SegmentKey, error};
+use tokio::time::{self, Instant};
+
+use super::{Delivery, NodeQueue};
+use crate::partition::PartitionMachine;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(100);
+const STATUS_INTERVAL: Duration = Duration::from_millis(500);
+/// The interval while a tenant's backlog is large, or after the node rejected records.
+const URGENT_STATUS_INTERVAL: Duration = Duration::from_millis(40);
+/// The backlog share from which the node is asked to flush a tenant's segments.
+const FLUSH_BACKLOG_SHARE: f64 = 0.35;
+const MAX_SEGMENTS_PER_STATUS_REQUEST: usize = 8192;
+/// A record of this size suggests a bulk load, whose backlog can fill within one `STATUS_INTERVAL`.
+const BULK_RECORD_BYTES: usize = 256 * 1024;
+const MAX_REPAIRS_PER_ROUND: usize = 256;
+const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(super) struct Sender {
+    node_id: NodeId,
+    queue: Arc<NodeQueue>,
+    delivery: Arc<Delivery>,
+    machine: Arc<PartitionMachine>,
+    cluster: Cluster,
+    incarnation: Option<Incarnation>,
+    next_status_time: Instant,
+}
+
+impl Sender {
+    pub fn new(
+        node_id: NodeId,
+        queue: Arc<NodeQueue>,
+        delivery: Arc<Delivery>,
+        machine: Arc<PartitionMachine>,
+        cluster: Cluster,
+    ) -> Self {
+        Self {
+            node_id,
+            queue,
+            delivery,
+            machine,
+            cluster,
+            incarnation: None,
+            next_status_time: Instant::now(),
+        }
+    }
+
+    pub async fn run(mut self) {
+        let mut is_failing = false;
+        loop {
+            let result = if Instant::now() >= self.next_status_time {
+                self.poll_status().await
+            } else {
+                self.send_batch().await
+            };
+            if let Err(error) = &result {
+                if !is_failing {
+                    tracing::warn!(node_id = %self.node_id, %error, "cannot deliver records to a storage node");
+                }
+                self.queue.cursors.lock().void_reports();
+                // The next report rewinds the cursors past whatever was lost.
+                self.next_status_time = Instant::now();
+                time::sleep(FAILURE_RETRY_DELAY).await;
+            }
+            is_failing = result.is_err();
+        }
+    }
+
+    async fn call_node<R: Request>(&self, request: &R) -> Result<R::Response> {
+        time::timeout(REQUEST_TIMEOUT, self.cluster.send_to_node(self.node_id, request))
+            .await
+            .map_err(|_| error!(Unavailable, "no response within {REQUEST_TIMEOUT:?}"))?
+    }
+
+    /// Sends the next batch, or waits until there is one or a report is due.
+    async fn send_batch(&mut self) -> Result<()> {
+        let records = {
+            let state = self.machine.0.read();
+            self.queue.cursors.lock().take_batch(&state.catalog)
+        };
+        if records.is_empty() {
+            let _ = time::timeout_at(self.next_status_time, self.queue.work_added.notified()).await;
+            return Ok(());
+        }
+        let request = IngestRecords { records };
+        let response = self.call_node(&request).await?;
+        self.observe_incarnation(response.incarnation);
+        let is_bulk_batch =
+            request.records.iter().any(|record| record.get_size_bytes() > BULK_RECORD_BYTES);
+        if is_bulk_batch || !response.rejected.is_empty() {
+            self.next_status_time =
+                self.next_status_time.min(Instant::now() + URGENT_STATUS_INTERVAL);
+        }
+        let mut cursors = self.queue.cursors.lock();
+        for (key, _) in response.rejected {
+            cursors.suspend_segment(key);
+        }
+        Ok(())
+    }
+
+    /// A restart voids the node's reports, and may have lost segments that have no cursor.
+    fn observe_incarnation(&mut self, incarnation: Incarnation) {
+        if self.incarnation.replace(incarnation).is_some_and(|previous| previous != incarnation) {
+            self.queue.cursors.lock().void_reports();
+            self.delivery.full_check_requested.notify_one();
+        }
+    }
+
+    async fn poll_status(&mut self) -> Result<()> {
+        let keys: Vec<_> = self.queue.cursors.lock().by_segment.keys().copied().collect();
+        let (urgent_keys, other_keys): (Vec<_>, Vec<_>) = {
+            let catalog = &self.machine.0.read().catalog;
+            keys.into_iter()
+                .partition(|key| catalog.get_backlog_share(key.tenant_id) >= FLUSH_BACKLOG_SHARE)
+        };
+        if !urgent_keys.is_empty() {
+            self.request_status(&urgent_keys, true).await?;
+        }
+        // An empty request still reveals a restart.
+        for keys in other_keys
+            .chunks(MAX_SEGMENTS_PER_STATUS_REQUEST)
+            .chain(other_keys.is_empty().then_some(&[][..]))
+        {
+            self.request_status(keys, false).await?;
+        }
+        self.next_status_time = Instant::now()
+            + if urgent_keys.is_empty() { STATUS_INTERVAL } else { URGENT_STATUS_INTERVAL };
+        self.delivery.status_reported.notify_one();
+        self.request_repairs();
+        Ok(())
+    }
+
+    async fn request_status(&mut self, keys: &[SegmentKey], request_flush: bool) -> Result<()> {
+        let response =
+            self.call_node(&GetSegmentStatus { segments: keys.to_vec(), request_flush }).await?;
+        self.observe_incarnation(response.incarnation);
+        let catalog = &self.machine.0.read().catalog;
+        let mut cursors = self.queue.cursors.lock();
+        for (&key, status) in keys.iter().zip(response.statuses) {
+            cursors.apply_status(key, status, catalog.get_segment(key));
+        }
+        Ok(())
+    }
+
+    /// Asks the node to copy the segments for which it lacks trimmed records, longest waiting first.
+    fn request_repairs(&self) {
+        let catalog = &self.machine.0.read().catalog;
+        let mut cursors = self.queue.cursors.lock();
+        let mut repairs: Vec<_> = (cursors.by_segment.iter_mut())
+            .filter(|(_, cursor)| {
+                cursor
+                    .repair_requested_at
+                    .is_none_or(|time| time.elapsed() >= REPAIR_RETRY_INTERVAL)
+            })
+            .filter_map(|(&key, cursor)| {
+                Some((
+                    key,
+                    catalog
+                        .get_segment(key)
+                        .filter(|segment| cursor.sent_lsn < segment.trimmed_lsn)?,
+                    cursor,
+                ))
+            })
+            .collect();
+        repairs.sort_by_key(|(_, _, cursor)| cursor.repair_requested_at);
+        for (key, segment, cursor) in repairs.into_iter().take(MAX_REPAIRS_PER_ROUND) {
+            if cursor.repair_requested_at.replace(Instant::now()).is_none() {
+                // Hold the backlog, so that the copy can be brought up to date from it.
+                cursor.progressed_at = Instant::now();
+            }
+            let sources = segment
+                .replicas
+                .iter()
+                .copied()
+                .filter(|&node_id| node_id != self.node_id)
+                .collect();
+            // The next report shows whether the repair succeeded.
+            drop(self.cluster.send_to_node(
+                self.node_id,
+                &RepairSegment { segment: key, min_lsn: segment.trimmed_lsn, sources },
+            ));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+//! Decides how much of each segment's backlog can be dropped.
+
+use std::time::Duration;
+
+use pagefork_catalog::Command;
+use pagefork_types::{Lsn, SegmentKey};
+use rustc_hash::FxHashMap;
+use tokio::time;
+
+use super::Delivery;
+use crate::{LogConfig, partition::Partition};
+
+const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
+/// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
+const MIN_DURABLE_REPLICA_COUNT: usize = 2;
+/// From this backlog share on, a stalled replica is left behind after `PRESSURE_STALL_TIMEOUT`, so
+/// that it does not stop the tenant's writes.
+const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
+const PRESSURE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A replica's durable LSN, and how long it has made no progress.
+type ReplicaProgress = (Lsn, Duration);
+
+pub(super) async fn run_trimmer(partition: &Partition, delivery: &Delivery, config: &LogConfig) {
+    loop {
+        delivery.status_reported.notified().await;
+        let trim_points = list_trim_points(partition, delivery, config);
+        if !trim_points.is_empty() {
+            // After a failure, the next report produces the same points again.
+            let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
+        }
+        time::sleep(MIN_TRIM_INTERVAL).await;
+    }
+}
+
+fn list_trim_points(
+    partition: &Partition,
+    delivery: &Delivery,
+    config: &LogConfig,
+) -> Vec<(SegmentKey, Lsn)> {
+    let catalog = partition.machine.0.read().catalog.clone();
+    let now = time::Instant::now();
+    let mut reports: FxHashMap<SegmentKey, Vec<ReplicaProgress>> = FxHashMap::default();
+    for queue in delivery.queues.read().values() {
+        for (&key, cursor) in &queue.cursors.lock().by_segment {
+            reports
+                .entry(key)
+                .or_default()
+                .push((cursor.durable_lsn, now.saturating_duration_since(cursor.progressed_at)));
+        }
+    }
+    let find_trim_point = |(key, mut replicas): (SegmentKey, Vec<ReplicaProgress>)| {
+        let segment = catalog
+            .get_segment(key)
+            .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)?;
+        replicas.resize(segment.replicas.len(), (Lsn::ZERO, Duration::ZERO));
+        let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
+        let stall_timeout =
+            if is_under_pressure { PRESSURE_STALL_TIMEOUT } else { config.replica_stall_timeout };
+        Some((key, compute_trim_lsn(&mut replicas, stall_timeout)))
+            .filter(|&(_, lsn)| lsn > segment.trimmed_lsn)
+    };
+    reports.into_iter().filter_map(find_trim_point).collect()
+}
+
+/// Returns the highest LSN that is durable on every replica that has not stalled, and on at least
+/// `MIN_DURABLE_REPLICA_COUNT` replicas.
+fn compute_trim_lsn(replicas: &mut [ReplicaProgress], stall_timeout: Duration) -> Lsn {
+    replicas.sort_by_key(|&(durable_lsn, _)| std::cmp::Reverse(durable_lsn));
+    let (required_replicas, other_replicas) =
+        replicas.split_at(MIN_DURABLE_REPLICA_COUNT.min(replicas.len()));
+    let healthy_replicas =
+        other_replicas.iter().filter(|(_, stall_duration)| *stall_duration < stall_timeout);
+    required_replicas
+        .iter()
+        .chain(healthy_replicas)
+        .map(|&(durable_lsn, _)| durable_lsn)
+        .min()
+        .unwrap_or_default()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn wait_for_healthy_replicas_and_for_at_least_two() {
+        let compute = |replicas: &[(u64, u64)]| {
+            let mut replicas: Vec<_> = replicas
+                .iter()
+                .map(|&(lsn, seconds)| (Lsn(lsn), Duration::from_secs(seconds)))
+                .collect();
+            compute_trim_lsn(&mut replicas, Duration::from_secs(10)).0
+        };
+        assert_eq!(compute(&[(9, 0), (3, 9), (7, 0)]), 3);
+        assert_eq!(compute(&[(9, 0), (3, 10), (7, 0)]), 7);
+        assert_eq!(compute(&[(9, 0), (3, 99), (0, 99)]), 3);
+        assert_eq!(compute(&[(9, 0), (0, 99)]), 0);
+        assert_eq!(compute(&[(9, 0)]), 9);
+    }
+}

@@ -1,0 +1,213 @@
+//! The requests that a partition's leader answers.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_catalog::{Command, RecordCommand, Tenant};
+use pagefork_protocol::{
+    lookup::{
+        GetBranch, GetTenant, ListBranches, ListDeletedBranches, OpenSnapshot, ReleaseLock,
+        RenewLock, SnapshotResponse,
+    },
+    record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
+    retention::{GetAncestry, GetRetention, Retention},
+    tenant::Principal,
+};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, TenantId, codec, ensure, error};
+use tokio::time::{self, Instant};
+
+use crate::{GetPartitionStatistics, PartitionStatistics, node::LogNode, partition::Partition};
+
+/// A write waits this long for its tenant's backlog to drain before the catalog refuses it.
+const BACKLOG_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// Leaves room for the writes that are admitted but not applied yet.
+const MAX_ADMITTED_BACKLOG_SHARE: f64 = 0.9;
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
+    router.add_route(node.clone(), append_record);
+    router.add_route(node.clone(), open_snapshot);
+    router.add_route(node.clone(), get_retention);
+    router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
+        find_led_partition(&node, request.tenant_id)?
+            .locks
+            .renew_lock((request.tenant_id, request.timeline_id), request.owner)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ReleaseLock| {
+        find_led_partition(&node, request.tenant_id)
+            .map(|partition| partition.locks.release_lock(request.owner))
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetTenant| {
+        read_tenant(&node, request.tenant_id, request.principal)
+            .await?
+            .describe_tenant(request.principal)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetBranch| {
+        read_tenant(&node, request.tenant_id, request.principal)
+            .await?
+            .get_branch(request.principal, &request.name)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListBranches| {
+        let tenant = read_tenant(&node, request.tenant_id, request.principal).await?;
+        let list = move || {
+            tenant.list_branches(request.principal, request.after.as_deref(), request.limit)
+        };
+        Ok(node.context.environment.run_blocking(list).await)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListDeletedBranches| {
+        let tenant = read_tenant(&node, request.tenant_id, request.principal).await?;
+        tenant.list_deleted_branches(request.principal, request.after, request.limit)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
+        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+        let list_ancestry = || {
+            let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
+            tenant
+                .ok_or_else(|| error!(PositionNotRetained, "the tenant has been purged"))?
+                .list_ancestry(request.timeline_id)
+        };
+        // Links never change, so only their absence needs a linearizable read.
+        if let (Ok(()), Ok(links)) = (partition.group.check_leadership(), list_ancestry()) {
+            return Ok(links);
+        }
+        partition.group.confirm_leadership().await?;
+        list_ancestry()
+    });
+}
+
+fn find_led_partition(node: &LogNode, tenant_id: TenantId) -> Result<Arc<Partition>> {
+    let partition = node.find_partition(tenant_id.get_partition_id())?;
+    partition.group.check_leadership()?;
+    Ok(partition)
+}
+
+/// Returns a linearizable, immutable copy of the tenant.
+async fn read_tenant(
+    node: &LogNode,
+    tenant_id: TenantId,
+    principal: Principal,
+) -> Result<Arc<Tenant>> {
+    let partition = node.find_partition(tenant_id.get_partition_id())?;
+    partition.group.confirm_leadership().await?;
+    partition.machine.0.read().catalog.find_tenant(tenant_id, principal).cloned()
+}
+
+async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<AppendResponse> {
+    let AppendRecord {
+        tenant_id,
+        principal,
+        request_id,
+        idempotency_key,
+        record,
+        release_lock,
+        known_lsn,
+    } = request;
+    let partition = find_led_partition(&node, tenant_id)?;
+    if let Some(page_bytes) = record.get_pages().map(|pages| pages.as_bytes().len()) {
+        ensure!(
+            page_bytes <= MAX_RECORD_PAGE_BYTES,
+            TooLarge,
+            "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
+        );
+        // Only the catalog may refuse the record: an earlier attempt of it may still be applied.
+        let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
+        while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
+            >= MAX_ADMITTED_BACKLOG_SHARE
+            && Instant::now() < deadline
+        {
+            time::sleep(BACKLOG_POLL_INTERVAL).await;
+        }
+    }
+
+    let command = Command::Record(RecordCommand {
+        tenant_id,
+        principal,
+        request_id,
+        idempotency_key,
+        record,
+    });
+    let outcome = partition.group.propose(command).await??;
+    if let Some((_, owner)) = release_lock {
+        partition.locks.release_lock(owner);
+    }
+    let update = known_lsn.map(|known_lsn| {
+        let state = partition.machine.0.read();
+        let tenant = state.catalog.get_tenant(tenant_id);
+        tenant.map(|tenant| state.create_update(tenant_id, tenant, known_lsn)).ok_or_else(|| {
+            error!(OutcomeUnknown, "the tenant was purged while the record was applied")
+        })
+    });
+    Ok(AppendResponse { outcome, update: update.transpose()? })
+}
+
+async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<SnapshotResponse> {
+    let tenant_id = request.tenant_id;
+    let partition = node.find_partition(tenant_id.get_partition_id())?;
+    // Any later state of the catalog is also valid for this request, so a wait for the lock needs no
+    // second confirmation.
+    partition.group.confirm_leadership().await?;
+    let now = partition.group.get_quorum_time();
+    let read_snapshot = || {
+        let state = partition.machine.0.read();
+        let tenant = state.catalog.find_tenant(tenant_id, request.principal)?;
+        let snapshot = tenant.open_snapshot(&request, now.max(state.catalog.get_time()))?;
+        Ok(SnapshotResponse {
+            snapshot,
+            update: state.create_update(tenant_id, tenant, request.known_lsn),
+        })
+    };
+    let Some(lock) = request.lock else { return read_snapshot() };
+
+    let deadline = Instant::now() + lock.timeout.min(MAX_LOCK_TIMEOUT);
+    let mut timeline_id = {
+        let state = partition.machine.0.read();
+        state
+            .catalog
+            .find_tenant(tenant_id, request.principal)?
+            .open_snapshot(&request, now)?
+            .timeline
+            .id
+    };
+    loop {
+        partition.locks.acquire_lock((tenant_id, timeline_id), lock.owner, deadline).await?;
+        let response = read_snapshot().inspect_err(|_| partition.locks.release_lock(lock.owner))?;
+        // A reset during the wait moves the branch to a timeline with another lock.
+        if std::mem::replace(&mut timeline_id, response.snapshot.timeline.id) == timeline_id {
+            return Ok(response);
+        }
+    }
+}
+
+async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<Retention>> {
+    let Some((first_tenant_id, _)) = request.tenants.first() else { return Ok(Vec::new()) };
+    let partition = node.find_partition(first_tenant_id.get_partition_id())?;
+    partition.group.confirm_leadership().await?;
+    let catalog = partition.machine.0.read().catalog.clone();
+    let describe_retention = move |(tenant_id, known_version)| match catalog.get_tenant(tenant_id) {
+        Some(tenant) if tenant.get_retention_version() == known_version => Retention::Unchanged,
+        Some(tenant) => Retention::Changed(tenant.create_retention_snapshot()),
+        None if catalog.is_purged(tenant_id) => Retention::TenantPurged,
+        None => Retention::TenantUnknown,
+    };
+    Ok(node
+        .context
+        .environment
+        .run_blocking(|| request.tenants.into_iter().map(describe_retention).collect())
+        .await)
+}
+
+async fn get_statistics(
+    node: Arc<LogNode>,
+    request: GetPartitionStatistics,
+) -> Result<PartitionStatistics> {
+    let partition = node.find_partition(request.partition_id)?;
+    partition.group.confirm_leadership().await?;
+    let catalog = partition.machine.0.read().catalog.clone();
+    let measure = move || PartitionStatistics {
+        backlog_bytes: catalog.get_backlog_bytes(),
+        snapshot_bytes: codec::encode(&catalog).len() as u64,
+    };
+    Ok(node.context.environment.run_blocking(measure).await)
+}

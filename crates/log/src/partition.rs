@@ -1,0 +1,98 @@
+//! One replica of a partition: its catalog, as the state machine of a Raft group.
+
+use std::sync::Arc;
+
+use pagefork_catalog::{Catalog, Command, Effects, Tenant};
+use pagefork_protocol::{lookup::TenantUpdate, record::RecordOutcome};
+use pagefork_replication::{Group, StateMachine};
+use pagefork_types::{Lsn, Result, TenantId, Timestamp};
+use parking_lot::RwLock;
+
+use crate::{change_feed::ChangeFeed, delivery::Delivery, locks::LockTable};
+
+pub(crate) struct Partition {
+    pub group: Group<PartitionMachine>,
+    pub machine: Arc<PartitionMachine>,
+    pub locks: LockTable,
+}
+
+#[derive(Default)]
+pub(crate) struct PartitionMachine(pub RwLock<PartitionState>);
+
+#[derive(Default)]
+pub(crate) struct PartitionState {
+    pub catalog: Catalog,
+    /// Present while this replica leads. It changes atomically with the catalog.
+    pub leader: Option<LeaderState>,
+}
+
+pub(crate) struct LeaderState {
+    pub change_feed: ChangeFeed,
+    pub delivery: Arc<Delivery>,
+}
+
+impl PartitionState {
+    pub fn create_update(
+        &self,
+        tenant_id: TenantId,
+        tenant: &Tenant,
+        known_lsn: Lsn,
+    ) -> TenantUpdate {
+        let last_lsn = tenant.get_last_lsn();
+        if last_lsn <= known_lsn {
+            return TenantUpdate { last_lsn, ..TenantUpdate::default() };
+        }
+        let events = self
+            .leader
+            .as_ref()
+            .map(|leader| leader.change_feed.list_events_after(tenant_id, known_lsn));
+        TenantUpdate {
+            last_lsn,
+            segments: tenant.list_segments_changed_after(known_lsn),
+            events: events.unwrap_or_default(),
+        }
+    }
+}
+
+impl StateMachine for PartitionMachine {
+    type Command = Command;
+    type Output = Result<RecordOutcome>;
+    type Snapshot = Catalog;
+
+    const FORMAT_VERSION: u32 = pagefork_catalog::FORMAT_VERSION;
+
+    fn get_command_size(command: &Command) -> usize {
+        command.get_size_bytes()
+    }
+
+    fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
+        let PartitionState { catalog, leader } = &mut *self.0.write();
+        let mut effects = Effects::default();
+        catalog.advance_time(time, &mut effects);
+        let outputs = commands
+            .into_iter()
+            .map(|command| catalog.apply_command(command, &mut effects))
+            .collect();
+        if let Some(LeaderState { change_feed, delivery }) = leader {
+            for (tenant_id, lsn, event) in effects.events {
+                change_feed.add_event(tenant_id, lsn, event);
+            }
+            effects
+                .purged_tenants
+                .into_iter()
+                .for_each(|tenant_id| change_feed.remove_tenant(tenant_id));
+            delivery.announce_records(&effects.segment_records);
+        }
+        outputs
+    }
+
+    fn capture_snapshot(&self) -> Catalog {
+        self.0.read().catalog.clone()
+    }
+
+    fn restore_snapshot(&self, catalog: Catalog) {
+        let previous_state =
+            std::mem::replace(&mut *self.0.write(), PartitionState { catalog, leader: None });
+        drop(previous_state);
+    }
+}
