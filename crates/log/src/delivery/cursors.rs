@@ -22,9 +22,11 @@ pub(super) struct Cursors {
 pub(super) struct Cursor {
     /// The node is assumed to have applied the records up to this LSN.
     pub sent_lsn: Lsn,
+    /// From the node's last report.
+    applied_lsn: Lsn,
     /// From the node's last report; `Lsn::ZERO` if that report is void.
     pub durable_lsn: Lsn,
-    /// When the node last had nothing to do in this segment, or made more of it durable.
+    /// When the node last had nothing to do in this segment, or applied or flushed more of it.
     pub progressed_at: Instant,
     pub repair_requested_at: Option<Instant>,
     is_ready: bool,
@@ -37,6 +39,7 @@ impl Cursors {
     pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) {
         self.by_segment.entry(key).or_insert_with(|| Cursor {
             sent_lsn,
+            applied_lsn: Lsn::ZERO,
             durable_lsn: Lsn::ZERO,
             progressed_at: Instant::now(),
             repair_requested_at: None,
@@ -97,7 +100,11 @@ impl Cursors {
             self.by_segment.remove(&key);
             return;
         };
-        if status.durable_lsn > cursor.durable_lsn || status.durable_lsn >= segment.last_write_lsn {
+        let applied_lsn = std::mem::replace(&mut cursor.applied_lsn, status.applied_lsn);
+        if status.applied_lsn > applied_lsn
+            || status.durable_lsn > cursor.durable_lsn
+            || status.durable_lsn >= segment.last_write_lsn
+        {
             cursor.progressed_at = Instant::now();
         }
         cursor.is_suspended = false;

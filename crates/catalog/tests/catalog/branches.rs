@@ -1,0 +1,151 @@
+use std::time::Duration;
+
+use pagefork_catalog::RecordCommand;
+use pagefork_protocol::{
+    record::{Fork, IdempotencyKey, Record, RecordOutcome, RequestId},
+    tenant::{Position, Principal, TokenScope},
+};
+use pagefork_types::{ErrorCode, TokenId};
+
+use crate::fixture::{Fixture, RETENTION, TENANT_ID, create_fork, get_error_code};
+
+fn restore_branch(name: &str, new_name: Option<&str>) -> Record {
+    Record::RestoreBranch {
+        name: name.into(),
+        timeline_id: None,
+        new_name: new_name.map(Into::into),
+    }
+}
+
+#[test]
+fn apply_retried_request_once() {
+    let mut fixture = Fixture::new();
+    let mut send_fork = |sequence_number, acknowledged_below| {
+        let request_id = Some(RequestId { client_id: 9, sequence_number, acknowledged_below });
+        let record = Record::Fork(Fork { name: None, ..create_fork("", "main") });
+        fixture.apply_command(RecordCommand { request_id, ..fixture.create_command(record) })
+    };
+    let first_outcome = send_fork(0, 0);
+    assert_ne!(send_fork(1, 0), first_outcome);
+    assert_eq!(send_fork(0, 0), first_outcome);
+    send_fork(2, 1).unwrap();
+    assert_eq!(get_error_code(send_fork(0, 0)), ErrorCode::OutcomeUnknown);
+    assert_eq!(fixture.get_tenant().get_info().usage.fork_count, 3);
+}
+
+#[test]
+fn replay_idempotency_key_within_its_window() {
+    let mut fixture = Fixture::new();
+    let send_fork = |fixture: &mut Fixture, request_hash| {
+        let idempotency_key = Some(IdempotencyKey { key_hash: 5, request_hash });
+        fixture.apply_command(RecordCommand {
+            idempotency_key,
+            ..fixture.create_command(Record::Fork(create_fork("a", "main")))
+        })
+    };
+    let outcome = send_fork(&mut fixture, 1).unwrap();
+    fixture.advance_time(Duration::from_secs(599));
+    assert_eq!(send_fork(&mut fixture, 1), Ok(outcome));
+    assert_eq!(get_error_code(send_fork(&mut fixture, 2)), ErrorCode::InvalidArgument);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(get_error_code(send_fork(&mut fixture, 1)), ErrorCode::AlreadyExists);
+}
+
+#[test]
+fn renew_ttl_and_expire_parent_under_its_child() {
+    let mut fixture = Fixture::new();
+    let fork = Fork { ttl_seconds: Some(10), if_not_exists: true, ..create_fork("a", "main") };
+    let branch = fixture.change_branch(Record::Fork(fork.clone())).unwrap();
+    fixture.fork_branch("child", "a").unwrap();
+    fixture.advance_time(Duration::from_secs(9));
+    assert_eq!(
+        fixture.change_branch(Record::Fork(Fork { ttl_seconds: None, ..fork })).unwrap().id,
+        branch.id
+    );
+    fixture.advance_time(Duration::from_secs(9));
+    fixture.open_snapshot("a", Position::Head).unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(
+        get_error_code(fixture.open_snapshot("a", Position::Head)),
+        ErrorCode::BranchNotFound
+    );
+    assert_eq!(
+        get_error_code(fixture.append_record(restore_branch("a", None))),
+        ErrorCode::BranchNotFound
+    );
+
+    assert_eq!(fixture.get_tenant().create_retention_snapshot().timelines.len(), 3);
+    fixture.delete_branch("child", true).unwrap();
+    assert_eq!(fixture.get_tenant().create_retention_snapshot().timelines.len(), 1);
+}
+
+#[test]
+fn fence_writers_after_reset_and_restore_replaced_timeline() {
+    let mut fixture = Fixture::new();
+    let branch = fixture.fork_branch("a", "main").unwrap();
+    let head_lsn = fixture.write_branch("a", 3).unwrap();
+    let open_commit = fixture.create_commit("a", 3);
+    let reset = |name: &str| Record::ResetBranch {
+        name: name.into(),
+        source: "main".into(),
+        position: Position::Head,
+    };
+    assert_eq!(get_error_code(fixture.append_record(reset("main"))), ErrorCode::Protected);
+
+    let reset_branch = fixture.change_branch(reset("a")).unwrap();
+    assert_eq!((reset_branch.id, reset_branch.logical_bytes), (branch.id, 0));
+    assert_eq!(get_error_code(fixture.apply_commit(open_commit)), ErrorCode::TimelineReplaced);
+
+    assert_eq!(
+        get_error_code(fixture.append_record(restore_branch("a", None))),
+        ErrorCode::AlreadyExists
+    );
+    let restored_branch = fixture.change_branch(restore_branch("a", Some("old"))).unwrap();
+    assert_eq!(restored_branch.head_lsn, head_lsn);
+    assert_ne!(restored_branch.id, branch.id);
+}
+
+#[test]
+fn restore_tenant_until_retention_ends() {
+    let mut fixture = Fixture::new();
+    fixture.append_record(Record::DeleteTenant { directory_version: 1, purge: false }).unwrap();
+    assert_eq!(get_error_code(fixture.fork_branch("a", "main")), ErrorCode::TenantNotFound);
+    fixture.append_record(Record::RestoreTenant { directory_version: 2 }).unwrap();
+    let delayed_duplicate =
+        fixture.append_record(Record::DeleteTenant { directory_version: 1, purge: true });
+    assert_eq!(delayed_duplicate, Ok(RecordOutcome::TenantDeleted { restorable_until: None }));
+    fixture.advance_time(RETENTION);
+    fixture.fork_branch("a", "main").unwrap();
+
+    fixture.append_record(Record::DeleteTenant { directory_version: 3, purge: false }).unwrap();
+    fixture.advance_time(RETENTION);
+    assert!(fixture.catalog.is_purged(TENANT_ID));
+    assert_eq!(get_error_code(fixture.create_tenant()), ErrorCode::TenantNotFound);
+}
+
+#[test]
+fn confine_fork_token_to_its_own_forks() {
+    let mut fixture = Fixture::new();
+    let parent = fixture.fork_branch("parent", "main").unwrap();
+    fixture.fork_branch("other", "parent").unwrap();
+    let token = Principal::Token { id: TokenId(4), scope: TokenScope::Fork(Some(parent.id)) };
+    fixture.principal = token;
+
+    fixture.fork_branch("own", "parent").unwrap();
+    fixture.write_branch("own", 1).unwrap();
+    assert_eq!(get_error_code(fixture.fork_branch("a", "main")), ErrorCode::BranchNotFound);
+    assert_eq!(get_error_code(fixture.delete_branch("other", false)), ErrorCode::BranchNotFound);
+    assert_eq!(get_error_code(fixture.delete_branch("parent", false)), ErrorCode::PermissionDenied);
+    assert_eq!(
+        get_error_code(fixture.open_snapshot("parent", Position::Head)),
+        ErrorCode::PermissionDenied
+    );
+
+    fixture.principal = Principal::Admin;
+    fixture.append_record(Record::RevokeToken { token_id: TokenId(4) }).unwrap();
+    fixture.principal = token;
+    assert_eq!(
+        get_error_code(fixture.open_snapshot("own", Position::Head)),
+        ErrorCode::Unauthenticated
+    );
+}

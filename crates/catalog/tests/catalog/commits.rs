@@ -1,0 +1,118 @@
+use std::{collections::BTreeSet, time::Duration};
+
+use pagefork_catalog::Command;
+use pagefork_protocol::{
+    record::{Commit, Record, RecordOutcome},
+    storage::SegmentChange,
+};
+use pagefork_types::{ErrorCode, Lsn, SegmentIndex, SegmentKey, StageId, TenantId};
+
+use crate::fixture::{Fixture, MAX_BACKLOG_BYTES, TENANT_ID, create_pages, get_error_code};
+
+fn take_changes(fixture: &mut Fixture) -> Vec<(u32, SegmentChange)> {
+    let records = fixture.effects.segment_records.drain(..);
+    records.map(|(record, _)| (record.segment.index.0, record.change.clone())).collect()
+}
+
+fn stage_pages(fixture: &mut Fixture, page_numbers: &[u32]) -> StageId {
+    let timeline_id = fixture.create_commit("main", 0).timeline_id;
+    let Ok(RecordOutcome::StageBegun(stage_id)) =
+        fixture.append_record(Record::BeginStage { timeline_id })
+    else {
+        panic!("the stage did not begin");
+    };
+    fixture
+        .append_record(Record::AddStageChunk {
+            stage_id,
+            pages: create_pages(page_numbers.to_vec()),
+        })
+        .unwrap();
+    take_changes(fixture);
+    stage_id
+}
+
+#[test]
+fn accept_one_of_two_commits_on_the_same_base() {
+    let mut fixture = Fixture::new();
+    let commit = fixture.create_commit("main", 1);
+    fixture.apply_commit(commit.clone()).unwrap();
+    assert_eq!(get_error_code(fixture.apply_commit(commit)), ErrorCode::HeadMoved);
+    assert_eq!(get_error_code(fixture.write_branch("main", 0)), ErrorCode::InvalidArgument);
+}
+
+#[test]
+fn send_truncation_to_every_overlapped_segment() {
+    let mut fixture = Fixture::new();
+    fixture
+        .apply_commit(Commit {
+            pages: create_pages([0, 15, 45]),
+            ..fixture.create_commit("main", 46)
+        })
+        .unwrap();
+    for (_, replicas) in &fixture.effects.segment_records {
+        assert_eq!(replicas.iter().map(|node_id| node_id.0 % 3).collect::<BTreeSet<_>>().len(), 3);
+    }
+    take_changes(&mut fixture);
+    fixture.fork_branch("child", "main").unwrap();
+    assert_eq!(take_changes(&mut fixture), []);
+
+    fixture.write_branch("child", 12).unwrap();
+    let discards: Vec<_> = (take_changes(&mut fixture).into_iter())
+        .map(|(index, change)| match change {
+            SegmentChange::Commit { discards, .. } => (index, discards.first().cloned()),
+            change => panic!("unexpected change {change:?}"),
+        })
+        .collect();
+    assert_eq!(discards, [(0, None), (1, Some(12..20)), (4, Some(40..46))]);
+}
+
+#[test]
+fn send_commit_or_abort_to_every_staged_segment() {
+    let mut fixture = Fixture::new();
+    let stage_id = Some(stage_pages(&mut fixture, &[11, 32]));
+    let overlapping_commit =
+        Commit { stage_id, pages: create_pages([20]), ..fixture.create_commit("main", 40) };
+    assert_eq!(
+        get_error_code(fixture.apply_commit(overlapping_commit)),
+        ErrorCode::InvalidArgument
+    );
+    fixture.apply_commit(Commit { stage_id, ..fixture.create_commit("main", 40) }).unwrap();
+    let staged_indexes: Vec<_> = (take_changes(&mut fixture).into_iter())
+        .filter(|(_, change)| matches!(change, SegmentChange::Commit { stage_id: id, .. } if *id == stage_id))
+        .map(|(index, _)| index)
+        .collect();
+    assert_eq!(staged_indexes, [1, 3]);
+
+    let stage_id = stage_pages(&mut fixture, &[25]);
+    fixture.advance_time(Duration::from_secs(60));
+    assert_eq!(take_changes(&mut fixture), [(2, SegmentChange::AbortStage { stage_id })]);
+    let late_commit = Commit { stage_id: Some(stage_id), ..fixture.create_commit("main", 40) };
+    assert_eq!(get_error_code(fixture.apply_commit(late_commit)), ErrorCode::InvalidArgument);
+}
+
+#[test]
+fn refuse_only_the_tenant_with_the_large_backlog() {
+    let mut fixture = Fixture::new();
+    let error = loop {
+        let commit = Commit { pages: create_pages(0..1000), ..fixture.create_commit("main", 1000) };
+        if let Err(error) = fixture.apply_commit(commit) {
+            break error;
+        }
+        assert!(fixture.catalog.get_backlog_bytes() < MAX_BACKLOG_BYTES);
+    };
+    assert_eq!(error.code, ErrorCode::QuotaExceeded);
+    fixture.fork_branch("child", "main").unwrap();
+
+    fixture.tenant_id = TenantId(2);
+    fixture.create_tenant().unwrap();
+    fixture.write_branch("main", 1).unwrap();
+
+    fixture.tenant_id = TENANT_ID;
+    let points = (0..100)
+        .map(|index| (SegmentKey { tenant_id: TENANT_ID, index: SegmentIndex(index) }, Lsn::MAX));
+    fixture
+        .catalog
+        .apply_command(Command::TrimBacklog(points.collect()), &mut fixture.effects)
+        .unwrap();
+    fixture.write_branch("main", 1).unwrap();
+}

@@ -1,0 +1,4 @@
+mod branches;
+mod commits;
+mod fixture;
+mod retention;
