@@ -1,0 +1,50 @@
+# The catalog
+
+None of the alternatives below was built; the sizes are arithmetic.
+
+## IDs that carry information
+
+A timeline's ID is the LSN of its fork. That needs no allocator, never repeats, orders ancestors before
+descendants, and lets a retention snapshot at LSN `L` say "I know every timeline up to `L`". A tenant's ID
+contains its partition, so tokens and storage nodes route without the directory, and the controller stays off
+every data path.
+
+## Snapshots without a pause
+
+The state includes up to a million branches and the backlog. Cloning a million entries takes hundreds of
+milliseconds, against a 20 ms commit limit, and copy-on-write per tenant still stalls on the hot tenant. All maps
+are therefore persistent B-trees (`imbl`): a snapshot, a long listing and a retention snapshot each work on an
+O(1) clone off the apply path.
+
+## Where a database's size lives
+
+A fork at an old LSN needs the size as of that LSN, and a fork must not ask a storage node. The first idea was to
+let SQLite read it from its header, but then the catalog cannot compute truncation tombstones or exact usage. The
+catalog keeps the size at each commit that changed it. The same entry holds an opaque engine tag, which SQLite
+uses to recognize branches with the same schema.
+
+## A wrong first rule for retention
+
+The first rule was "positions from `min(cutoff, head)` on are retained". It fails for a quiet branch in a busy
+tenant: its head is far below the cutoff, a reader opens it, a writer commits, and the reader's position is at
+once outside the retained set. A position must be retained until the commit that *superseded* it leaves the
+window. Recording every commit would do that, but three days of one commit a second is 26 MB per branch. So the
+cutoff moves only at epoch boundaries, 64 per retention period, and a timeline records only its first commit of
+each epoch. The cost is up to 1.6% more history.
+
+## The backlog is in the state machine
+
+Records that storage has not flushed could stay in the WAL, referenced by index. Then one idle tenant or one dead
+storage node pins the WAL of every partition on the node, and a spill mechanism is needed as well. Keeping them in
+the catalog makes the Raft snapshot the spill, and makes the refusal of a tenant with too large a backlog
+deterministic. The cost is memory, bounded by half the node's budget, and snapshots that contain page data.
+
+A leader may delay such a write but never refuses it by itself. An earlier attempt of the same request could still
+be in the log; the client would take the refusal as "not applied", retry under a new ID, and be told that the
+head had moved, by its own commit.
+
+## Retries
+
+Remembering every request for a fixed window would hold 2.4 million outcomes at 40,000 records a second for one
+minute. Instead each client tells the catalog below which sequence number it has stopped retrying, so the table
+holds only requests in flight.
