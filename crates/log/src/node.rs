@@ -1,4 +1,4 @@
-//! Starts a log node, and opens the partitions that the cluster map assigns to it.
+//! Starts a log node, and opens the partitions of the cluster map.
 
 use std::{sync::Arc, time::Duration};
 
@@ -101,7 +101,9 @@ impl PartitionOpener {
                 if *sender.borrow() != addresses {
                     sender.send_replace(addresses);
                 }
-            } else if addresses.contains(&context.address) {
+            } else {
+                // A partition that is assigned elsewhere is opened too: this node may hold its data
+                // from an earlier assignment, or receive it later.
                 let (sender, members) = watch::channel(addresses);
                 let machine = Arc::<PartitionMachine>::default();
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
