@@ -1,1 +1,144 @@
-//! The controller node.
+//! The controller: replicated membership, placement of log partitions, and the tenant directory.
+//!
+//! Invariants:
+//! - It is never on the path of a read, commit or fork. Nodes cache the cluster map.
+//! - Only changes are replicated. A heartbeat of a healthy node touches the leader's memory alone.
+//! - `state` is deterministic and performs no I/O. The other modules serve requests and propose
+//!   commands.
+
+mod directory_service;
+mod membership_service;
+mod state;
+mod state_machine;
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use pagefork_membership::Cluster;
+use pagefork_platform::Environment;
+use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
+use pagefork_rpc::{Router, RpcClient};
+use pagefork_types::{NodeId, Result, TenantLayout, ensure};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+use crate::{state::ClusterSettings, state_machine::ControllerStateMachine};
+
+const GROUP_ID: u32 = 0;
+const PAGE_SIZE: u32 = 4096;
+
+#[derive(Clone)]
+pub struct ControllerConfig {
+    /// The address at which other nodes reach this controller.
+    pub address: String,
+    /// The first controllers all list each other and themselves. A controller that is not in its own
+    /// list joins an existing cluster.
+    pub join_addresses: Vec<String>,
+    pub data_directory: PathBuf,
+    /// Fixed when the cluster is created.
+    pub log_replica_count: u32,
+    /// Fixed when the cluster is created.
+    pub storage_replica_count: u32,
+    /// `None` creates one partition per log node. Fixed when the cluster is created.
+    pub partition_count: Option<u32>,
+    /// Applies to new tenants.
+    pub tenant_layout: TenantLayout,
+    /// A node is unreachable after this long without a heartbeat.
+    pub failure_timeout: Duration,
+    /// Adjusts the replication settings, for tests and for the operator's override.
+    pub adjust_replication: Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>,
+}
+
+impl Default for ControllerConfig {
+    fn default() -> Self {
+        Self {
+            address: String::new(),
+            join_addresses: Vec::new(),
+            data_directory: PathBuf::new(),
+            log_replica_count: 3,
+            storage_replica_count: 3,
+            partition_count: None,
+            tenant_layout: TenantLayout {
+                page_size: PAGE_SIZE,
+                pages_per_segment: (256 << 20) / PAGE_SIZE,
+            },
+            failure_timeout: Duration::from_secs(5),
+            adjust_replication: Arc::new(|_| ()),
+        }
+    }
+}
+
+struct Controller {
+    state_machine: Arc<ControllerStateMachine>,
+    group: Group<ControllerStateMachine>,
+    /// Routes records to log partitions by this replica's own map.
+    cluster: Cluster,
+    /// Takes effect only if this replica is the cluster's first leader.
+    initial_settings: ClusterSettings,
+    config: ControllerConfig,
+    /// On the leader, the number of failure checks since each node's last heartbeat.
+    missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
+}
+
+/// Opens this replica of the controller and registers its routes. Does not wait for its peers.
+pub async fn start_controller(
+    environment: Environment,
+    config: ControllerConfig,
+    router: &mut Router,
+) -> Result<()> {
+    config.tenant_layout.validate()?;
+    ensure!(!config.join_addresses.is_empty(), InvalidArgument, "join_addresses is empty");
+    let mut controller_addresses = config.join_addresses.clone();
+    controller_addresses.sort();
+    controller_addresses.dedup();
+    let initial_settings = ClusterSettings {
+        controller_addresses: controller_addresses.clone(),
+        log_replica_count: config.log_replica_count,
+        storage_replica_count: config.storage_replica_count,
+        partition_count: config.partition_count,
+    };
+    initial_settings.validate()?;
+
+    let state_machine = Arc::new(ControllerStateMachine::new(controller_addresses));
+    let rpc = RpcClient::new(environment.network.clone());
+    let mut replication_config =
+        ReplicationConfig::new(config.address.clone(), config.data_directory.join("replication"));
+    (config.adjust_replication)(&mut replication_config);
+    let host = ReplicationHost::open(environment, replication_config, router).await?;
+    let group = host
+        .open_group(GROUP_ID, state_machine.clone(), state_machine.subscribe_to_members())
+        .await?;
+    let controller = Arc::new(Controller {
+        cluster: Cluster::new(rpc, Vec::new(), state_machine.subscribe_to_map()),
+        state_machine,
+        group,
+        initial_settings,
+        config,
+        missed_check_counts: Mutex::default(),
+    });
+    membership_service::add_routes(&controller, router);
+    directory_service::add_routes(&controller, router);
+    tokio::spawn(run_leader_tasks(controller));
+    Ok(())
+}
+
+/// Starts the leader's background work anew in each term that this replica leads.
+async fn run_leader_tasks(controller: Arc<Controller>) {
+    let mut leadership = controller.group.subscribe_to_leadership();
+    loop {
+        let term = *leadership.borrow_and_update();
+        let lead = async {
+            tracing::info!(term, "leading the controller");
+            tokio::join!(
+                biased;
+                controller.detect_failures(),
+                controller.complete_operations(),
+                controller.expire_deadlines(),
+            )
+        };
+        tokio::select! {
+            biased;
+            result = leadership.changed() => if result.is_err() { return },
+            _ = lead, if term.is_some() => {}
+        }
+    }
+}

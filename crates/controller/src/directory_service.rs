@@ -1,0 +1,166 @@
+//! Serves the tenant directory, and delivers its records to the log partitions.
+//!
+//! A request only begins an operation and waits for its outcome. The leader's background task
+//! completes every operation, so one that a leader change interrupts takes the ordinary path.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::{
+    cluster::HEARTBEAT_INTERVAL,
+    directory::{
+        CreateTenant, DeleteTenant, DirectoryChanges, DirectoryEntry, DirectoryRequestKey,
+        ListTenants, ResolveTenant, RestoreTenant, WatchDirectory,
+    },
+    record::{AppendRecord, RecordOutcome},
+    tenant::Principal,
+};
+use pagefork_rpc::Router;
+use pagefork_types::{ErrorCode, Result, error, validate_tenant_name};
+use tokio::{task::JoinSet, time};
+
+use crate::{
+    Controller,
+    state::{Command, Directory, DirectoryChange, Operation, RecordResult},
+};
+
+const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let CreateTenant { request_key, name, engine, settings } = request;
+        let layout = controller.config.tenant_layout;
+        let change = DirectoryChange::Create { engine, layout, settings };
+        controller.change_directory(request_key, name, change).await
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let DeleteTenant { request_key, name, purge } = request;
+        let change = DirectoryChange::Delete { purge };
+        controller.change_directory(request_key, name, change).await.map(drop)
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let RestoreTenant { request_key, name, tenant_id } = request;
+        controller.change_directory(request_key, name, DirectoryChange::Restore { tenant_id }).await
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let ResolveTenant { name } = request;
+        controller.read_directory().await?.resolve_tenant(&name)
+    });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, request: ListTenants| {
+            controller.read_directory().await?.list_tenants(request)
+        },
+    );
+    router.add_route(controller.clone(), Controller::watch_directory);
+}
+
+impl Controller {
+    async fn change_directory(
+        &self,
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+    ) -> Result<DirectoryEntry> {
+        validate_tenant_name(&name)?;
+        self.group.propose(Command::BeginChange { request_key, name, change }).await??;
+        let outcome =
+            self.state_machine.wait_for_state(|state| state.directory.get_outcome(request_key));
+        time::timeout(OUTCOME_TIMEOUT, outcome).await.map_err(|_| {
+            error!(
+                OutcomeUnknown,
+                "the tenant's log partition has not confirmed the change within \
+                 {OUTCOME_TIMEOUT:?}; the controller keeps trying"
+            )
+        })?
+    }
+
+    /// Returns a linearizable copy. A controller without partitions refuses: it may have lost its
+    /// state, and must not report that the tenants of the real cluster are missing.
+    async fn read_directory(&self) -> Result<Directory> {
+        self.group.confirm_leadership().await?;
+        let state = self.state_machine.read_state();
+        state.membership.check_partitions_exist()?;
+        Ok(state.directory.clone())
+    }
+
+    async fn watch_directory(self: Arc<Self>, request: WatchDirectory) -> Result<DirectoryChanges> {
+        self.read_directory().await?;
+        let version = request.known_version;
+        let changes = self
+            .state_machine
+            .wait_for_state(|state| state.directory.name_changes.list_changes(version));
+        let changes = time::timeout(HEARTBEAT_INTERVAL, changes).await;
+        Ok(changes.unwrap_or(DirectoryChanges { version, changes: Vec::new() }))
+    }
+
+    /// Runs on the leader. Completes all operations in progress concurrently.
+    pub(crate) async fn complete_operations(self: &Arc<Self>) {
+        let mut tasks = JoinSet::new();
+        let mut last_started_id = 0;
+        loop {
+            let new_operations = self.state_machine.wait_for_state(move |state| {
+                Some(state.directory.list_operations(last_started_id))
+                    .filter(|list| !list.is_empty())
+            });
+            for (operation_id, operation) in new_operations.await {
+                last_started_id = operation_id;
+                tasks.spawn(self.clone().complete_operation(operation_id, operation));
+            }
+            while tasks.try_join_next().is_some() {}
+        }
+    }
+
+    async fn complete_operation(self: Arc<Self>, operation_id: u64, operation: Operation) {
+        loop {
+            let attempt = async {
+                let result = self.append_record(operation_id, &operation).await?;
+                self.group.propose(Command::FinishChange { operation_id, result }).await?
+            };
+            let Err(error) = attempt.await else { return };
+            tracing::warn!(%error, tenant = operation.entry.name, "retrying a directory change");
+            time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// An error is final only if every copy of the record gets it. After any other, a copy that an
+    /// earlier attempt or leader sent may still apply, so the outer error asks for a retry.
+    async fn append_record(
+        &self,
+        operation_id: u64,
+        operation: &Operation,
+    ) -> Result<RecordResult> {
+        let tenant_id = operation.entry.id;
+        let request = AppendRecord {
+            tenant_id,
+            principal: Principal::Admin,
+            request_id: None,
+            idempotency_key: None,
+            record: operation.create_record(operation_id),
+            release_lock: None,
+            known_lsn: None,
+        };
+        match self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await {
+            Ok(response) => Ok(Ok(match response.outcome {
+                RecordOutcome::TenantDeleted { restorable_until } => restorable_until,
+                _ => None,
+            })),
+            Err(error) => match error.code {
+                ErrorCode::InvalidArgument | ErrorCode::TenantNotFound => Ok(Err(error)),
+                _ => Err(error),
+            },
+        }
+    }
+
+    /// Runs on the leader. Proposes an entry when a deadline has passed and nothing else did.
+    pub(crate) async fn expire_deadlines(&self) {
+        loop {
+            let deadline = self.state_machine.read_state().directory.get_next_deadline();
+            let is_due = deadline.is_some_and(|deadline| deadline <= self.group.get_quorum_time());
+            if !is_due || self.group.propose(Command::AdvanceTime).await.is_err() {
+                time::sleep(DEADLINE_CHECK_INTERVAL).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! The tenant directory.
+//!
+//! A change takes two commands. `begin_change` validates it and stores an [`Operation`] with the
+//! record for the tenant's log partition. `finish_change` stores the partition's answer, and only
+//! then does the change become visible here.
+//!
+//! Invariants:
+//! - A name has at most one operation in progress, so a tenant's records reach its partition in the
+//!   order of their `directory_version`, apart from duplicates, which the partition ignores.
+//! - A live entry always refers to a tenant that its partition has created.
+//! - A tenant ID is never reused, and keeps its name for life.
+//! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. A delayed duplicate
+//!   of a refused request therefore cannot apply.
+
+use std::{ops::Bound, time::Duration};
+
+use imbl::{OrdMap, OrdSet};
+use pagefork_protocol::{
+    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants},
+    record::Record,
+    tenant::{Engine, TenantSettings},
+};
+use pagefork_types::{
+    ErrorCode, PartitionId, Result, TenantId, TenantLayout, Timestamp, ensure, error,
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Membership, name_changes::NameChanges, placement::choose_partition};
+
+pub(super) const OUTCOME_RETENTION: Duration = Duration::from_secs(10 * 60);
+/// A mirror that is disconnected for longer keeps a stale entry, which the tenant's partition rejects.
+pub(super) const REMOVAL_RETENTION: Duration = Duration::from_secs(60 * 60);
+const MAX_OPERATIONS: usize = 4096;
+const MAX_DEADLINES_PER_ENTRY: usize = 4096;
+const MAX_LISTED_TENANTS: usize = 10_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum DirectoryChange {
+    Create { engine: Engine, layout: TenantLayout, settings: TenantSettings },
+    Delete { purge: bool },
+    Restore { tenant_id: Option<TenantId> },
+}
+
+/// A partition's final answer to a record. For a deletion, the value is `restorable_until`.
+pub(crate) type RecordResult = Result<Option<Timestamp>>;
+
+/// A change that has begun. Its ID is also the record's `directory_version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Operation {
+    request_key: DirectoryRequestKey,
+    pub entry: DirectoryEntry,
+    change: DirectoryChange,
+}
+
+impl Operation {
+    pub fn create_record(&self, operation_id: u64) -> Record {
+        let directory_version = operation_id;
+        match self.change.clone() {
+            DirectoryChange::Create { engine, layout, settings } => {
+                Record::CreateTenant { engine, layout, settings }
+            }
+            DirectoryChange::Delete { purge } => Record::DeleteTenant { directory_version, purge },
+            DirectoryChange::Restore { .. } => Record::RestoreTenant { directory_version },
+        }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct DeletedTenant {
+    entry: DirectoryEntry,
+    deletion_operation_id: u64,
+}
+
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Deadline {
+    DeletedTenant(String, TenantId),
+    Outcome(DirectoryRequestKey),
+    NameChange(u64),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Directory {
+    live_tenants: OrdMap<String, DirectoryEntry>,
+    deleted_tenants: OrdMap<(String, TenantId), DeletedTenant>,
+    pub name_changes: NameChanges,
+    /// Includes tenants that are being created or can be restored.
+    tenant_counts: OrdMap<PartitionId, u64>,
+    last_tenant_number: u32,
+
+    operations: OrdMap<u64, Operation>,
+    last_operation_id: u64,
+    /// The names in `operations`.
+    locked_names: OrdSet<String>,
+    /// `None` while the operation is in progress.
+    outcomes: OrdMap<DirectoryRequestKey, Option<Result<DirectoryEntry>>>,
+    deadlines: OrdSet<(Timestamp, Deadline)>,
+}
+
+impl Directory {
+    pub fn resolve_tenant(&self, name: &str) -> Result<DirectoryEntry> {
+        let entry = self.live_tenants.get(name).cloned();
+        entry.ok_or_else(|| error!(TenantNotFound, "tenant {name:?} does not exist"))
+    }
+
+    pub fn list_tenants(&self, request: ListTenants) -> Result<Vec<DirectoryEntry>> {
+        let limit = request.limit as usize;
+        ensure!(
+            limit <= MAX_LISTED_TENANTS,
+            InvalidArgument,
+            "limit={limit} exceeds {MAX_LISTED_TENANTS}"
+        );
+        let after = request.after.unwrap_or_default();
+        Ok(if request.deleted {
+            let tenants = self.deleted_tenants.range((Bound::Excluded(after), Bound::Unbounded));
+            tenants.take(limit).map(|(_, tenant)| tenant.entry.clone()).collect()
+        } else {
+            let entries = self.live_tenants.range(after.0.clone()..).map(|(_, entry)| entry);
+            let entries = entries.filter(|entry| (&entry.name, entry.id) > (&after.0, after.1));
+            entries.take(limit).cloned().collect()
+        })
+    }
+
+    pub fn get_outcome(&self, request_key: DirectoryRequestKey) -> Option<Result<DirectoryEntry>> {
+        self.outcomes.get(&request_key)?.clone()
+    }
+
+    /// Returns the operations in progress whose ID is greater than `after_id`.
+    pub fn list_operations(&self, after_id: u64) -> Vec<(u64, Operation)> {
+        let operations = self.operations.range(after_id + 1..);
+        operations.map(|(&id, operation)| (id, operation.clone())).collect()
+    }
+
+    pub fn get_next_deadline(&self) -> Option<Timestamp> {
+        self.deadlines.get_min().map(|&(time, _)| time)
+    }
+
+    pub(super) fn apply_deadlines(&mut self, now: Timestamp) {
+        for _ in 0..MAX_DEADLINES_PER_ENTRY {
+            if self.get_next_deadline().is_none_or(|time| time > now) {
+                break;
+            }
+            match self.deadlines.remove_min().expect("a deadline has passed").1 {
+                Deadline::DeletedTenant(name, tenant_id) => {
+                    self.deleted_tenants.remove(&(name, tenant_id));
+                    self.release_tenant(tenant_id);
+                }
+                Deadline::Outcome(request_key) => drop(self.outcomes.remove(&request_key)),
+                Deadline::NameChange(version) => self.name_changes.remove_change(version),
+            }
+        }
+    }
+
+    pub(super) fn begin_change(
+        &mut self,
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+        membership: &Membership,
+        now: Timestamp,
+    ) -> Result<()> {
+        if self.outcomes.contains_key(&request_key) {
+            return Ok(());
+        }
+        membership.check_partitions_exist()?;
+        ensure!(
+            !self.locked_names.contains(&name),
+            Unavailable,
+            "another change to tenant {name:?} is in progress"
+        );
+        ensure!(
+            self.operations.len() < MAX_OPERATIONS,
+            Unavailable,
+            "{MAX_OPERATIONS} changes to tenants are in progress"
+        );
+        let entry = match &change {
+            DirectoryChange::Create { engine, .. } => {
+                membership.check_tenants_can_be_placed()?;
+                self.allocate_tenant(&name, *engine, membership, now)
+            }
+            DirectoryChange::Delete { .. } => self.resolve_tenant(&name),
+            DirectoryChange::Restore { tenant_id } => self.begin_restore(&name, *tenant_id),
+        };
+        match entry {
+            Ok(entry) => {
+                self.last_operation_id += 1;
+                self.operations
+                    .insert(self.last_operation_id, Operation { request_key, entry, change });
+                self.locked_names.insert(name);
+                self.outcomes.insert(request_key, None);
+            }
+            Err(error) => self.set_outcome(request_key, Err(error), now),
+        }
+        Ok(())
+    }
+
+    pub(super) fn finish_change(
+        &mut self,
+        operation_id: u64,
+        result: RecordResult,
+        now: Timestamp,
+    ) {
+        let Some(Operation { request_key, mut entry, change }) =
+            self.operations.remove(&operation_id)
+        else {
+            return;
+        };
+        self.locked_names.remove(&entry.name);
+        let key = (entry.name.clone(), entry.id);
+        match (change, &result) {
+            (DirectoryChange::Create { .. } | DirectoryChange::Restore { .. }, Ok(_)) => {
+                entry.restorable_until = None;
+                self.deleted_tenants.remove(&key);
+                self.live_tenants.insert(entry.name.clone(), entry.clone());
+                self.name_changes.add_change(&entry.name, Some(entry.id));
+            }
+            (DirectoryChange::Delete { .. }, Ok(restorable_until)) => {
+                self.live_tenants.remove(&entry.name);
+                let version = self.name_changes.add_change(&entry.name, None);
+                self.deadlines.insert((now + REMOVAL_RETENTION, Deadline::NameChange(version)));
+                entry.restorable_until = *restorable_until;
+                match get_expiry_deadline(&entry) {
+                    Some(deadline) => {
+                        self.deadlines.insert(deadline);
+                        let tenant = DeletedTenant {
+                            entry: entry.clone(),
+                            deletion_operation_id: operation_id,
+                        };
+                        self.deleted_tenants.insert(key, tenant);
+                    }
+                    None => self.release_tenant(entry.id),
+                }
+            }
+            (DirectoryChange::Restore { .. }, Err(error))
+                if error.code != ErrorCode::TenantNotFound =>
+            {
+                self.deadlines.extend(get_expiry_deadline(&entry));
+            }
+            (DirectoryChange::Create { .. } | DirectoryChange::Restore { .. }, Err(_)) => {
+                self.deleted_tenants.remove(&key);
+                self.release_tenant(entry.id);
+            }
+            (DirectoryChange::Delete { .. }, Err(_)) => {}
+        }
+        self.set_outcome(request_key, result.map(|_| entry), now);
+    }
+
+    fn allocate_tenant(
+        &mut self,
+        name: &str,
+        engine: Engine,
+        membership: &Membership,
+        now: Timestamp,
+    ) -> Result<DirectoryEntry> {
+        self.check_name_is_free(name)?;
+        let partition_id = choose_partition(membership.get_map(), &self.tenant_counts)
+            .expect("the caller checked that partitions exist");
+        self.last_tenant_number = self
+            .last_tenant_number
+            .checked_add(1)
+            .ok_or_else(|| error!(TooLarge, "the cluster has used all {} tenant IDs", u32::MAX))?;
+        *self.tenant_counts.entry(partition_id).or_default() += 1;
+        let id = TenantId::new(partition_id, self.last_tenant_number);
+        Ok(DirectoryEntry {
+            id,
+            name: name.to_owned(),
+            engine,
+            created_at: now,
+            restorable_until: None,
+        })
+    }
+
+    /// Suspends the tenant's expiry: from here on, its partition decides whether it is too late.
+    fn begin_restore(&mut self, name: &str, tenant_id: Option<TenantId>) -> Result<DirectoryEntry> {
+        let first_key = (name.to_owned(), tenant_id.unwrap_or(TenantId(0)));
+        let last_key = (name.to_owned(), tenant_id.unwrap_or(TenantId(u64::MAX)));
+        let tenants = self.deleted_tenants.range(first_key..=last_key).map(|(_, tenant)| tenant);
+        let entry = tenants
+            .max_by_key(|tenant| tenant.deletion_operation_id)
+            .map(|tenant| tenant.entry.clone())
+            .ok_or_else(|| error!(TenantNotFound, "no deleted tenant {name:?} can be restored"))?;
+        self.check_name_is_free(name)?;
+        self.deadlines.remove(&get_expiry_deadline(&entry).expect("a deleted tenant expires"));
+        Ok(entry)
+    }
+
+    fn check_name_is_free(&self, name: &str) -> Result<()> {
+        ensure!(
+            !self.live_tenants.contains_key(name),
+            AlreadyExists,
+            "tenant {name:?} already exists"
+        );
+        Ok(())
+    }
+
+    fn release_tenant(&mut self, tenant_id: TenantId) {
+        self.tenant_counts[&tenant_id.get_partition_id()] -= 1;
+    }
+
+    fn set_outcome(
+        &mut self,
+        request_key: DirectoryRequestKey,
+        outcome: Result<DirectoryEntry>,
+        now: Timestamp,
+    ) {
+        self.outcomes.insert(request_key, Some(outcome));
+        self.deadlines.insert((now + OUTCOME_RETENTION, Deadline::Outcome(request_key)));
+    }
+}
+
+fn get_expiry_deadline(entry: &DirectoryEntry) -> Option<(Timestamp, Deadline)> {
+    Some((entry.restorable_until?, Deadline::DeletedTenant(entry.name.clone(), entry.id)))
+}

@@ -1,0 +1,170 @@
+//! The nodes and log partitions of the cluster.
+//!
+//! Invariant: an address keeps its `NodeId` and role, and the map's version increases exactly when
+//! the map changes.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use pagefork_protocol::cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState};
+use pagefork_types::{NodeId, Result, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use super::placement::{get_max_replicas_per_domain, place_partition};
+
+const MAX_REPLICA_COUNT: u32 = 7;
+const MAX_PARTITION_COUNT: u32 = 4096;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct ClusterSettings {
+    /// The members of the controller's own group. A controller that joins later is appended.
+    pub controller_addresses: Vec<String>,
+    pub log_replica_count: u32,
+    pub storage_replica_count: u32,
+    /// `None` means one per log node.
+    pub partition_count: Option<u32>,
+}
+
+impl ClusterSettings {
+    pub fn validate(&self) -> Result<()> {
+        for (name, count, max_count) in [
+            ("log_replica_count", self.log_replica_count, MAX_REPLICA_COUNT),
+            ("storage_replica_count", self.storage_replica_count, MAX_REPLICA_COUNT),
+            ("partition_count", self.partition_count.unwrap_or(1), MAX_PARTITION_COUNT),
+        ] {
+            ensure!(
+                (1..=max_count).contains(&count),
+                InvalidArgument,
+                "{name}={count} must be from 1 to {max_count}"
+            );
+        }
+        Ok(())
+    }
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Membership {
+    settings: Option<Arc<ClusterSettings>>,
+    map: Arc<ClusterMap>,
+    node_ids: OrdMap<String, NodeId>,
+    last_node_id: NodeId,
+}
+
+impl Membership {
+    pub fn get_settings(&self) -> Option<&ClusterSettings> {
+        self.settings.as_deref()
+    }
+
+    pub fn get_map(&self) -> &Arc<ClusterMap> {
+        &self.map
+    }
+
+    pub fn find_node(&self, address: &str) -> Option<&NodeInfo> {
+        self.map.get_node(*self.node_ids.get(address)?)
+    }
+
+    /// Returns the node's ID if registering `descriptor` would change nothing.
+    pub fn find_registered_node(&self, descriptor: &NodeDescriptor) -> Option<NodeId> {
+        let node = self.find_node(&descriptor.address)?;
+        (node.descriptor == *descriptor && node.state == NodeState::Healthy).then_some(node.id)
+    }
+
+    /// Fails with a message that names what is missing.
+    pub fn check_partitions_exist(&self) -> Result<()> {
+        if !self.map.partitions.is_empty() {
+            return Ok(());
+        }
+        let settings = self.require_settings()?;
+        Err(error!(
+            Unavailable,
+            "the cluster has no log partition yet: it needs {} healthy log nodes, with at most {} \
+             counted per failure domain, and {} have joined",
+            settings.log_replica_count,
+            get_max_replicas_per_domain(settings.log_replica_count),
+            self.map.list_nodes(NodeRole::Log).count()
+        ))
+    }
+
+    pub(super) fn check_tenants_can_be_placed(&self) -> Result<()> {
+        self.check_partitions_exist()?;
+        let replica_count = self.map.storage_replica_count as usize;
+        let node_count = self.map.list_nodes(NodeRole::Storage).take(replica_count).count();
+        ensure!(
+            node_count == replica_count,
+            Unavailable,
+            "the cluster needs {replica_count} storage nodes, and {node_count} have joined"
+        );
+        Ok(())
+    }
+
+    pub(super) fn initialize_cluster(&mut self, settings: ClusterSettings) {
+        if self.settings.is_none() {
+            self.modify_map().storage_replica_count = settings.storage_replica_count;
+            self.settings = Some(settings.into());
+        }
+    }
+
+    pub(super) fn register_node(&mut self, descriptor: NodeDescriptor) -> Result<()> {
+        let mut settings = self.require_settings()?.clone();
+        if self.find_registered_node(&descriptor).is_some() {
+            return Ok(());
+        }
+        let NodeDescriptor { role, ref address, .. } = descriptor;
+        if let Some(node) = self.find_node(address) {
+            ensure!(
+                node.descriptor.role == role,
+                InvalidArgument,
+                "address {address} belongs to node_id={} with role {:?}; a {role:?} node needs \
+                 another address",
+                node.id,
+                node.descriptor.role
+            );
+        }
+        if role == NodeRole::Controller && !settings.controller_addresses.contains(address) {
+            Arc::make_mut(&mut settings).controller_addresses.push(address.clone());
+            self.settings = Some(settings.clone());
+        }
+        let id = *self.node_ids.entry(address.clone()).or_insert_with(|| {
+            self.last_node_id.0 += 1;
+            self.last_node_id
+        });
+
+        let map = self.modify_map();
+        let node = NodeInfo { id, descriptor, state: NodeState::Healthy };
+        match map.nodes.binary_search_by_key(&id, |node| node.id) {
+            Ok(index) => map.nodes[index] = node,
+            Err(index) => map.nodes.insert(index, node),
+        }
+        if role == NodeRole::Log {
+            let log_node_count = map.list_nodes(NodeRole::Log).count();
+            let partition_count =
+                settings.partition_count.map_or(log_node_count, |count| count as usize);
+            while map.partitions.len() < partition_count
+                && let Some(partition) = place_partition(map, settings.log_replica_count)
+            {
+                map.partitions.push(partition);
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn mark_unreachable(&mut self, node_ids: &[NodeId]) {
+        for node_id in node_ids {
+            if let Ok(index) = self.map.nodes.binary_search_by_key(node_id, |node| node.id)
+                && self.map.nodes[index].state == NodeState::Healthy
+            {
+                self.modify_map().nodes[index].state = NodeState::Unreachable;
+            }
+        }
+    }
+
+    fn require_settings(&self) -> Result<&Arc<ClusterSettings>> {
+        self.settings.as_ref().ok_or_else(|| error!(Unavailable, "no node has joined the cluster"))
+    }
+
+    fn modify_map(&mut self) -> &mut ClusterMap {
+        let map = Arc::make_mut(&mut self.map);
+        map.version += 1;
+        map
+    }
+}

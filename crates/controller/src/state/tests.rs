@@ -1,0 +1,282 @@
+use std::time::Duration;
+
+use pagefork_protocol::{
+    cluster::{ClusterMap, NodeRole, NodeState},
+    directory::{DirectoryEntry, ListTenants},
+    tenant::{Engine, TenantSettings},
+};
+use pagefork_types::{ErrorCode, PartitionId, TenantId, codec, error};
+
+use super::{
+    directory::{OUTCOME_RETENTION, REMOVAL_RETENTION},
+    *,
+};
+use crate::ControllerConfig;
+
+const DAY: Duration = Duration::from_secs(24 * 60 * 60);
+const DELETE: DirectoryChange = DirectoryChange::Delete { purge: false };
+const RESTORE: DirectoryChange = DirectoryChange::Restore { tenant_id: None };
+
+fn get_create_change() -> DirectoryChange {
+    let layout = ControllerConfig::default().tenant_layout;
+    DirectoryChange::Create { engine: Engine::Sqlite, layout, settings: TenantSettings::default() }
+}
+
+#[derive(Default)]
+struct Fixture {
+    state: ControllerState,
+    time: Timestamp,
+    last_request_key: DirectoryRequestKey,
+}
+
+impl Fixture {
+    fn new(log_replica_count: u32, partition_count: Option<u32>) -> Self {
+        let mut fixture = Self::default();
+        let settings = ClusterSettings {
+            controller_addresses: vec!["controller:1".to_owned()],
+            log_replica_count,
+            storage_replica_count: 1,
+            partition_count,
+        };
+        fixture.apply_command(Command::InitializeCluster(settings)).unwrap();
+        fixture
+    }
+
+    /// Three partitions, each on a log node of its own.
+    fn create_serving() -> Self {
+        let mut fixture = Self::new(1, None);
+        fixture.add_log_nodes(&["a", "b", "c"]);
+        fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
+        fixture
+    }
+
+    /// Also passes the state through its stored encoding, as a snapshot does.
+    fn apply_command(&mut self, command: Command) -> Result<()> {
+        self.state = codec::decode(&codec::encode(&self.state)).unwrap();
+        self.state.apply_entry(self.time, vec![command]).remove(0)
+    }
+
+    fn advance_time(&mut self, duration: Duration) {
+        self.time = self.time + duration;
+        self.apply_command(Command::AdvanceTime).unwrap();
+    }
+
+    fn get_map(&self) -> &ClusterMap {
+        self.state.membership.get_map()
+    }
+
+    fn register_node(&mut self, role: NodeRole, address: &str, domain: &str) -> Result<()> {
+        let (address, failure_domain) = (address.to_owned(), domain.to_owned());
+        let descriptor = NodeDescriptor { role, address, failure_domain, public_url: None };
+        self.apply_command(Command::RegisterNode(descriptor))
+    }
+
+    fn add_log_nodes(&mut self, domains: &[&str]) {
+        for domain in domains {
+            let address = format!("log:{}", self.get_map().nodes.len());
+            self.register_node(NodeRole::Log, &address, domain).unwrap();
+        }
+    }
+
+    fn list_replica_domains(&self) -> Vec<String> {
+        let map = self.get_map();
+        let get_domain =
+            |&id: &NodeId| map.get_node(id).unwrap().descriptor.failure_domain.as_str();
+        map.partitions
+            .iter()
+            .map(|partition| partition.replicas.iter().map(get_domain).collect())
+            .collect()
+    }
+
+    fn begin_change(
+        &mut self,
+        request_key: u128,
+        name: &str,
+        change: DirectoryChange,
+    ) -> Result<()> {
+        self.apply_command(Command::BeginChange { request_key, name: name.to_owned(), change })
+    }
+
+    fn finish_changes(&mut self, result: RecordResult) {
+        for (operation_id, _) in self.state.directory.list_operations(0) {
+            let command = Command::FinishChange { operation_id, result: result.clone() };
+            self.apply_command(command.clone()).unwrap();
+            self.apply_command(command).unwrap();
+        }
+    }
+
+    /// The partition accepts the record, and retains a deleted tenant for a day.
+    fn run_change(
+        &mut self,
+        name: &str,
+        change: DirectoryChange,
+    ) -> Result<DirectoryEntry, ErrorCode> {
+        self.last_request_key += 1;
+        let request_key = u128::MAX - self.last_request_key;
+        let is_restorable = matches!(change, DirectoryChange::Delete { purge: false });
+        self.begin_change(request_key, name, change).map_err(|error| error.code)?;
+        self.finish_changes(Ok(is_restorable.then_some(self.time + DAY)));
+        self.state.directory.get_outcome(request_key).unwrap().map_err(|error| error.code)
+    }
+
+    fn create_tenant(&mut self, name: &str) -> TenantId {
+        self.run_change(name, get_create_change()).unwrap().id
+    }
+
+    /// Reads one entry per page.
+    fn list_tenant_ids(&self, deleted: bool) -> Vec<TenantId> {
+        let read_page = |after| {
+            self.state
+                .directory
+                .list_tenants(ListTenants { deleted, after, limit: 1 })
+                .unwrap()
+                .pop()
+        };
+        std::iter::successors(read_page(None), |entry| {
+            read_page(Some((entry.name.clone(), entry.id)))
+        })
+        .map(|entry| entry.id)
+        .collect()
+    }
+}
+
+#[test]
+fn create_partitions_once_enough_failure_domains_have_joined() {
+    let mut fixture = Fixture::new(3, None);
+    fixture.add_log_nodes(&["a", "a", "b"]);
+    assert_eq!(fixture.get_map().partitions, []);
+    assert_eq!(fixture.run_change("acme", get_create_change()), Err(ErrorCode::Unavailable));
+
+    fixture.add_log_nodes(&["c"]);
+    assert_eq!(fixture.list_replica_domains(), ["abc", "abc", "bac", "cab"]);
+    let mut leaders: Vec<_> =
+        fixture.get_map().partitions.iter().map(|partition| partition.replicas[0].0).collect();
+    leaders.sort();
+    assert_eq!(leaders, [1, 2, 3, 4]);
+}
+
+#[test]
+fn place_at_most_two_of_five_replicas_in_one_failure_domain() {
+    let mut fixture = Fixture::new(5, Some(1));
+    fixture.add_log_nodes(&["a", "a", "a", "b", "b"]);
+    assert_eq!(fixture.get_map().partitions, []);
+    fixture.add_log_nodes(&["c", "c"]);
+    assert_eq!(fixture.list_replica_domains(), ["abcab"]);
+}
+
+#[test]
+fn keep_node_id_and_role_of_an_address() {
+    let mut fixture = Fixture::create_serving();
+    let map = fixture.get_map().clone();
+    fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
+    let error = fixture.register_node(NodeRole::Log, "storage:1", "a").unwrap_err();
+    assert_eq!((error.code, fixture.get_map()), (ErrorCode::InvalidArgument, &map));
+
+    for _ in 0..2 {
+        fixture.apply_command(Command::MarkUnreachable(vec![NodeId(4)])).unwrap();
+    }
+    assert_eq!(fixture.get_map().nodes[3].state, NodeState::Unreachable);
+    fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
+    assert_eq!(*fixture.get_map(), ClusterMap { version: map.version + 2, ..map });
+}
+
+#[test]
+fn place_tenants_on_the_least_loaded_available_partition() {
+    let mut fixture = Fixture::create_serving();
+    let create_tenant =
+        |fixture: &mut Fixture, name| fixture.create_tenant(name).get_partition_id();
+    assert_eq!(["a", "b", "c"].map(|name| create_tenant(&mut fixture, name).0), [1, 2, 3]);
+    fixture.run_change("c", DirectoryChange::Delete { purge: true }).unwrap();
+    assert_eq!(create_tenant(&mut fixture, "d"), PartitionId(3));
+    fixture.apply_command(Command::MarkUnreachable(vec![NodeId(1)])).unwrap();
+    assert_eq!(create_tenant(&mut fixture, "e"), PartitionId(2));
+}
+
+#[test]
+fn hide_and_lock_a_name_until_its_partition_answers() {
+    let mut fixture = Fixture::create_serving();
+    for _ in 0..2 {
+        fixture.begin_change(1, "acme", get_create_change()).unwrap();
+    }
+    assert_eq!(fixture.state.directory.list_operations(0).len(), 1);
+    assert_eq!(fixture.list_tenant_ids(false), []);
+    assert_eq!(fixture.begin_change(2, "acme", DELETE).unwrap_err().code, ErrorCode::Unavailable);
+
+    let refusal = error!(InvalidArgument, "retention_seconds is too large");
+    fixture.finish_changes(Err(refusal.clone()));
+    assert_eq!(fixture.state.directory.get_outcome(1), Some(Err(refusal)));
+    assert_eq!(fixture.create_tenant("acme"), TenantId::new(PartitionId(1), 2));
+}
+
+#[test]
+fn ignore_delayed_duplicates_of_applied_and_refused_requests() {
+    let mut fixture = Fixture::create_serving();
+    fixture.create_tenant("acme");
+    fixture.begin_change(1, "acme", get_create_change()).unwrap();
+    fixture.begin_change(2, "acme", DELETE).unwrap();
+    fixture.finish_changes(Ok(None));
+
+    fixture.begin_change(1, "acme", get_create_change()).unwrap();
+    let outcome = fixture.state.directory.get_outcome(1).unwrap();
+    assert_eq!(outcome.unwrap_err().code, ErrorCode::AlreadyExists);
+    let successor_id = fixture.create_tenant("acme");
+    fixture.begin_change(2, "acme", DELETE).unwrap();
+    fixture.finish_changes(Ok(None));
+    assert_eq!(fixture.list_tenant_ids(false), [successor_id]);
+
+    fixture.advance_time(OUTCOME_RETENTION);
+    assert_eq!(fixture.state.directory.get_outcome(2), None);
+}
+
+#[test]
+fn restore_the_last_deleted_tenant_or_a_given_one() {
+    let mut fixture = Fixture::create_serving();
+    let tenant_ids = [(); 2].map(|()| {
+        let tenant_id = fixture.create_tenant("acme");
+        fixture.run_change("acme", DELETE).unwrap();
+        tenant_id
+    });
+    assert_eq!(fixture.list_tenant_ids(true), tenant_ids);
+    assert_eq!(fixture.run_change("acme", RESTORE).unwrap().id, tenant_ids[1]);
+    assert_eq!(fixture.run_change("acme", RESTORE), Err(ErrorCode::AlreadyExists));
+
+    fixture.run_change("acme", DELETE).unwrap();
+    let restore_first = DirectoryChange::Restore { tenant_id: Some(tenant_ids[0]) };
+    assert_eq!(fixture.run_change("other", restore_first.clone()), Err(ErrorCode::TenantNotFound));
+    assert_eq!(fixture.run_change("acme", restore_first).unwrap().restorable_until, None);
+    fixture.advance_time(DAY);
+    assert_eq!(fixture.list_tenant_ids(false), [tenant_ids[0]]);
+    assert_eq!(fixture.list_tenant_ids(true), []);
+}
+
+#[test]
+fn let_the_partition_decide_a_restore_that_races_expiry() {
+    for (result, live_count) in [(Ok(None), 1), (Err(error!(TenantNotFound, "purged")), 0)] {
+        let mut fixture = Fixture::create_serving();
+        fixture.create_tenant("acme");
+        fixture.run_change("acme", DELETE).unwrap();
+        fixture.begin_change(1, "acme", RESTORE).unwrap();
+        fixture.advance_time(DAY);
+        fixture.finish_changes(result);
+        assert_eq!(fixture.list_tenant_ids(false).len(), live_count);
+        assert_eq!(fixture.list_tenant_ids(true), []);
+    }
+}
+
+#[test]
+fn list_only_the_last_change_of_each_name() {
+    let mut fixture = Fixture::create_serving();
+    let list_changes =
+        |fixture: &Fixture, version| fixture.state.directory.name_changes.list_changes(version);
+    fixture.create_tenant("a");
+    let live_change = ("b".to_owned(), Some(fixture.create_tenant("b")));
+    let known_version = list_changes(&fixture, 0).unwrap().version;
+    assert!(list_changes(&fixture, known_version).is_none());
+
+    fixture.run_change("a", DELETE).unwrap();
+    let removal = ("a".to_owned(), None);
+    assert_eq!(list_changes(&fixture, 0).unwrap().changes, [live_change.clone(), removal.clone()]);
+    assert_eq!(list_changes(&fixture, known_version).unwrap().changes, [removal]);
+    fixture.advance_time(REMOVAL_RETENTION);
+    assert_eq!(list_changes(&fixture, 0).unwrap().changes, [live_change]);
+}

@@ -1,0 +1,95 @@
+//! Connects the deterministic state to replication, and notifies the tasks that wait for changes.
+
+use std::sync::Arc;
+
+use pagefork_protocol::cluster::ClusterMap;
+use pagefork_replication::StateMachine;
+use pagefork_types::{Result, Timestamp};
+use parking_lot::{RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+
+use crate::state::{Command, ControllerState};
+
+/// No command is much larger than a tenant name or a node descriptor.
+const APPROXIMATE_COMMAND_BYTES: usize = 256;
+
+pub(crate) struct ControllerStateMachine {
+    state: RwLock<ControllerState>,
+    map_sender: watch::Sender<Arc<ClusterMap>>,
+    members_sender: watch::Sender<Vec<String>>,
+    entry_sender: watch::Sender<()>,
+}
+
+impl ControllerStateMachine {
+    /// `initial_members` replicate the controller until the state names its members.
+    pub fn new(initial_members: Vec<String>) -> Self {
+        Self {
+            state: RwLock::default(),
+            map_sender: watch::Sender::default(),
+            members_sender: watch::Sender::new(initial_members),
+            entry_sender: watch::Sender::default(),
+        }
+    }
+
+    pub fn read_state(&self) -> RwLockReadGuard<'_, ControllerState> {
+        self.state.read()
+    }
+
+    pub fn subscribe_to_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.map_sender.subscribe()
+    }
+
+    pub fn subscribe_to_members(&self) -> watch::Receiver<Vec<String>> {
+        self.members_sender.subscribe()
+    }
+
+    /// Evaluates `read` now and after each applied entry, until it returns a value.
+    pub async fn wait_for_state<T>(&self, read: impl Fn(&ControllerState) -> Option<T>) -> T {
+        let mut entries = self.entry_sender.subscribe();
+        loop {
+            if let Some(value) = read(&self.read_state()) {
+                return value;
+            }
+            entries.changed().await.expect("self holds the sender");
+        }
+    }
+
+    fn publish_changes(&self) {
+        let membership = self.read_state().membership.clone();
+        if membership.get_map().version != self.map_sender.borrow().version {
+            self.map_sender.send_replace(membership.get_map().clone());
+        }
+        if let Some(settings) = membership.get_settings()
+            && settings.controller_addresses != *self.members_sender.borrow()
+        {
+            self.members_sender.send_replace(settings.controller_addresses.clone());
+        }
+        self.entry_sender.send_replace(());
+    }
+}
+
+impl StateMachine for ControllerStateMachine {
+    type Command = Command;
+    type Output = Result<()>;
+    type Snapshot = ControllerState;
+    const FORMAT_VERSION: u32 = 1;
+
+    fn get_command_size(_command: &Command) -> usize {
+        APPROXIMATE_COMMAND_BYTES
+    }
+
+    fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Result<()>> {
+        let outputs = self.state.write().apply_entry(time, commands);
+        self.publish_changes();
+        outputs
+    }
+
+    fn capture_snapshot(&self) -> ControllerState {
+        self.read_state().clone()
+    }
+
+    fn restore_snapshot(&self, snapshot: ControllerState) {
+        *self.state.write() = snapshot;
+        self.publish_changes();
+    }
+}
