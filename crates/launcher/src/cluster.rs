@@ -197,13 +197,16 @@ impl LocalCluster {
 
     /// Fails if the node is down. The counters restart with the process.
     pub fn read_resource_usage(&self, node_id: u32) -> Result<ResourceUsage> {
-        self.access_process(node_id, ChildProcess::read_resource_usage)?
+        ResourceUsage::read_process(self.access_process(node_id, ChildProcess::get_pid)?)
     }
 
     /// Kills every node, which loses nothing because nodes are crash-only, and keeps the data.
+    /// Removes `cluster.json`, whose process IDs are then stale.
     pub async fn stop(self) {
         let node_ids: Vec<_> = self.get_description().nodes.iter().map(|node| node.id).collect();
         self.kill_nodes(&node_ids).await;
+        // The next start removes it too, and reports a failure.
+        let _ = remove_description(&self.config.data_directory);
     }
 
     fn access_process<T>(&self, node_id: u32, access: impl Fn(&ChildProcess) -> T) -> Result<T> {

@@ -24,4 +24,5 @@ pub use credentials::{Credentials, read_join_secret};
 pub use description::{ClusterDescription, NodeDescription};
 pub use files::DirectoryLock;
 pub use pagefork_protocol::cluster::NodeRole;
+pub use ports::PortReservations;
 pub use process::ResourceUsage;

@@ -18,7 +18,7 @@ const PORT_RANGE: Range<u16> = 10_000..32_768;
 const MAX_SEARCH_ATTEMPTS: usize = 1000;
 
 #[derive(Default)]
-pub(crate) struct PortReservations {
+pub struct PortReservations {
     sockets: Vec<TcpSocket>,
 }
 

@@ -29,6 +29,21 @@ pub struct ResourceUsage {
     pub disk_written_bytes: u64,
 }
 
+impl ResourceUsage {
+    pub fn read_process(pid: u32) -> Result<Self> {
+        let process = procfs::process::Process::new(pid.try_into()?)?;
+        let (statistics, io_counters) = (process.stat()?, process.io()?);
+        let cpu_ticks = statistics.utime + statistics.stime;
+        Ok(Self {
+            cpu_time: Duration::from_micros(cpu_ticks * 1_000_000 / procfs::ticks_per_second()),
+            resident_bytes: statistics.rss_bytes().get(),
+            peak_resident_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
+            disk_read_bytes: io_counters.read_bytes,
+            disk_written_bytes: io_counters.write_bytes,
+        })
+    }
+}
+
 /// Dropping it kills the process and waits for its end.
 pub(crate) struct ChildProcess {
     pid: Pid,
@@ -88,19 +103,6 @@ impl ChildProcess {
     pub fn wait_for_exit(&self) -> impl Future<Output = Option<ExitStatus>> + Send + use<> {
         let mut exit_status = self.exit_status.clone();
         async move { *exit_status.wait_for(Option::is_some).await.ok()? }
-    }
-
-    pub fn read_resource_usage(&self) -> Result<ResourceUsage> {
-        let process = procfs::process::Process::new(self.pid.as_raw_pid())?;
-        let (statistics, io_counters) = (process.stat()?, process.io()?);
-        let cpu_ticks = statistics.utime + statistics.stime;
-        Ok(ResourceUsage {
-            cpu_time: Duration::from_micros(cpu_ticks * 1_000_000 / procfs::ticks_per_second()),
-            resident_bytes: statistics.rss_bytes().get(),
-            peak_resident_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
-            disk_read_bytes: io_counters.read_bytes,
-            disk_written_bytes: io_counters.write_bytes,
-        })
     }
 }
 

@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pagefork_node::get_role_name;
+use pagefork_node::{NODE_ROLES, get_role_name};
 use pagefork_protocol::cluster::NodeRole;
 use serde::{Deserialize, Serialize};
 
@@ -21,8 +21,6 @@ use crate::{
 const FORMAT_VERSION: u32 = 1;
 const INTERNAL_HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const MAX_NODES_PER_ROLE: usize = 1000;
-const ROLES: [NodeRole; 4] =
-    [NodeRole::Controller, NodeRole::Log, NodeRole::Storage, NodeRole::Query];
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Topology {
@@ -62,7 +60,7 @@ impl Topology {
                 format!("the address of node {} is unavailable", node.get_name())
             })?;
         }
-        for role in ROLES {
+        for role in NODE_ROLES {
             topology.set_node_count(role, config.get_role_config(role).node_count, ports)?;
         }
         topology.nodes.sort_by_key(|node| (node.role, node.number));
@@ -158,7 +156,6 @@ impl Topology {
             ("--failure-domain", Some(name.clone())),
             ("--memory-budget", role_config.memory_budget_bytes.map(|bytes| bytes.to_string())),
             ("--http-listen", node.http_address.map(|address| address.to_string())),
-            ("--public-url", node.get_public_url()),
             ("--log-replicas", is_controller.then(|| self.log_replica_count.to_string())),
             ("--storage-replicas", is_controller.then(|| self.storage_replica_count.to_string())),
         ];

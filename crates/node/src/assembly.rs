@@ -1,0 +1,85 @@
+//! Starts a node: checks its data directory, joins the cluster, starts its role and serves requests.
+
+use std::{
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
+
+use pagefork_controller::{ControllerConfig, start_controller};
+use pagefork_membership::{Cluster, NodeContext, join_cluster};
+use pagefork_platform::{Environment, Listener};
+use pagefork_protocol::cluster::NodeDescriptor;
+use pagefork_rpc::Router;
+use pagefork_types::{Result, error};
+
+use crate::{identity::IdentityFile, readiness::GetCachedMap};
+
+#[derive(Clone, Debug)]
+pub struct NodeConfig {
+    pub descriptor: NodeDescriptor,
+    /// Addresses of controllers.
+    pub join_addresses: Vec<String>,
+    /// The same on all nodes of a cluster. A data directory of another cluster is refused.
+    pub cluster_id: u64,
+    pub data_directory: PathBuf,
+    pub memory_budget_bytes: u64,
+}
+
+/// Starts a log, storage or query node, and returns the result of `start_role` once the node serves
+/// on `listener`. On an empty data directory it first waits for the controller, without a time limit.
+pub async fn start_node<T>(
+    environment: Environment,
+    listener: Box<dyn Listener>,
+    config: NodeConfig,
+    start_role: impl AsyncFnOnce(NodeContext, &mut Router) -> Result<T>,
+) -> Result<T> {
+    let identity_file = IdentityFile::open(&environment, &config).await?;
+    let NodeConfig { descriptor, join_addresses, data_directory, memory_budget_bytes, .. } = config;
+    let address = descriptor.address.clone();
+    let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
+    // Only now, so that a mistyped option of a node that never joined can be corrected.
+    identity_file.write_if_missing(&environment).await?;
+
+    let mut router = Router::default();
+    add_map_route(&mut router, Arc::new(cluster.clone().into()));
+    let context =
+        NodeContext { environment, cluster, address, data_directory, memory_budget_bytes };
+    let role = start_role(context, &mut router).await?;
+    tokio::spawn(router.serve(listener));
+    Ok(role)
+}
+
+/// Starts a controller, and returns once it has joined the cluster. It serves on `listener` before
+/// that, because joining needs a leader. `config` supplies the addresses and data directory of
+/// `controller_config`.
+pub async fn start_controller_node(
+    environment: Environment,
+    listener: Box<dyn Listener>,
+    config: NodeConfig,
+    controller_config: ControllerConfig,
+) -> Result<Cluster> {
+    IdentityFile::open(&environment, &config).await?.write_if_missing(&environment).await?;
+    let NodeConfig { descriptor, join_addresses, data_directory, .. } = config;
+    let controller_config = ControllerConfig {
+        address: descriptor.address.clone(),
+        join_addresses: join_addresses.clone(),
+        data_directory: data_directory.clone(),
+        ..controller_config
+    };
+    let mut router = Router::default();
+    let joined_cluster = Arc::new(OnceLock::new());
+    add_map_route(&mut router, joined_cluster.clone());
+    start_controller(environment.clone(), controller_config, &mut router).await?;
+    tokio::spawn(router.serve(listener));
+    let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
+    Ok(joined_cluster.get_or_init(|| cluster).clone())
+}
+
+fn add_map_route(router: &mut Router, cluster: Arc<OnceLock<Cluster>>) {
+    router.add_route(cluster, async |cluster: Arc<OnceLock<Cluster>>, request: GetCachedMap| {
+        let cluster = cluster.get().ok_or_else(|| {
+            error!(Unavailable, "a controller is waiting for its peers to elect a leader")
+        })?;
+        Ok(Some(cluster.get_map()).filter(|map| Some(map.version) != request.known_version))
+    });
+}
