@@ -1,130 +1,36 @@
 //! Unmodified SQLite on the page store.
+//!
+//! Invariants:
+//! - A transaction reads one linearizable snapshot and publishes at most one commit.
+//! - A [`Session`] borrows a SQLite connection for one transaction. Idle connections are shared by
+//!   all branches of a tenant that have the same schema, and keep nothing of their last session.
+//! - SQLite runs on a coroutine inside the caller's task, and waits by suspending it. No thread
+//!   waits for the network or for a lock.
+//! - SQL reaches no named file, no other database and no process-wide setting.
 
+mod allocator;
+mod connection;
+mod context;
+mod coroutine;
+mod counters;
+mod database_file;
+mod dirty_pages;
+mod engine;
+mod error;
+mod pool;
+mod pragma;
+mod read_ahead;
+mod sandbox;
+mod scheduler;
+mod session;
+mod sql_text;
+mod statement;
+mod temporary_file;
 mod value;
+mod vfs;
 
-use std::{marker::PhantomData, path::PathBuf};
-
-use pagefork_client::{BranchAddress, Client};
-use pagefork_protocol::tenant::{Position, Principal};
-use pagefork_types::{Error, Lsn, Result, error};
-use serde::{Deserialize, Serialize};
+pub use engine::{EngineConfig, SqliteEngine};
+pub use error::{SqlError, SqlResult};
+pub use session::{Session, SessionState};
+pub use statement::{Row, RowVisitor};
 pub use value::{Arguments, Column, ExecutionSummary, StatementDescription, Value};
-
-pub type SqlResult<T> = Result<T, SqlError>;
-
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum SqlError {
-    /// `code` is the name of an extended result code such as `SQLITE_CONSTRAINT_UNIQUE`, or
-    /// `SQL_NO_STATEMENT`, `SQL_MANY_STATEMENTS` or `ARGS_INVALID`.
-    #[error("{message}")]
-    Sql { code: &'static str, message: String },
-    /// The page store failed. Only after `OutcomeUnknown` may the transaction have committed.
-    #[error(transparent)]
-    Store(#[from] Error),
-}
-
-#[derive(Clone, Debug)]
-pub struct EngineConfig {
-    /// Holds unlinked spill files. It is created if it is missing.
-    pub temporary_directory: PathBuf,
-    /// Bounds the memory of idle connections.
-    pub pool_bytes: u64,
-}
-
-impl EngineConfig {
-    pub fn new(temporary_directory: PathBuf, pool_bytes: u64) -> Self {
-        Self { temporary_directory, pool_bytes }
-    }
-}
-
-/// One per process. Requires a multi-threaded Tokio runtime.
-#[derive(Clone)]
-pub struct SqliteEngine {}
-
-impl SqliteEngine {
-    pub fn new(_client: Client, _config: EngineConfig) -> Result<Self> {
-        Ok(Self {})
-    }
-
-    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
-    pub fn open_session(&self, branch: BranchAddress, position: Position) -> Session {
-        self.restore_session(branch, position, SessionState::default())
-    }
-
-    /// Continues a session from [`Session::export_state`], on any node. Performs no I/O.
-    pub fn restore_session(
-        &self,
-        _branch: BranchAddress,
-        _position: Position,
-        _state: SessionState,
-    ) -> Session {
-        Session {}
-    }
-}
-
-/// What a session remembers between transactions.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SessionState {}
-
-/// A result row, borrowed from SQLite.
-pub struct Row<'a>(PhantomData<&'a mut ()>);
-
-impl Row<'_> {
-    pub fn iter_values(&mut self) -> impl ExactSizeIterator<Item = Value<'_>> {
-        std::iter::empty()
-    }
-}
-
-/// Receives the result of a statement.
-pub trait RowVisitor: Send {
-    /// Called once before any row, unless the statement fails first.
-    fn visit_columns(&mut self, columns: &[Column]);
-
-    /// The statement waits for the returned future, and fails with its error.
-    fn visit_row(&mut self, row: Row<'_>) -> impl Future<Output = SqlResult<()>> + Send;
-}
-
-/// The state of one SQL connection. Dropping it rolls back its transaction.
-///
-/// Statements run on the calling task. Dropping the future of one stops it and ends the session:
-/// every later call fails.
-pub struct Session {}
-
-impl Session {
-    /// Runs exactly one statement.
-    pub async fn execute(
-        &mut self,
-        _sql: &str,
-        _arguments: Arguments<'_>,
-        _visitor: &mut impl RowVisitor,
-    ) -> SqlResult<ExecutionSummary> {
-        Err(error!(Internal, "the SQLite engine is not implemented").into())
-    }
-
-    /// Runs statements separated by semicolons until one fails, and discards their rows.
-    pub async fn execute_sequence(&mut self, _sql: &str) -> SqlResult<()> {
-        Err(error!(Internal, "the SQLite engine is not implemented").into())
-    }
-
-    pub async fn describe(&mut self, _sql: &str) -> SqlResult<StatementDescription> {
-        Err(error!(Internal, "the SQLite engine is not implemented").into())
-    }
-
-    pub fn is_autocommit(&self) -> bool {
-        true
-    }
-
-    /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.
-    pub fn take_lsn(&mut self) -> Option<Lsn> {
-        None
-    }
-
-    /// Later transactions run as `principal`.
-    pub fn set_principal(&mut self, _principal: Principal) {}
-
-    /// Returns `None` if the session cannot leave this node: it is in a transaction or has
-    /// temporary objects.
-    pub fn export_state(&self) -> Option<SessionState> {
-        None
-    }
-}

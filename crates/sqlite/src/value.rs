@@ -8,7 +8,7 @@ pub enum Value<'a> {
     Integer(i64),
     /// May be infinite. SQLite stores NaN as NULL.
     Real(f64),
-    /// In a result row, bytes that are not UTF-8 are replaced with U+FFFD.
+    /// A result row returns text that is not UTF-8 as a `Blob`, so that no byte is lost.
     Text(Cow<'a, str>),
     Blob(Cow<'a, [u8]>),
 }

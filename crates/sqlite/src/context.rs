@@ -1,0 +1,57 @@
+//! The state that a connection shares with the callbacks that SQLite invokes for it.
+
+use std::{
+    cell::{Cell, RefCell},
+    path::Path,
+    ptr::NonNull,
+    sync::Arc,
+};
+
+use crate::{
+    SqlError, counters::CounterBaseline, database_file::DatabaseFile, engine::EngineState,
+    sandbox::AuthorizerState,
+};
+
+pub(crate) struct Context {
+    pub temporary_directory: Arc<Path>,
+    /// Borrowed only during one VFS callback, or between SQLite calls.
+    pub file: RefCell<DatabaseFile>,
+    pub authorizer: AuthorizerState,
+    pub allocated_bytes: Cell<usize>,
+    pub max_allocated_bytes: usize,
+    /// The first error of a callback since the statement began. SQLite sees only a result code, and
+    /// ignores some of those.
+    pub error: RefCell<Option<SqlError>>,
+    pub counter_baseline: Cell<CounterBaseline>,
+}
+
+impl Context {
+    pub fn record_error(&self, error: SqlError) {
+        self.error.borrow_mut().get_or_insert(error);
+    }
+}
+
+/// The address of a heap-allocated [`Context`], which its connection frees.
+#[derive(Clone, Copy)]
+pub(crate) struct ContextPointer(NonNull<Context>);
+
+// SAFETY: every field of a context is `Send`, and only the owner of its connection accesses it.
+unsafe impl Send for ContextPointer {}
+
+impl ContextPointer {
+    pub fn allocate(engine: &EngineState) -> Self {
+        Self(NonNull::from(Box::leak(Box::new(Context {
+            temporary_directory: engine.temporary_directory.clone(),
+            file: RefCell::default(),
+            authorizer: AuthorizerState::default(),
+            allocated_bytes: Cell::new(0),
+            max_allocated_bytes: engine.max_connection_bytes,
+            error: RefCell::new(None),
+            counter_baseline: Cell::default(),
+        }))))
+    }
+
+    pub fn as_ptr(self) -> *mut Context {
+        self.0.as_ptr()
+    }
+}

@@ -1,0 +1,247 @@
+//! Runs a SQLite call on its own stack, so that its callbacks can wait for a future.
+//!
+//! A suspended call may resume on another thread. That is sound under these invariants:
+//! - Only SQLite and this crate's callbacks run on the stack. The futures that they wait for are
+//!   polled on the task's own stack, and so is every row visitor.
+//! - SQLite has no thread-local state, and holds no mutex during a callback that suspends.
+//! - A callback holds no lock across a suspension, and reaches thread-local storage only through
+//!   functions that are never inlined, so that the compiler cannot reuse another thread's address.
+//! - The stack is never unwound: a cancelled call is resumed, and every wait then fails at once.
+
+use std::{
+    cell::Cell,
+    pin::{Pin, pin},
+    ptr,
+    task::Poll,
+};
+
+use corosensei::{
+    Coroutine, CoroutineResult, Yielder,
+    stack::{DefaultStack, Stack},
+};
+use pagefork_types::{Result, ensure};
+use parking_lot::Mutex;
+
+use crate::{
+    SqlError, SqlResult,
+    context::{Context, ContextPointer},
+    scheduler::TimeSlice,
+};
+
+/// Address space only: a typical statement touches less than 32 KiB of it.
+const STACK_BYTES: usize = 16 << 20;
+/// Past this depth SQLite's allocations fail. The remainder is for recursion that allocates nothing.
+const MAX_ALLOCATING_DEPTH_BYTES: usize = STACK_BYTES / 4;
+/// A stack takes two of the process's 65,530 memory mappings.
+const MAX_STACKS_IN_USE: usize = 16_384;
+const MAX_IDLE_STACKS: usize = 512;
+
+#[derive(Default)]
+pub(crate) struct StackPool(Mutex<StackPoolState>);
+
+#[derive(Default)]
+struct StackPoolState {
+    idle_stacks: Vec<DefaultStack>,
+    in_use_count: usize,
+}
+
+impl StackPool {
+    pub fn create_runner<'a>(&'a self, time_slice: &'a TimeSlice) -> Result<Runner<'a>> {
+        let mut state = self.0.lock();
+        ensure!(
+            state.in_use_count < MAX_STACKS_IN_USE,
+            Unavailable,
+            "this node already runs {MAX_STACKS_IN_USE} statements"
+        );
+        state.in_use_count += 1;
+        let mut runner = Runner { pool: self, stack: state.idle_stacks.pop(), time_slice };
+        drop(state);
+        if runner.stack.is_none() {
+            runner.stack = Some(allocate_stack()?);
+        }
+        Ok(runner)
+    }
+}
+
+fn allocate_stack() -> std::io::Result<DefaultStack> {
+    let stack = DefaultStack::new(STACK_BYTES)?;
+    // A transparent huge page would make every stack 2 MiB resident. A kernel without them refuses
+    // the advice.
+    #[cfg(target_os = "linux")]
+    // SAFETY: the range is the stack's own mapping, and the advice does not change its content.
+    let _ = unsafe {
+        let start = (stack.base().get() - STACK_BYTES) as *mut _;
+        rustix::mm::madvise(start, STACK_BYTES, rustix::mm::Advice::LinuxNoHugepage)
+    };
+    Ok(stack)
+}
+
+/// The stack and the time slice of one statement.
+pub(crate) struct Runner<'a> {
+    pool: &'a StackPool,
+    stack: Option<DefaultStack>,
+    pub time_slice: &'a TimeSlice,
+}
+
+impl Drop for Runner<'_> {
+    fn drop(&mut self) {
+        let mut state = self.pool.0.lock();
+        state.in_use_count -= 1;
+        if state.idle_stacks.len() < MAX_IDLE_STACKS {
+            state.idle_stacks.extend(self.stack.take());
+        }
+    }
+}
+
+/// A future on the stack of a suspended call.
+struct AwaitedFuture(*mut (dyn Future<Output = ()> + Send));
+
+// SAFETY: the future is `Send`, and its owner is suspended while the pointer is in use.
+unsafe impl Send for AwaitedFuture {}
+
+impl Future for AwaitedFuture {
+    type Output = ();
+
+    fn poll(self: Pin<&mut Self>, context: &mut std::task::Context<'_>) -> Poll<()> {
+        // SAFETY: the future is pinned on the coroutine's stack until the next resumption.
+        unsafe { Pin::new_unchecked(&mut *self.get_mut().0) }.poll(context)
+    }
+}
+
+/// What callbacks know about the call that invoked them.
+struct Frame {
+    context: *const Context,
+    time_slice: *const TimeSlice,
+    stack_base: usize,
+    yielder: Cell<*const Yielder<(), AwaitedFuture>>,
+    is_cancelled: Cell<bool>,
+}
+
+// SAFETY: only the task that owns the call accesses its frame.
+unsafe impl Send for Frame {}
+// SAFETY: as for `Send`.
+unsafe impl Sync for Frame {}
+
+thread_local! {
+    static ACTIVE_FRAME: Cell<*const Frame> = const { Cell::new(ptr::null()) };
+}
+
+#[inline(never)]
+fn replace_active_frame(frame: *const Frame) -> *const Frame {
+    ACTIVE_FRAME.replace(frame)
+}
+
+#[inline(never)]
+fn get_active_frame<'a>() -> Option<&'a Frame> {
+    // SAFETY: the pointer is set only while its call runs, and the callers run inside that call.
+    unsafe { ACTIVE_FRAME.get().as_ref() }
+}
+
+struct Call<'a, T> {
+    frame: &'a Frame,
+    coroutine: Coroutine<(), AwaitedFuture, T, &'a mut DefaultStack>,
+}
+
+// SAFETY: by the invariants of this module.
+unsafe impl<T: Send> Send for Call<'_, T> {}
+
+impl<T> Call<'_, T> {
+    fn resume(&mut self) -> CoroutineResult<AwaitedFuture, T> {
+        let previous_frame = replace_active_frame(self.frame);
+        let result = self.coroutine.resume(());
+        replace_active_frame(previous_frame);
+        result
+    }
+}
+
+impl<T> Drop for Call<'_, T> {
+    fn drop(&mut self) {
+        self.frame.is_cancelled.set(true);
+        while !self.coroutine.done() {
+            self.resume();
+        }
+    }
+}
+
+impl Runner<'_> {
+    /// Runs `function`, whose callbacks may use [`block_on`]. Dropping the future cancels it.
+    ///
+    /// # Safety
+    ///
+    /// `function` must keep the invariants of this module, and `context` must outlive the future.
+    pub async unsafe fn run_call<T: Send>(
+        &mut self,
+        context: ContextPointer,
+        function: impl FnOnce() -> T + Send,
+    ) -> T {
+        let stack = self.stack.as_mut().expect("a runner has a stack until it is dropped");
+        let frame = &Frame {
+            context: context.as_ptr(),
+            time_slice: self.time_slice,
+            stack_base: stack.base().get(),
+            yielder: Cell::new(ptr::null()),
+            is_cancelled: Cell::new(false),
+        };
+        let mut call = Call {
+            frame,
+            // SAFETY: `Call` runs the coroutine to its end before anything that it borrows is dropped.
+            coroutine: unsafe {
+                Coroutine::with_stack_unchecked(stack, move |yielder, ()| {
+                    frame.yielder.set(yielder);
+                    function()
+                })
+            },
+        };
+        loop {
+            let future = match call.resume() {
+                CoroutineResult::Return(output) => return output,
+                CoroutineResult::Yield(future) => future,
+            };
+            future.await;
+        }
+    }
+}
+
+/// Suspends the running call until `future` completes. Fails, without polling `future`, if no call
+/// is running or it was cancelled.
+pub(crate) fn block_on<T: Send>(future: impl Future<Output = T> + Send) -> SqlResult<T> {
+    let mut output = None;
+    if let Some(frame) = get_active_frame().filter(|frame| !frame.is_cancelled.get()) {
+        let future = pin!(async { output = Some(future.await) });
+        // SAFETY: the yielder lives as long as the coroutine. The future is not moved, and its
+        // erased lifetime lasts until `suspend` returns, after which the pointer is not used.
+        unsafe {
+            let future: *mut (dyn Future<Output = ()> + Send + '_) = future.get_unchecked_mut();
+            let future = std::mem::transmute::<
+                *mut (dyn Future<Output = ()> + Send + '_),
+                *mut (dyn Future<Output = ()> + Send),
+            >(future);
+            (*frame.yielder.get()).suspend(AwaitedFuture(future));
+        }
+    }
+    output.ok_or_else(SqlError::create_cancellation)
+}
+
+fn get_time_slice<'a>() -> SqlResult<&'a TimeSlice> {
+    let frame = get_active_frame().filter(|frame| !frame.is_cancelled.get());
+    // SAFETY: the runner borrows the time slice for longer than the call.
+    frame.map(|frame| unsafe { &*frame.time_slice }).ok_or_else(SqlError::create_cancellation)
+}
+
+/// Yields if the time slice has expired. Fails like [`block_on`].
+pub(crate) fn yield_if_due() -> SqlResult<()> {
+    if get_time_slice()?.check_expiry() { block_on(tokio::task::yield_now()) } else { Ok(()) }
+}
+
+/// Continues the running call outside the worker pool. Fails like [`block_on`].
+pub(crate) fn leave_worker() -> SqlResult<()> {
+    block_on(get_time_slice()?.leave_worker())
+}
+
+/// Returns the context of the running call, and whether its stack is too deep to allocate.
+pub(crate) fn get_active_context<'a>() -> Option<(&'a Context, bool)> {
+    let frame = get_active_frame()?;
+    let depth_bytes = frame.stack_base.saturating_sub(ptr::from_ref(&frame).addr());
+    // SAFETY: by the contract of `run_call`.
+    Some((unsafe { &*frame.context }, depth_bytes > MAX_ALLOCATING_DEPTH_BYTES))
+}

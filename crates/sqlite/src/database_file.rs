@@ -1,0 +1,281 @@
+//! The main database file: a byte array over the pages of a snapshot and the transaction's writes.
+//!
+//! Invariants:
+//! - Writes leave this process only in [`Transaction::commit`], all together.
+//! - The file size is rounded up to whole tenant pages between transactions. SQLite takes the exact
+//!   size from its header.
+//! - Two positions with the same nonzero `engine_tag` have the same schema and file format.
+
+use std::{ops::Range, path::Path, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
+use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, TimelineId, error};
+use rusqlite::ffi;
+
+use crate::{SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, read_ahead::ReadAhead};
+
+const HEADER_BYTES: usize = 100;
+/// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
+/// schema format, default cache size, auto-vacuum and text encoding; incremental vacuum.
+const SCHEMA_HEADER_FIELDS: [Range<usize>; 3] = [16..21, 40..60, 64..68];
+
+#[derive(Default)]
+pub(crate) struct DatabaseFile {
+    pub transaction: Option<Transaction>,
+    /// The position whose pages SQLite's pager may have cached, if it is known.
+    pub pager_position: Option<(TimelineId, Lsn)>,
+}
+
+impl DatabaseFile {
+    pub fn get_transaction(&mut self) -> SqlResult<&mut Transaction> {
+        self.transaction.as_mut().ok_or_else(|| {
+            error!(Internal, "SQLite accessed the database without a snapshot").into()
+        })
+    }
+
+    /// Returns whether the pager must discard its cache, which it is then assumed to do.
+    pub fn update_pager_position(&mut self) -> SqlResult<bool> {
+        let info = self.get_transaction()?.get_info();
+        let position = Some((info.timeline.id, info.lsn));
+        Ok(std::mem::replace(&mut self.pager_position, position) != position)
+    }
+}
+
+/// What a transaction needs to become a writer.
+pub(crate) struct WriteAccess {
+    pub client: Client,
+    pub branch: Arc<BranchAddress>,
+    pub lock: Option<BranchLock>,
+}
+
+pub(crate) struct Transaction {
+    snapshot: Snapshot,
+    /// `None` in a read-only transaction.
+    pub write_access: Option<WriteAccess>,
+    pub busy_timeout: Duration,
+    read_ahead: ReadAhead,
+    dirty_pages: DirtyPages,
+    size_bytes: u64,
+    /// Truncation has removed the snapshot's pages from this number on.
+    visible_page_count: PageNumber,
+    /// Whether SQLite has begun to write.
+    pub is_writer: bool,
+    /// Whether another writer's commit made this transaction fail.
+    pub has_conflict: bool,
+    pub is_committed: bool,
+    pub has_changed_schema: bool,
+}
+
+impl Transaction {
+    pub fn new(
+        snapshot: Snapshot,
+        write_access: Option<WriteAccess>,
+        temporary_directory: Arc<Path>,
+    ) -> Self {
+        let page_size = snapshot.get_info().layout.page_size as usize;
+        let mut transaction = Self {
+            snapshot,
+            write_access,
+            busy_timeout: Duration::ZERO,
+            read_ahead: ReadAhead::default(),
+            dirty_pages: DirtyPages::new(temporary_directory, page_size),
+            size_bytes: 0,
+            visible_page_count: 0,
+            is_writer: false,
+            has_conflict: false,
+            is_committed: false,
+            has_changed_schema: false,
+        };
+        transaction.discard_writes();
+        transaction
+    }
+
+    /// After a commit, describes the position of that commit.
+    pub fn get_info(&self) -> &SnapshotInfo {
+        self.snapshot.get_info()
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    fn get_page_size(&self) -> usize {
+        self.get_info().layout.page_size as usize
+    }
+
+    pub fn discard_writes(&mut self) {
+        self.dirty_pages.clear();
+        self.visible_page_count = self.get_info().attributes.page_count;
+        self.size_bytes = u64::from(self.visible_page_count) * self.get_page_size() as u64;
+    }
+
+    pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        for (page_number, page_range, buffer_range) in
+            split_by_page(offset, buffer.len(), self.get_page_size())
+        {
+            match self.read_page(page_number)? {
+                Some(page) => buffer[buffer_range].copy_from_slice(&page[page_range]),
+                None => buffer[buffer_range].fill(0),
+            }
+        }
+        Ok(())
+    }
+
+    pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> SqlResult<()> {
+        let (page_size, end) = (self.get_page_size(), offset + bytes.len() as u64);
+        if end.div_ceil(page_size as u64) >= u64::from(PageNumber::MAX) {
+            let message = format!("a database of {end} bytes exceeds the size limit");
+            return Err(SqlError::from_result_code(ffi::SQLITE_FULL, message));
+        }
+        for (page_number, page_range, source_range) in split_by_page(offset, bytes.len(), page_size)
+        {
+            let page = if page_range.len() == page_size {
+                Bytes::copy_from_slice(&bytes[source_range])
+            } else {
+                let mut page =
+                    self.read_page(page_number)?.map_or_else(|| vec![0; page_size], Vec::from);
+                page[page_range].copy_from_slice(&bytes[source_range]);
+                page.into()
+            };
+            self.dirty_pages.write_page(page_number, page)?;
+        }
+        self.size_bytes = self.size_bytes.max(end);
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, size_bytes: u64) -> SqlResult<()> {
+        if size_bytes < self.size_bytes {
+            let page_size = self.get_page_size() as u64;
+            let page_count = size_bytes.div_ceil(page_size);
+            let tail = vec![0; (page_count * page_size - size_bytes) as usize];
+            self.write_at(&tail, size_bytes)?;
+            self.dirty_pages.truncate(page_count as PageNumber);
+            self.visible_page_count = self.visible_page_count.min(page_count as PageNumber);
+            self.size_bytes = size_bytes;
+        }
+        Ok(())
+    }
+
+    /// Returns `None` for a page of zeros.
+    fn read_page(&mut self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
+        match self.dirty_pages.read_page(page_number)? {
+            None if page_number < self.visible_page_count => {
+                self.read_ahead.read_page(&self.snapshot, page_number).map(Some)
+            }
+            page => Ok(page),
+        }
+    }
+
+    /// Takes the branch lock unless the lookup already has. Fails if the snapshot is not the head.
+    pub fn begin_write(&mut self) -> SqlResult<()> {
+        let info = *self.get_info();
+        let Some(access) = self.write_access.as_mut().filter(|_| info.is_writable) else {
+            let message = "attempt to write a readonly database";
+            return Err(SqlError::from_result_code(ffi::SQLITE_READONLY, message));
+        };
+        if access.lock.is_none() {
+            let request = access.client.lock_branch(&access.branch, self.busy_timeout);
+            let (head, lock) = coroutine::block_on(request)?.map_err(convert_lock_error)?;
+            check_timeline(&info, head.get_info())?;
+            if head.get_info().lsn != info.lsn {
+                return Err(self.record_conflict());
+            }
+            access.lock = Some(lock);
+        }
+        self.is_writer = true;
+        Ok(())
+    }
+
+    /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged.
+    pub fn commit(&mut self, may_change_schema: bool) -> SqlResult<()> {
+        let base_attributes = self.get_info().attributes;
+        if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
+            return Ok(());
+        }
+        let changes_schema =
+            may_change_schema || base_attributes.engine_tag == 0 || self.has_new_header()?;
+        let attributes = TimelineAttributes {
+            page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
+            engine_tag: if changes_schema { generate_tag() } else { base_attributes.engine_tag },
+        };
+        let regrown_pages =
+            self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
+        let discards = Vec::from_iter((!regrown_pages.is_empty()).then_some(regrown_pages));
+        let Some(WriteAccess { branch, lock, .. }) = self.write_access.take() else {
+            return Err(error!(Internal, "SQLite committed a read-only transaction").into());
+        };
+
+        let mut builder = CommitBuilder::new(self.snapshot.clone(), branch.principal, discards);
+        self.dirty_pages.drain_into(&mut builder)?;
+        self.snapshot = match coroutine::block_on(builder.commit(attributes, lock))? {
+            Ok(snapshot) => snapshot,
+            Err(error) if error.code == ErrorCode::HeadMoved => return Err(self.record_conflict()),
+            Err(error) => return Err(error.into()),
+        };
+        self.read_ahead = ReadAhead::default();
+        self.discard_writes();
+        self.is_committed = true;
+        self.has_changed_schema = changes_schema;
+        Ok(())
+    }
+
+    fn has_new_header(&mut self) -> SqlResult<bool> {
+        let mut header = [0; HEADER_BYTES];
+        self.read_at(&mut header, 0)?;
+        let base_page = self.read_ahead.read_page(&self.snapshot, 0)?;
+        let is_changed = |field: Range<usize>| base_page.get(field.clone()) != header.get(field);
+        Ok(SCHEMA_HEADER_FIELDS.into_iter().any(is_changed))
+    }
+
+    fn record_conflict(&mut self) -> SqlError {
+        self.has_conflict = true;
+        let message = format!(
+            "database is locked: another transaction committed after this one read lsn={}",
+            self.get_info().lsn
+        );
+        SqlError::from_result_code(ffi::SQLITE_BUSY, message)
+    }
+}
+
+pub(crate) fn convert_lock_error(error: Error) -> SqlError {
+    match error.code {
+        ErrorCode::LockTimeout => {
+            SqlError::from_result_code(ffi::SQLITE_BUSY, format!("database is locked: {error}"))
+        }
+        _ => error.into(),
+    }
+}
+
+/// Fails unless the timeline of a transaction's `snapshot` is still that of the branch's `head`.
+pub(crate) fn check_timeline(snapshot: &SnapshotInfo, head: &SnapshotInfo) -> SqlResult<()> {
+    if snapshot.timeline.id == head.timeline.id {
+        return Ok(());
+    }
+    Err(error!(TimelineReplaced, "the branch was reset or replaced during the transaction").into())
+}
+
+// Never inlined: the generator is thread-local.
+#[inline(never)]
+fn generate_tag() -> u64 {
+    rand::random_range(1..=u64::MAX)
+}
+
+/// Returns, for each page that a byte range overlaps, the overlap within the page and within the
+/// range.
+fn split_by_page(
+    offset: u64,
+    length: usize,
+    page_size: usize,
+) -> impl Iterator<Item = (PageNumber, Range<usize>, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let position = offset + start as u64;
+        let page_offset = (position % page_size as u64) as usize;
+        let part = start..length.min(start + page_size - page_offset);
+        start = part.end;
+        let page_number = (position / page_size as u64) as PageNumber;
+        (!part.is_empty()).then(|| (page_number, page_offset..page_offset + part.len(), part))
+    })
+}

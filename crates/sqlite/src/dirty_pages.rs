@@ -1,0 +1,141 @@
+//! The pages that a transaction has written. Memory holds a bounded number of them. The others are
+//! in a sparse unlinked file, each at its offset in the database.
+
+use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+
+use bytes::Bytes;
+use pagefork_client::CommitBuilder;
+use pagefork_types::PageNumber;
+use roaring::RoaringBitmap;
+
+use crate::{SqlResult, coroutine, temporary_file::create_spill_file};
+
+const MAX_MEMORY_BYTES: usize = 2 << 20;
+/// The most consecutive pages in one system call.
+const MAX_PAGES_PER_TRANSFER: usize = 64;
+
+pub(crate) struct DirtyPages {
+    directory: Arc<Path>,
+    page_size: usize,
+    /// Takes precedence over `file`.
+    memory: BTreeMap<PageNumber, Bytes>,
+    file: Option<File>,
+    spilled_pages: RoaringBitmap,
+}
+
+impl DirtyPages {
+    pub fn new(directory: Arc<Path>, page_size: usize) -> Self {
+        Self {
+            directory,
+            page_size,
+            memory: BTreeMap::new(),
+            file: None,
+            spilled_pages: RoaringBitmap::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.memory.is_empty() && self.spilled_pages.is_empty()
+    }
+
+    pub fn read_page(&self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
+        if let Some(page) = self.memory.get(&page_number) {
+            return Ok(Some(page.clone()));
+        }
+        let Some(file) = self.file.as_ref().filter(|_| self.spilled_pages.contains(page_number))
+        else {
+            return Ok(None);
+        };
+        coroutine::leave_worker()?;
+        let mut page = vec![0; self.page_size];
+        file.read_exact_at(&mut page, self.get_offset(page_number))?;
+        Ok(Some(page.into()))
+    }
+
+    pub fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> SqlResult<()> {
+        self.memory.insert(page_number, page);
+        if self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
+            self.spill_pages()?;
+        }
+        Ok(())
+    }
+
+    pub fn clear(&mut self) {
+        self.truncate(0);
+        self.file = None;
+    }
+
+    /// Forgets the pages from `page_count` on.
+    pub fn truncate(&mut self, page_count: PageNumber) {
+        self.memory.split_off(&page_count);
+        self.spilled_pages.remove_range(page_count..);
+    }
+
+    /// Passes every page to `builder`, in ascending order.
+    pub fn drain_into(&mut self, builder: &mut CommitBuilder) -> SqlResult<()> {
+        if self.file.is_none() {
+            return write_pages(builder, std::mem::take(&mut self.memory));
+        }
+        self.spill_pages()?;
+        let file = self.file.as_ref().expect("pages were spilled");
+        let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
+        for run in split_into_runs(self.spilled_pages.iter()) {
+            let buffer = &mut buffer[..run.len() * self.page_size];
+            file.read_exact_at(buffer, self.get_offset(run.start))?;
+            // Separate allocations, because the page cache may keep any one of them.
+            let pages = buffer.chunks(self.page_size).map(Bytes::copy_from_slice);
+            write_pages(builder, run.zip(pages))?;
+            coroutine::yield_if_due()?;
+        }
+        Ok(())
+    }
+
+    fn spill_pages(&mut self) -> SqlResult<()> {
+        coroutine::leave_worker()?;
+        if self.file.is_none() {
+            self.file = Some(create_spill_file(&self.directory)?);
+        }
+        let file = self.file.as_ref().expect("the file was just created");
+        let mut buffer = Vec::new();
+        for run in split_into_runs(self.memory.keys().copied()) {
+            buffer.clear();
+            self.memory.range(run.clone()).for_each(|(_, page)| buffer.extend_from_slice(page));
+            file.write_all_at(&buffer, self.get_offset(run.start))?;
+            self.spilled_pages.insert_range(run);
+        }
+        self.memory.clear();
+        Ok(())
+    }
+
+    fn get_offset(&self, page_number: PageNumber) -> u64 {
+        u64::from(page_number) * self.page_size as u64
+    }
+}
+
+fn write_pages(
+    builder: &mut CommitBuilder,
+    pages: impl IntoIterator<Item = (PageNumber, Bytes), IntoIter: Send>,
+) -> SqlResult<()> {
+    let pages = pages.into_iter();
+    coroutine::block_on(async {
+        for (page_number, page) in pages {
+            builder.write_page(page_number, page).await?;
+        }
+        Ok(())
+    })?
+}
+
+/// Groups ascending page numbers into ranges of at most `MAX_PAGES_PER_TRANSFER`.
+fn split_into_runs(
+    page_numbers: impl Iterator<Item = PageNumber>,
+) -> impl Iterator<Item = std::ops::Range<PageNumber>> {
+    let mut page_numbers = page_numbers.peekable();
+    std::iter::from_fn(move || {
+        let start = page_numbers.next()?;
+        let mut run = start..start + 1;
+        while run.len() < MAX_PAGES_PER_TRANSFER && page_numbers.next_if_eq(&run.end).is_some() {
+            run.end += 1;
+        }
+        Some(run)
+    })
+}

@@ -1,0 +1,79 @@
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use pagefork_client::{BranchAddress, Client};
+use pagefork_protocol::tenant::Position;
+use pagefork_types::{Error, Result};
+
+use crate::{
+    Session, SessionState, coroutine::StackPool, pool::ConnectionPool, scheduler::Scheduler, vfs,
+};
+
+#[derive(Clone, Debug)]
+pub struct EngineConfig {
+    /// Holds unlinked spill files. It is created if it is missing.
+    pub temporary_directory: PathBuf,
+    /// Bounds the memory of idle connections.
+    pub pool_bytes: u64,
+    /// Bounds the heap memory that SQLite uses for one connection.
+    pub max_connection_bytes: usize,
+}
+
+impl EngineConfig {
+    pub fn new(temporary_directory: PathBuf, pool_bytes: u64) -> Self {
+        Self { temporary_directory, pool_bytes, max_connection_bytes: 512 << 20 }
+    }
+}
+
+/// One per process. Requires a multi-threaded Tokio runtime.
+#[derive(Clone)]
+pub struct SqliteEngine(pub(crate) Arc<EngineState>);
+
+pub(crate) struct EngineState {
+    pub client: Client,
+    pub temporary_directory: Arc<Path>,
+    pub max_connection_bytes: usize,
+    pub connections: ConnectionPool,
+    pub stacks: StackPool,
+    pub scheduler: Scheduler,
+}
+
+impl SqliteEngine {
+    /// Fails if the process has used SQLite before it created its first engine.
+    pub fn new(client: Client, config: EngineConfig) -> Result<Self> {
+        vfs::initialize_sqlite()?;
+        std::fs::create_dir_all(&config.temporary_directory).map_err(|cause| {
+            Error::from(cause).add_context(config.temporary_directory.display())
+        })?;
+        Ok(Self(Arc::new(EngineState {
+            client,
+            temporary_directory: config.temporary_directory.into(),
+            max_connection_bytes: config.max_connection_bytes,
+            connections: ConnectionPool::new(config.pool_bytes as usize),
+            stacks: StackPool::default(),
+            scheduler: Scheduler::new(std::thread::available_parallelism()?.get()),
+        })))
+    }
+
+    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
+    pub fn open_session(&self, branch: BranchAddress, position: Position) -> Session {
+        self.restore_session(branch, position, SessionState::default())
+    }
+
+    /// Continues a session from [`Session::export_state`], on any node. Performs no I/O.
+    pub fn restore_session(
+        &self,
+        branch: BranchAddress,
+        position: Position,
+        state: SessionState,
+    ) -> Session {
+        Session::new(self.clone(), branch, position, state)
+    }
+
+    /// Returns the memory that idle connections use.
+    pub fn get_pool_bytes(&self) -> u64 {
+        self.0.connections.get_size_bytes() as u64
+    }
+}

@@ -1,0 +1,96 @@
+//! How each pragma is treated. One that is not listed does nothing, like an unknown one in SQLite.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum PragmaPolicy {
+    /// Runs as in SQLite.
+    Native,
+    /// A session setting that takes effect without accessing the database.
+    Flag,
+    /// A session setting that may depend on the database, or write to it.
+    Setting,
+    /// The value is managed by the engine. Setting it succeeds and does nothing.
+    Fixed,
+    /// Answered by the session.
+    Emulated,
+    Denied,
+    Unknown,
+}
+
+/// `name` is in lower case.
+pub(crate) fn get_pragma_policy(name: &str) -> PragmaPolicy {
+    match name {
+        "application_id" | "collation_list" | "compile_options" | "database_list"
+        | "defer_foreign_keys" | "foreign_key_check" | "foreign_key_list" | "freelist_count"
+        | "function_list" | "incremental_vacuum" | "index_info" | "index_list" | "index_xinfo"
+        | "integrity_check" | "module_list" | "optimize" | "page_count" | "pragma_list"
+        | "quick_check" | "schema_version" | "shrink_memory" | "table_info" | "table_list"
+        | "table_xinfo" | "user_version" | "wal_checkpoint" => PragmaPolicy::Native,
+        "automatic_index"
+        | "case_sensitive_like"
+        | "cell_size_check"
+        | "count_changes"
+        | "foreign_keys"
+        | "full_column_names"
+        | "ignore_check_constraints"
+        | "legacy_alter_table"
+        | "query_only"
+        | "read_uncommitted"
+        | "recursive_triggers"
+        | "reverse_unordered_selects"
+        | "short_column_names"
+        | "trusted_schema"
+        | "writable_schema" => PragmaPolicy::Flag,
+        "analysis_limit" | "auto_vacuum" | "encoding" | "max_page_count" | "page_size"
+        | "secure_delete" => PragmaPolicy::Setting,
+        "cache_size"
+        | "cache_spill"
+        | "checkpoint_fullfsync"
+        | "default_cache_size"
+        | "fullfsync"
+        | "journal_size_limit"
+        | "locking_mode"
+        | "mmap_size"
+        | "synchronous"
+        | "temp_store"
+        | "threads"
+        | "wal_autocheckpoint" => PragmaPolicy::Fixed,
+        "busy_timeout" | "data_version" | "journal_mode" => PragmaPolicy::Emulated,
+        "data_store_directory" | "hard_heap_limit" | "soft_heap_limit" | "temp_store_directory" => {
+            PragmaPolicy::Denied
+        }
+        _ => PragmaPolicy::Unknown,
+    }
+}
+
+/// A pragma that SQLite parsed and did not run.
+pub(crate) struct InterceptedPragma {
+    pub name: String,
+    pub value: Option<String>,
+}
+
+impl InterceptedPragma {
+    /// Returns the statement that produces the pragma's result, if it has one.
+    pub fn get_result_sql(&self, busy_timeout_millis: u32, lsn: u64) -> Option<String> {
+        match self.name.as_str() {
+            "busy_timeout" => Some(format!("SELECT {busy_timeout_millis} AS timeout")),
+            "data_version" => Some(format!("SELECT {lsn} AS data_version")),
+            // As in WAL mode, readers keep their snapshot and never block the writer.
+            "journal_mode" => Some("SELECT 'wal' AS journal_mode".to_owned()),
+            "mmap_size" => Some("SELECT 0 AS mmap_size".to_owned()),
+            "analysis_limit" | "journal_size_limit" | "locking_mode" | "max_page_count"
+            | "secure_delete" | "threads" | "wal_autocheckpoint" => {
+                Some(format!("PRAGMA {}", self.name))
+            }
+            _ => None,
+        }
+    }
+}
+
+/// The value last assigned to each `Flag` and `Setting` pragma. Connections are pooled by these, so
+/// none is ever undone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct PragmaSettings(pub BTreeMap<String, String>);

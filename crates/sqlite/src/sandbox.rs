@@ -1,0 +1,194 @@
+//! Confines tenant SQL, and observes what a statement does while SQLite compiles it.
+
+use std::{
+    cell::Cell,
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr,
+};
+
+use rusqlite::ffi;
+
+use crate::{
+    SqlError,
+    context::{Context, ContextPointer},
+    coroutine,
+    pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
+};
+
+pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
+const MAX_VALUE_BYTES: c_int = 64 << 20;
+const MAX_PRAGMA_VALUE_BYTES: usize = 32;
+/// Virtual machine instructions between two checks of the time slice.
+const PROGRESS_INTERVAL: c_int = 512;
+
+/// One call of these can take far longer than reading its arguments, and cannot be interrupted.
+const EXPENSIVE_FUNCTIONS: [&[u8]; 14] = [
+    b"format",
+    b"glob",
+    b"instr",
+    b"json_patch",
+    b"jsonb_patch",
+    b"like",
+    b"ltrim",
+    b"printf",
+    b"randomblob",
+    b"replace",
+    b"rtrim",
+    b"trim",
+    b"unhex",
+    b"zeroblob",
+];
+
+/// Whose SQL is being compiled.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(crate) enum SqlSource {
+    /// A running statement: VACUUM, a virtual table, or a recompilation.
+    #[default]
+    Nested,
+    Tenant,
+    Engine,
+}
+
+#[derive(Default)]
+pub(crate) struct AuthorizerState {
+    pub source: Cell<SqlSource>,
+    pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
+    pub calls_expensive_function: Cell<bool>,
+    pub may_defer_foreign_keys: Cell<bool>,
+    /// Whether the connection may change, without changing the schema cookie, something that
+    /// connections cache along with the schema. Stays set until the schema is discarded.
+    pub may_change_schema: Cell<bool>,
+}
+
+/// # Safety
+///
+/// `context` must outlive `database`.
+pub(crate) unsafe fn install_sandbox(database: *mut ffi::sqlite3, context: ContextPointer) {
+    // SAFETY: by this function's contract.
+    unsafe {
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES);
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_BYTES as c_int);
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_WORKER_THREADS, 0);
+        configure_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, Some(true));
+        configure_option(database, ffi::SQLITE_DBCONFIG_DEFENSIVE, Some(true));
+        ffi::sqlite3_set_authorizer(database, Some(authorize_action), context.as_ptr().cast());
+        ffi::sqlite3_progress_handler(
+            database,
+            PROGRESS_INTERVAL,
+            Some(handle_progress),
+            ptr::null_mut(),
+        );
+    }
+}
+
+/// Sets a boolean `SQLITE_DBCONFIG` option unless `value` is `None`, and returns it.
+pub(crate) unsafe fn configure_option(
+    database: *mut ffi::sqlite3,
+    option: c_int,
+    value: Option<bool>,
+) -> bool {
+    let mut result: c_int = 0;
+    // SAFETY: the caller passes an open connection, and boolean options take these arguments.
+    unsafe { ffi::sqlite3_db_config(database, option, value.map_or(-1, c_int::from), &mut result) };
+    result != 0
+}
+
+extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
+    coroutine::yield_if_due().is_err().into()
+}
+
+unsafe extern "C" fn authorize_action(
+    context: *mut c_void,
+    action: c_int,
+    first: *const c_char,
+    second: *const c_char,
+    database_name: *const c_char,
+    _trigger_name: *const c_char,
+) -> c_int {
+    // SAFETY: each argument is null or a C string that outlives this call.
+    let get_bytes =
+        |text: *const c_char| unsafe { text.as_ref().map(|_| CStr::from_ptr(text).to_bytes()) };
+    // SAFETY: `install_sandbox` registered this pointer.
+    let context = unsafe { &*context.cast::<Context>() };
+    let state = &context.authorizer;
+    let source = state.source.get();
+    let result = match action {
+        _ if source == SqlSource::Engine => Ok(ffi::SQLITE_OK),
+        // VACUUM attaches a temporary database.
+        ffi::SQLITE_ATTACH if source == SqlSource::Nested && get_bytes(first) == Some(b"") => {
+            state.may_change_schema.set(true);
+            Ok(ffi::SQLITE_OK)
+        }
+        ffi::SQLITE_ATTACH => Err("ATTACH and VACUUM INTO are not allowed".to_owned()),
+        ffi::SQLITE_FUNCTION => authorize_function(state, get_bytes(second).unwrap_or_default()),
+        ffi::SQLITE_PRAGMA => {
+            let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());
+            let is_temporary = get_bytes(database_name) == Some(b"temp");
+            authorize_pragma(state, name.to_ascii_lowercase(), get_bytes(second), is_temporary)
+        }
+        // Planner statistics are loaded with the schema.
+        ffi::SQLITE_ANALYZE => {
+            state.may_change_schema.set(true);
+            Ok(ffi::SQLITE_OK)
+        }
+        // FTS5 validates its cached options with a counter, which siblings can have in common.
+        ffi::SQLITE_INSERT
+            if source == SqlSource::Nested
+                && get_bytes(first).is_some_and(|table| table.ends_with(b"_config")) =>
+        {
+            state.may_change_schema.set(true);
+            Ok(ffi::SQLITE_OK)
+        }
+        _ => Ok(ffi::SQLITE_OK),
+    };
+    result.unwrap_or_else(|message| {
+        context.record_error(SqlError::from_result_code(ffi::SQLITE_AUTH, message));
+        ffi::SQLITE_DENY
+    })
+}
+
+fn authorize_function(state: &AuthorizerState, name: &[u8]) -> Result<c_int, String> {
+    // `fts3_tokenizer` returns and accepts memory addresses.
+    if matches!(name, b"fts3_tokenizer" | b"load_extension") {
+        return Err(format!("the function {} is not allowed", name.escape_ascii()));
+    }
+    if EXPENSIVE_FUNCTIONS.contains(&name) {
+        state.calls_expensive_function.set(true);
+    }
+    Ok(ffi::SQLITE_OK)
+}
+
+fn authorize_pragma(
+    state: &AuthorizerState,
+    name: String,
+    value: Option<&[u8]>,
+    is_temporary: bool,
+) -> Result<c_int, String> {
+    let is_from_tenant = state.source.get() == SqlSource::Tenant;
+    match get_pragma_policy(&name) {
+        PragmaPolicy::Native => {
+            state.may_defer_foreign_keys.update(|flag| flag || name == "defer_foreign_keys");
+            Ok(ffi::SQLITE_OK)
+        }
+        PragmaPolicy::Denied => Err(format!("PRAGMA {name} is not allowed")),
+        PragmaPolicy::Unknown => Ok(ffi::SQLITE_IGNORE),
+        PragmaPolicy::Flag | PragmaPolicy::Setting | PragmaPolicy::Fixed
+            if value.is_none() && name != "mmap_size" =>
+        {
+            Ok(ffi::SQLITE_OK)
+        }
+        // FTS5 reads the connection's real `data_version`.
+        PragmaPolicy::Emulated if value.is_none() && !is_from_tenant => Ok(ffi::SQLITE_OK),
+        PragmaPolicy::Setting if is_temporary => Ok(ffi::SQLITE_IGNORE),
+        _ if value.is_some_and(|value| value.len() > MAX_PRAGMA_VALUE_BYTES) => {
+            Err(format!("the value of PRAGMA {name} exceeds {MAX_PRAGMA_VALUE_BYTES} bytes"))
+        }
+        _ => {
+            if is_from_tenant {
+                let value = value.map(|value| String::from_utf8_lossy(value).to_ascii_lowercase());
+                state.intercepted_pragma.set(Some(InterceptedPragma { name, value }));
+            }
+            Ok(ffi::SQLITE_IGNORE)
+        }
+    }
+}

@@ -1,0 +1,209 @@
+//! What must be known about SQL before SQLite sees it: where a statement ends, and what it does.
+//!
+//! The connection that parses a statement is chosen by the lookup, and the lookup takes the branch
+//! lock, so whether a statement writes is decided from its keywords. A wrong decision costs a second
+//! lookup or a needless lock, and never a wrong result.
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum StatementKind {
+    Query,
+    /// INSERT, UPDATE, DELETE or REPLACE.
+    RowChange,
+    /// CREATE, DROP or ALTER.
+    SchemaChange {
+        is_temporary: bool,
+    },
+    /// Exactly one well-formed statement. `is_read_only` is libSQL's `BEGIN TRANSACTION READONLY`.
+    BeginDeferred {
+        is_read_only: bool,
+    },
+    BeginImmediate,
+    /// Exactly one well-formed COMMIT, END or ROLLBACK, without a savepoint.
+    EndTransaction,
+    Other {
+        is_write: bool,
+    },
+}
+
+impl StatementKind {
+    pub fn is_write(self) -> bool {
+        matches!(
+            self,
+            Self::RowChange
+                | Self::SchemaChange { is_temporary: false }
+                | Self::BeginImmediate
+                | Self::Other { is_write: true }
+        )
+    }
+
+    /// A pragma acts while it is prepared, and EXPLAIN does not notice a schema change.
+    pub fn is_cacheable(self) -> bool {
+        !matches!(self, Self::SchemaChange { .. } | Self::Other { .. })
+    }
+}
+
+/// Words, quoted strings and single punctuation characters, without whitespace and comments.
+#[derive(Clone)]
+struct Tokens<'a>(&'a str);
+
+impl<'a> Iterator for Tokens<'a> {
+    type Item = &'a str;
+
+    fn next(&mut self) -> Option<&'a str> {
+        let is_word_byte =
+            |byte: &u8| byte.is_ascii_alphanumeric() || b"_$".contains(byte) || *byte > 127;
+        loop {
+            let text = self.0.trim_ascii_start();
+            let find_end = |start: usize, terminator: &str| {
+                text[start..]
+                    .find(terminator)
+                    .map_or(text.len(), |end| start + end + terminator.len())
+            };
+            let (length, is_token) = match text.as_bytes() {
+                [] => return None,
+                [b'-', b'-', ..] => (find_end(2, "\n"), false),
+                [b'/', b'*', ..] => (find_end(2, "*/"), false),
+                [0xef, 0xbb, 0xbf, ..] => (3, false),
+                [b'\'' | b'"' | b'`', ..] => (find_end(1, &text[..1]), true),
+                [b'[', ..] => (find_end(1, "]"), true),
+                bytes => (bytes.iter().take_while(|byte| is_word_byte(byte)).count().max(1), true),
+            };
+            let token;
+            (token, self.0) = text.split_at(length);
+            if is_token {
+                return Some(token);
+            }
+        }
+    }
+}
+
+impl Tokens<'_> {
+    /// Consumes the next token if it is one of `keywords`.
+    fn accept(&mut self, keywords: &[&str]) -> bool {
+        let mut tokens = self.clone();
+        let is_match = tokens.next().is_some_and(|token| is_any(token, keywords));
+        if is_match {
+            *self = tokens;
+        }
+        is_match
+    }
+
+    fn skip_semicolons(&mut self) {
+        while self.accept(&[";"]) {}
+    }
+}
+
+fn is_any(token: &str, keywords: &[&str]) -> bool {
+    keywords.iter().any(|keyword| token.eq_ignore_ascii_case(keyword))
+}
+
+pub(crate) fn contains_statement(sql: &str) -> bool {
+    Tokens(sql).any(|token| token != ";")
+}
+
+/// Returns the first statement and the remaining text, by the rules of `sqlite3_complete`.
+pub(crate) fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
+    let mut tokens = Tokens(sql);
+    tokens.skip_semicolons();
+    tokens.clone().next()?;
+    let text = tokens.0.trim_ascii_start();
+    while tokens.accept(&["EXPLAIN", "QUERY", "PLAN"]) {}
+    let is_trigger = tokens.accept(&["CREATE"]) && {
+        tokens.accept(&["TEMP", "TEMPORARY"]);
+        tokens.accept(&["TRIGGER"])
+    };
+    while tokens.any(|token| token == ";") {
+        if !is_trigger || tokens.accept(&["END"]) && tokens.accept(&[";"]) {
+            return Some(text.split_at(text.len() - tokens.0.len()));
+        }
+    }
+    Some((text, ""))
+}
+
+pub(crate) fn classify_statement(sql: &str) -> StatementKind {
+    const QUERY_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
+    const ROW_CHANGE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
+    let mut tokens = Tokens(sql);
+    let mut keyword = tokens.find(|token| *token != ";").unwrap_or_default();
+    if is_any(keyword, &["WITH"]) {
+        // The main statement begins after a closing parenthesis at depth 0.
+        let (mut depth, mut follows_parenthesis) = (0_isize, false);
+        let is_main_keyword = |token: &&str| {
+            let is_found = follows_parenthesis && !is_any(token, &[",", "AS"]);
+            depth += isize::from(*token == "(") - isize::from(*token == ")");
+            follows_parenthesis = *token == ")" && depth == 0;
+            is_found
+        };
+        keyword = tokens.find(is_main_keyword).unwrap_or_default();
+    }
+
+    if is_any(keyword, QUERY_KEYWORDS) {
+        StatementKind::Query
+    } else if is_any(keyword, ROW_CHANGE_KEYWORDS) {
+        StatementKind::RowChange
+    } else if is_any(keyword, &["BEGIN"]) && tokens.accept(&["IMMEDIATE", "EXCLUSIVE"]) {
+        StatementKind::BeginImmediate
+    } else if is_any(keyword, &["BEGIN"]) {
+        tokens.accept(&["DEFERRED"]);
+        let is_read_only = tokens.accept(&["TRANSACTION"]) && tokens.accept(&["READONLY"]);
+        require_end(tokens, StatementKind::BeginDeferred { is_read_only })
+    } else if is_any(keyword, &["COMMIT", "END", "ROLLBACK"]) {
+        tokens.accept(&["TRANSACTION"]);
+        require_end(tokens, StatementKind::EndTransaction)
+    } else if is_any(keyword, &["CREATE", "DROP", "ALTER"]) {
+        StatementKind::SchemaChange { is_temporary: tokens.accept(&["TEMP", "TEMPORARY"]) }
+    } else if is_any(keyword, &["PRAGMA"]) {
+        let is_write = tokens.accept(&["incremental_vacuum"])
+            || tokens.accept(&["user_version", "application_id"]) && tokens.accept(&["=", "("]);
+        StatementKind::Other { is_write }
+    } else {
+        StatementKind::Other { is_write: is_any(keyword, &["VACUUM", "ANALYZE", "REINDEX"]) }
+    }
+}
+
+fn require_end(tokens: Tokens<'_>, kind: StatementKind) -> StatementKind {
+    if contains_statement(tokens.0) { StatementKind::Other { is_write: false } } else { kind }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{StatementKind::*, *};
+
+    #[test]
+    fn classify_statements_by_keyword() {
+        for (sql, expected) in [
+            ("/* insert */ -- update\n select 1", Query),
+            (";\u{feff}Insert into t values (1)", RowChange),
+            ("WITH replace(a) AS (SELECT ')'), b AS (VALUES (1)) SELECT replace(1, 2, 3)", Query),
+            ("WITH a AS MATERIALIZED (SELECT (1)) DELETE FROM t", RowChange),
+            ("CREATE TEMP TABLE t(a)", SchemaChange { is_temporary: true }),
+            ("begin deferred transaction ; ", BeginDeferred { is_read_only: false }),
+            ("BEGIN TRANSACTION READONLY", BeginDeferred { is_read_only: true }),
+            ("BEGIN; SELECT 1", Other { is_write: false }),
+            ("BEGIN EXCLUSIVE", BeginImmediate),
+            ("END TRANSACTION", EndTransaction),
+            ("ROLLBACK TO a", Other { is_write: false }),
+            ("PRAGMA user_version", Other { is_write: false }),
+            ("PRAGMA user_version = 3", Other { is_write: true }),
+            ("'unterminated é", Other { is_write: false }),
+        ] {
+            assert_eq!(classify_statement(sql), expected, "{sql}");
+        }
+    }
+
+    #[test]
+    fn split_statements_outside_quotes_comments_and_triggers() {
+        let expected = [
+            "SELECT ';''', \";\", [;], `;` /* ; */ -- ;\n;",
+            "CREATE TRIGGER a AFTER INSERT ON t BEGIN SELECT CASE 1 WHEN 1 THEN 2 END; END;",
+            "SELECT 'é' -- last",
+        ];
+        let script = expected.join(" ; ");
+        let (mut remainder, mut statements) = (script.as_str(), Vec::new());
+        while let Some((statement, tail)) = split_first_statement(remainder) {
+            statements.push(statement);
+            remainder = tail;
+        }
+        assert_eq!(statements, expected);
+    }
+}

@@ -1,0 +1,79 @@
+//! Journals, temporary databases and sorter runs: in memory while small, else in an unlinked file.
+
+use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+
+use crate::{SqlResult, coroutine};
+
+const MAX_MEMORY_BYTES: u64 = 1 << 20;
+
+// Never inlined: `tempfile` uses thread-local storage.
+#[inline(never)]
+pub(crate) fn create_spill_file(directory: &Path) -> SqlResult<File> {
+    Ok(tempfile::tempfile_in(directory)?)
+}
+
+pub(crate) struct TemporaryFile {
+    directory: Arc<Path>,
+    /// The whole content, until `file` exists.
+    memory: Vec<u8>,
+    file: Option<File>,
+    size_bytes: u64,
+}
+
+impl TemporaryFile {
+    pub fn new(directory: Arc<Path>) -> Self {
+        Self { directory, memory: Vec::new(), file: None, size_bytes: 0 }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.size_bytes
+    }
+
+    /// The range must lie within the file.
+    pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        match &self.file {
+            Some(file) => {
+                coroutine::leave_worker()?;
+                file.read_exact_at(buffer, offset)?;
+            }
+            None => buffer.copy_from_slice(&self.memory[offset as usize..][..buffer.len()]),
+        }
+        Ok(())
+    }
+
+    pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> SqlResult<()> {
+        let end = offset + bytes.len() as u64;
+        if self.file.is_some() || end > MAX_MEMORY_BYTES {
+            coroutine::leave_worker()?;
+            self.spill_to_file()?.write_all_at(bytes, offset)?;
+        } else {
+            self.memory.resize(self.size_bytes.max(end) as usize, 0);
+            self.memory[offset as usize..end as usize].copy_from_slice(bytes);
+        }
+        self.size_bytes = self.size_bytes.max(end);
+        Ok(())
+    }
+
+    /// Never extends the file.
+    pub fn truncate(&mut self, size_bytes: u64) -> SqlResult<()> {
+        self.size_bytes = self.size_bytes.min(size_bytes);
+        match &self.file {
+            Some(file) => file.set_len(self.size_bytes)?,
+            None => self.memory.truncate(self.size_bytes as usize),
+        }
+        Ok(())
+    }
+
+    fn spill_to_file(&mut self) -> SqlResult<&File> {
+        let file = match self.file.take() {
+            Some(file) => file,
+            None => {
+                let file = create_spill_file(&self.directory)?;
+                file.write_all_at(&self.memory, 0)?;
+                self.memory = Vec::new();
+                file
+            }
+        };
+        Ok(self.file.insert(file))
+    }
+}

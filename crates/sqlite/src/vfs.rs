@@ -1,0 +1,317 @@
+//! The VFS. It opens the connection's database and anonymous temporary files, and never a path.
+//!
+//! No journal outlives its transaction, so none is ever hot and nothing needs to be synced. The file
+//! has no shared-memory methods, so SQLite cannot switch to WAL mode.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    ptr, slice,
+    sync::LazyLock,
+};
+
+use pagefork_types::{Result, ensure};
+use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
+
+use crate::{
+    SqlError, SqlResult, allocator::MEMORY_METHODS, context::Context, coroutine,
+    temporary_file::TemporaryFile,
+};
+
+pub(crate) const VFS_NAME: &CStr = c"pagefork";
+pub(crate) const DATABASE_NAME: &CStr = c"main.db";
+
+/// The read with which the pager validates its cache whenever it takes a shared lock: 16 bytes from
+/// the change counter on.
+const CACHE_CHECK_READ: (u64, usize) = (24, 16);
+/// Fills the answer to that read after a change of snapshot, because sibling branches can have equal
+/// change counters. No valid header matches it: every page would be on the freelist.
+const INVALID_HEADER_BYTE: u8 = 0xfe;
+
+/// Installs the allocator and the VFS, once per process.
+pub(crate) fn initialize_sqlite() -> Result<()> {
+    static RESULT: LazyLock<Result<()>> = LazyLock::new(|| {
+        // SAFETY: SQLite copies the memory methods, and the registered VFS is never freed. The
+        // default VFS's clock, sleep and randomness methods ignore their VFS argument.
+        unsafe {
+            let code = ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &MEMORY_METHODS);
+            ensure!(
+                code == ffi::SQLITE_OK,
+                Internal,
+                "SQLite was initialized before the first SqliteEngine was created"
+            );
+            let vfs = sqlite3_vfs {
+                iVersion: 2,
+                szOsFile: size_of::<OpenFile>() as c_int,
+                pNext: ptr::null_mut(),
+                zName: VFS_NAME.as_ptr(),
+                xOpen: Some(open_file),
+                xDelete: Some(delete_file),
+                xAccess: Some(check_access),
+                xFullPathname: Some(get_full_path),
+                xDlOpen: None,
+                ..*ffi::sqlite3_vfs_find(ptr::null())
+            };
+            let code = ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
+            ensure!(code == ffi::SQLITE_OK, Internal, "sqlite3_vfs_register returned {code}");
+        }
+        Ok(())
+    });
+    RESULT.clone()
+}
+
+#[repr(C)]
+struct OpenFile {
+    base: sqlite3_file,
+    context: *const Context,
+    /// `None` for the main database.
+    temporary_file: Option<TemporaryFile>,
+}
+
+static FILE_METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: Some(truncate_file),
+    xSync: Some(sync_file),
+    xFileSize: Some(get_file_size),
+    xLock: Some(lock_file),
+    xUnlock: Some(unlock_file),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(control_file),
+    xSectorSize: None,
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+unsafe extern "C" fn open_file(
+    _vfs: *mut sqlite3_vfs,
+    name: ffi::sqlite3_filename,
+    file: *mut sqlite3_file,
+    flags: c_int,
+    output_flags: *mut c_int,
+) -> c_int {
+    // SAFETY: `file` has `szOsFile` bytes, and `name` and `output_flags` are null or valid.
+    unsafe {
+        (*file).pMethods = ptr::null();
+        let Some((context, _)) = coroutine::get_active_context() else {
+            return ffi::SQLITE_CANTOPEN;
+        };
+        let temporary_file = if name.is_null() || flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
+            Some(TemporaryFile::new(context.temporary_directory.clone()))
+        } else if CStr::from_ptr(name) == DATABASE_NAME {
+            None
+        } else {
+            return ffi::SQLITE_CANTOPEN;
+        };
+        let base = sqlite3_file { pMethods: &FILE_METHODS };
+        file.cast::<OpenFile>().write(OpenFile { base, context, temporary_file });
+        if !output_flags.is_null() {
+            *output_flags = flags;
+        }
+    }
+    ffi::SQLITE_OK
+}
+
+extern "C" fn delete_file(_vfs: *mut sqlite3_vfs, _name: *const c_char, _sync: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn check_access(
+    _vfs: *mut sqlite3_vfs,
+    _name: *const c_char,
+    _flags: c_int,
+    exists: *mut c_int,
+) -> c_int {
+    // SAFETY: SQLite passes a valid pointer.
+    unsafe { *exists = 0 };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn get_full_path(
+    _vfs: *mut sqlite3_vfs,
+    name: *const c_char,
+    capacity: c_int,
+    output: *mut c_char,
+) -> c_int {
+    // SAFETY: `name` is a C string, and `output` has `capacity` bytes.
+    unsafe { ffi::sqlite3_snprintf(capacity, output, c"%s".as_ptr(), name) };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: `open_file` initialized the file, and SQLite closes it once.
+    unsafe { file.cast::<OpenFile>().drop_in_place() };
+    ffi::SQLITE_OK
+}
+
+/// Runs a file method. Records its error for the session, and returns `error_code` to SQLite.
+unsafe fn run_method(
+    file: *mut sqlite3_file,
+    error_code: c_int,
+    method: impl FnOnce(&Context, Option<&mut TemporaryFile>) -> SqlResult<c_int>,
+) -> c_int {
+    // SAFETY: `open_file` initialized the file, and a context outlives its connection's files.
+    let (context, temporary_file) = unsafe {
+        let file = &mut *file.cast::<OpenFile>();
+        (&*file.context, file.temporary_file.as_mut())
+    };
+    method(context, temporary_file).unwrap_or_else(|error| {
+        context.record_error(error);
+        error_code
+    })
+}
+
+unsafe extern "C" fn read_file(
+    file: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: `buffer` has `length` bytes, which are only written.
+    let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast::<u8>(), length as usize) };
+    let offset = offset as u64;
+    let read = |context: &Context, temporary_file: Option<&mut TemporaryFile>| {
+        // Some opcodes read a whole table without calling the progress handler.
+        coroutine::yield_if_due()?;
+        let mut database = context.file.borrow_mut();
+        let size_bytes = match &temporary_file {
+            Some(file) => file.get_size_bytes(),
+            None if (offset, buffer.len()) == CACHE_CHECK_READ
+                && database.update_pager_position()? =>
+            {
+                buffer.fill(INVALID_HEADER_BYTE);
+                return Ok(ffi::SQLITE_OK);
+            }
+            None => database.get_transaction()?.get_size_bytes(),
+        };
+        let available_bytes = size_bytes.saturating_sub(offset).min(buffer.len() as u64);
+        let (available, missing) = buffer.split_at_mut(available_bytes as usize);
+        match temporary_file {
+            Some(file) => file.read_at(available, offset.min(size_bytes))?,
+            None => database.get_transaction()?.read_at(available, offset)?,
+        }
+        missing.fill(0);
+        Ok(if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_method(file, ffi::SQLITE_IOERR_READ, read) }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut sqlite3_file,
+    bytes: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: SQLite passes an open file and `length` bytes.
+    unsafe {
+        let bytes = slice::from_raw_parts(bytes.cast::<u8>(), length as usize);
+        run_method(file, ffi::SQLITE_IOERR_WRITE, |context, temporary_file| {
+            coroutine::yield_if_due()?;
+            match temporary_file {
+                Some(file) => file.write_at(bytes, offset as u64)?,
+                None => {
+                    context.file.borrow_mut().get_transaction()?.write_at(bytes, offset as u64)?
+                }
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    unsafe {
+        run_method(file, ffi::SQLITE_IOERR_TRUNCATE, |context, temporary_file| {
+            match temporary_file {
+                Some(file) => file.truncate(size as u64)?,
+                None => context.file.borrow_mut().get_transaction()?.truncate(size as u64)?,
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+extern "C" fn sync_file(_file: *mut sqlite3_file, _flags: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {
+    // SAFETY: SQLite passes an open file and a valid pointer.
+    unsafe {
+        run_method(file, ffi::SQLITE_IOERR_FSTAT, |context, temporary_file| {
+            *size = match temporary_file {
+                Some(file) => file.get_size_bytes(),
+                None => context.file.borrow_mut().get_transaction()?.get_size_bytes(),
+            } as i64;
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file. `SQLITE_BUSY` fails the statement and keeps its
+    // transaction open, whatever error the session then reports.
+    unsafe {
+        run_method(file, ffi::SQLITE_BUSY, |context, temporary_file| {
+            if temporary_file.is_none() && level >= ffi::SQLITE_LOCK_RESERVED {
+                context.file.borrow_mut().get_transaction()?.begin_write()?;
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, _level: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    unsafe {
+        run_method(file, ffi::SQLITE_IOERR_UNLOCK, |context, temporary_file| {
+            if temporary_file.is_none()
+                && let Some(transaction) = &mut context.file.borrow_mut().transaction
+            {
+                transaction.discard_writes();
+            }
+            Ok(ffi::SQLITE_OK)
+        })
+    }
+}
+
+unsafe extern "C" fn check_reserved_lock(_file: *mut sqlite3_file, is_held: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a valid pointer.
+    unsafe { *is_held = 0 };
+    ffi::SQLITE_OK
+}
+
+/// Commits at `SQLITE_FCNTL_COMMIT_PHASETWO`. It is the only call that follows every write and
+/// truncation of a commit, and that a rollback never makes.
+unsafe extern "C" fn control_file(
+    file: *mut sqlite3_file,
+    operation: c_int,
+    _argument: *mut c_void,
+) -> c_int {
+    let control = |context: &Context, temporary_file: Option<&mut TemporaryFile>| {
+        if operation != ffi::SQLITE_FCNTL_COMMIT_PHASETWO || temporary_file.is_some() {
+            return Ok(ffi::SQLITE_NOTFOUND);
+        }
+        // The statement will report this error, so it must have no effect.
+        context.error.borrow().clone().map_or(Ok(()), Err::<(), SqlError>)?;
+        let mut database = context.file.borrow_mut();
+        database.get_transaction()?.commit(context.authorizer.may_change_schema.get())?;
+        database.update_pager_position()?;
+        Ok(ffi::SQLITE_OK)
+    };
+    // SAFETY: SQLite passes an open file. An I/O error makes it roll back and discard its cache.
+    unsafe { run_method(file, ffi::SQLITE_IOERR, control) }
+}
+
+extern "C" fn get_device_characteristics(_file: *mut sqlite3_file) -> c_int {
+    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+        | ffi::SQLITE_IOCAP_SAFE_APPEND
+        | ffi::SQLITE_IOCAP_SEQUENTIAL
+}
