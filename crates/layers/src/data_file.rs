@@ -89,6 +89,7 @@ pub(crate) struct DataFiles {
     pub options: StoreOptions,
     pub cache: BlockCache,
     pub counters: IoCounters,
+    pub is_walk_naive: AtomicBool,
     /// In-memory layers and staged chunks.
     pub unflushed_memory: MemoryAccount,
     /// Lineage, retained sets and retention rules.
@@ -113,6 +114,7 @@ impl DataFiles {
             cache: create_block_cache(options.cache_bytes),
             options,
             counters: IoCounters::default(),
+            is_walk_naive: AtomicBool::new(false),
             unflushed_memory: MemoryAccount::default(),
             metadata_memory: MemoryAccount::default(),
             files: Mutex::default(),

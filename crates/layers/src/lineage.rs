@@ -70,7 +70,8 @@ pub(crate) struct AncestryStep {
 pub(crate) struct Ancestry {
     link: TimelineLink,
     parent: Option<Arc<Node>>,
-    is_naive: bool,
+    /// See [`crate::Store::set_naive_ancestor_walk`].
+    pub is_naive: bool,
 }
 
 impl Ancestry {
@@ -121,15 +122,14 @@ pub(crate) struct Lineage {
     links: FxHashMap<TimelineId, TimelineLink>,
     nodes: FxHashMap<TimelineId, Arc<Node>>,
     charge: MemoryCharge,
-    is_naive: bool,
     /// Whether `links` includes those in the segment's layer files.
     pub is_loaded: bool,
 }
 
 impl Lineage {
-    pub fn new(account: &MemoryAccount, is_naive: bool) -> Self {
+    pub fn new(account: &MemoryAccount) -> Self {
         let (links, nodes) = Default::default();
-        Self { links, nodes, charge: account.create_charge(0), is_naive, is_loaded: false }
+        Self { links, nodes, charge: account.create_charge(0), is_loaded: false }
     }
 
     pub fn add_link(&mut self, link: TimelineLink) -> Result<()> {
@@ -150,7 +150,7 @@ impl Lineage {
             Some(parent_id) => Some(self.nodes.get(&parent_id)?.clone()),
             None => None,
         };
-        Some(Ancestry { link, parent, is_naive: self.is_naive })
+        Some(Ancestry { link, parent, is_naive: false })
     }
 
     /// Fails with the ID of the nearest ancestor that neither this lineage nor `rules` knows.
@@ -173,7 +173,7 @@ impl Lineage {
             self.nodes.insert(new_link.id, node.clone());
             parent = Some(node);
         }
-        Ok(Ancestry { link, parent, is_naive: self.is_naive })
+        Ok(Ancestry { link, parent, is_naive: false })
     }
 
     /// Returns the known links of `timeline_ids` and of their ancestors, sorted by ID.

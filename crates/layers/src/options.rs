@@ -16,9 +16,6 @@ pub struct StoreOptions {
     pub max_chain_runs: u8,
     /// The manifest's log is replaced by a snapshot when it exceeds both this size and the snapshot's.
     pub min_manifest_log_bytes: u64,
-    /// Visits every ancestor in turn instead of skipping those that did not write the page. It gains
-    /// nothing, and exists as the benchmarks' baseline; see journal/version-lookup.md.
-    pub naive_ancestor_walk: bool,
     /// Gives each segment of a rewrite its own file, which leaves no dead space to relocate. Off
     /// because it costs one fsync per segment; see journal/shared-layer-files.md.
     pub file_per_segment: bool,
@@ -35,7 +32,6 @@ impl Default for StoreOptions {
             max_run_deltas: 64,
             max_chain_runs: 4,
             min_manifest_log_bytes: 1 << 20,
-            naive_ancestor_walk: false,
             file_per_segment: false,
         }
     }

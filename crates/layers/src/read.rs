@@ -1,5 +1,7 @@
 //! Page reads.
 
+use std::sync::atomic::Ordering;
+
 use pagefork_protocol::{retention::TimelineLink, storage::ReadPages};
 use pagefork_types::{
     PageBatch, PageBatchBuilder, PageEncoding, PageWrite, Result, TimelineId, error,
@@ -22,7 +24,8 @@ impl Segment {
             return Err(error!(PositionNotRetained, "lsn={lsn} precedes {timeline:?}").into());
         }
         let mut reader = BlockReader::new(&self.files, ReadPurpose::Foreground(access));
-        let ancestry = self.resolve_ancestry(timeline, &mut reader)?;
+        let mut ancestry = self.resolve_ancestry(timeline, &mut reader)?;
+        ancestry.is_naive = self.files.is_walk_naive.load(Ordering::Relaxed);
 
         let state = self.state.read();
         if state.applied_lsn < wait_lsn {

@@ -169,7 +169,7 @@ impl Segment {
         layout: TenantLayout,
         state: SegmentState,
     ) -> Self {
-        let lineage = Lineage::new(&files.metadata_memory, files.options.naive_ancestor_walk);
+        let lineage = Lineage::new(&files.metadata_memory);
         let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
         Self { key, layout, files, state, lineage, is_locked: AtomicBool::new(false) }
     }

@@ -187,6 +187,12 @@ impl Store {
         (file_ids, segments)
     }
 
+    /// Makes reads visit every ancestor in turn, instead of skipping those that did not write the
+    /// page. It gains nothing, and exists as the benchmarks' baseline; see journal/version-lookup.md.
+    pub fn set_naive_ancestor_walk(&self, is_enabled: bool) {
+        self.files.is_walk_naive.store(is_enabled, Ordering::Relaxed);
+    }
+
     pub fn drop_cache(&self) {
         self.files.cache.clear();
     }

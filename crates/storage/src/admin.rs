@@ -6,7 +6,7 @@ pub use pagefork_layers::StoreStatistics;
 use pagefork_protocol::define_request;
 use serde::{Deserialize, Serialize};
 
-use crate::node::Node;
+use crate::{Baselines, node::Node};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStorageStatistics;
@@ -22,6 +22,16 @@ define_request!(321, DropCaches => ());
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CompactEverything;
 define_request!(322, CompactEverything => ());
+
+/// Responds when every record applied so far is in layer files.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FlushEverything;
+define_request!(323, FlushEverything => ());
+
+/// Replaces the node's [`Baselines`] until it restarts.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetBaselines(pub Baselines);
+define_request!(324, SetBaselines => ());
 
 /// Counters are totals since the node started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

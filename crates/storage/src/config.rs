@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use pagefork_layers::StoreOptions;
+use serde::{Deserialize, Serialize};
 
 /// Sizes, intervals and switches of a storage node. None of them affects the result of a read.
 #[derive(Clone, Debug)]
@@ -51,9 +52,7 @@ pub struct StorageConfig {
     pub scrub_interval: Duration,
     pub scrub_bytes_per_second: u64,
 
-    /// Keeps every version forever. It gains nothing but the sweep's time, and exists as the
-    /// benchmarks' baseline; see journal/garbage-collection.md.
-    pub disable_garbage_collection: bool,
+    pub baselines: Baselines,
 }
 
 impl Default for StorageConfig {
@@ -81,14 +80,27 @@ impl Default for StorageConfig {
             repair_bytes_per_second: 128 << 20,
             scrub_interval: Duration::from_secs(3600),
             scrub_bytes_per_second: 8 << 20,
-            disable_garbage_collection: false,
+            baselines: Baselines::default(),
         }
     }
 }
 
+/// Switches that gain nothing, and exist so that benchmarks can show what the defaults gain; see
+/// journal/garbage-collection.md and journal/version-lookup.md.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[command(about = None, long_about = None)]
+pub struct Baselines {
+    /// Keep every version forever (a baseline for benchmarks)
+    #[arg(long)]
+    pub disable_garbage_collection: bool,
+    /// Visit every ancestor on each read (a baseline for benchmarks)
+    #[arg(long)]
+    pub naive_ancestor_walk: bool,
+}
+
 /// The command-line flags of a storage node.
 #[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Storage nodes")]
+#[command(about = None, long_about = None, next_help_heading = "Storage nodes")]
 pub struct StorageFlags {
     /// Size of the block cache [default: half of the memory budget]
     #[arg(long, value_name = "MIB")]
@@ -99,24 +111,19 @@ pub struct StorageFlags {
     /// Time between two garbage collection sweeps [default: 10000]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     pub sweep_interval_ms: Option<u64>,
-    /// Keep every version forever (a baseline for benchmarks)
-    #[arg(long)]
-    pub disable_garbage_collection: bool,
-    /// Visit every ancestor on each read (a baseline for benchmarks)
-    #[arg(long)]
-    pub naive_ancestor_walk: bool,
+    #[command(flatten)]
+    pub baselines: Baselines,
 }
 
 impl From<StorageFlags> for StorageConfig {
     fn from(flags: StorageFlags) -> Self {
         let default = Self::default();
         Self {
-            store: StoreOptions { naive_ancestor_walk: flags.naive_ancestor_walk, ..default.store },
             cache_bytes: flags.storage_cache_mib.map(|mebibytes| u64::from(mebibytes) << 20),
             flush_age: flags.flush_age_ms.map_or(default.flush_age, Duration::from_millis),
             sweep_interval: (flags.sweep_interval_ms)
                 .map_or(default.sweep_interval, Duration::from_millis),
-            disable_garbage_collection: flags.disable_garbage_collection,
+            baselines: flags.baselines,
             ..default
         }
     }

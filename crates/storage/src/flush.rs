@@ -2,10 +2,14 @@
 //!
 //! Invariant: a segment whose durable LSN trails its applied LSN is in the queue or in a running flush.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use pagefork_layers::{SegmentGuard, SegmentSummary};
-use pagefork_types::SegmentKey;
+use pagefork_types::{Result, SegmentKey};
 use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, Semaphore},
@@ -155,6 +159,19 @@ impl Node {
             Some((guard, plan))
         };
         plans.into_iter().filter_map(lock_segment).collect()
+    }
+
+    pub async fn flush_everything(&self) -> Result<()> {
+        let segments = self.store.list_segments();
+        let plans = segments.iter().filter_map(|segment| {
+            let SegmentSummary { durable_lsn, applied_lsn, memory_bytes, .. } =
+                segment.get_summary();
+            let plan = RewritePlan { key: segment.key, merge_from: None, size_bytes: memory_bytes };
+            (durable_lsn < applied_lsn).then_some(plan)
+        });
+        let plans: Vec<_> = plans.collect();
+        self.refresh_retention(plans.iter().map(|plan| plan.key.tenant_id)).await;
+        self.run_plans(RewriteKind::Flush, plans, BTreeSet::new()).await
     }
 
     async fn flush_batch(&self, batch: Vec<(SegmentGuard, RewritePlan)>) {

@@ -21,6 +21,6 @@ mod retention;
 mod rewrite;
 mod sweep;
 
-pub use config::{StorageConfig, StorageFlags};
+pub use config::{Baselines, StorageConfig, StorageFlags};
 pub use node::{StorageNode, start_storage_node};
 pub use pagefork_layers::StoreOptions;

@@ -4,7 +4,7 @@ use std::{
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicU64, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -22,8 +22,11 @@ use tokio::{
 };
 
 use crate::{
-    StorageConfig,
-    admin::{CompactEverything, DropCaches, GetStorageStatistics, StorageStatistics},
+    Baselines, StorageConfig,
+    admin::{
+        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, SetBaselines,
+        StorageStatistics,
+    },
     compaction::CompactionQueue,
     export::{EndExport, Exports},
     flush::FlushQueue,
@@ -67,6 +70,7 @@ pub(crate) struct Node {
     pub repairs: Repairs,
     pub exports: Exports,
     incarnation: AtomicU64,
+    is_collection_enabled: AtomicBool,
     progress_signals: Vec<Notify>,
 }
 
@@ -111,12 +115,14 @@ pub async fn start_storage_node(
         repairs: Repairs::new(&environment, &config),
         exports: Exports::default(),
         incarnation: environment.random.generate_u64().into(),
+        is_collection_enabled: AtomicBool::default(),
         progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),
         environment,
         cluster,
         address,
         config,
     });
+    node.set_baselines(node.config.baselines);
     add_routes(&node, router);
     tokio::spawn(node.clone().run_flushes());
     tokio::spawn(node.clone().run_compactions());
@@ -143,9 +149,23 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
         Ok(())
     });
     router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
+    router.add_route(node.clone(), async |node, FlushEverything| node.flush_everything().await);
+    router.add_route(node.clone(), async |node, SetBaselines(baselines)| {
+        node.set_baselines(baselines);
+        Ok(())
+    });
 }
 
 impl Node {
+    fn set_baselines(&self, baselines: Baselines) {
+        self.is_collection_enabled.store(!baselines.disable_garbage_collection, Ordering::Relaxed);
+        self.store.set_naive_ancestor_walk(baselines.naive_ancestor_walk);
+    }
+
+    pub fn is_collection_enabled(&self) -> bool {
+        self.is_collection_enabled.load(Ordering::Relaxed)
+    }
+
     pub fn get_incarnation(&self) -> Incarnation {
         self.incarnation.load(Ordering::SeqCst)
     }

@@ -90,7 +90,7 @@ impl Node {
                 rules.as_ref().map_or(0, |rules| rules.get_timeline_count() as u64);
             let is_profitable = kind == RewriteKind::Collection
                 || timeline_count * RETAINED_TIMELINE_BYTES <= plan.size_bytes + SEGMENT_COST_BYTES;
-            let is_collecting = is_profitable && !self.config.disable_garbage_collection;
+            let is_collecting = is_profitable && self.is_collection_enabled();
             RewriteRequest { segment, merge_from: plan.merge_from, rules, is_collecting }
         };
         let requests = batch.into_iter().map(create_request).collect();

@@ -56,7 +56,7 @@ impl Node {
         swept_segments: &mut FxHashMap<SegmentKey, SweptSegment>,
     ) -> Result<()> {
         segments.iter().for_each(|segment| self.queue_compaction(segment.key));
-        if self.config.disable_garbage_collection {
+        if !self.is_collection_enabled() {
             return Ok(());
         }
         self.refresh_retention(segments.iter().map(|segment| segment.key.tenant_id)).await;
@@ -117,8 +117,7 @@ impl Node {
     ) -> Result<Vec<Arc<Segment>>> {
         let (purged_segments, other_segments): (Vec<_>, Vec<_>) =
             segments.into_iter().partition(|segment| {
-                self.retention.is_purged(segment.key.tenant_id)
-                    && !self.config.disable_garbage_collection
+                self.retention.is_purged(segment.key.tenant_id) && self.is_collection_enabled()
             });
         let mut guards = Vec::new();
         for segment in &purged_segments {
