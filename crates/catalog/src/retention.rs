@@ -107,7 +107,9 @@ impl Tenant {
         if !std::mem::replace(&mut self.retention.has_open_epoch, true) {
             let epoch_duration =
                 (self.get_retention_period() / EPOCHS_PER_RETENTION_PERIOD).max(MIN_EPOCH_DURATION);
-            self.schedule_retention(Some(now + epoch_duration));
+            self.schedule_retention(
+                self.retention.deadline.into_iter().chain([now + epoch_duration]).min(),
+            );
         }
     }
 
