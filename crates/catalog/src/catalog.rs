@@ -58,6 +58,11 @@ impl Catalog {
             Command::Record(command) => return self.apply_record_once(command, effects),
             Command::AdvanceTime => {}
             Command::Configure(settings) => self.settings = settings.into(),
+            Command::ChangePlacement { segment, epoch, change } => {
+                self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
+                    tenant.change_placement(segment.index, epoch, change)
+                });
+            }
             Command::TrimBacklog(points) => {
                 for (segment, lsn) in points {
                     self.modify_tenant(segment.tenant_id, effects, |tenant, _| {

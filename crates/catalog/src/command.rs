@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use pagefork_protocol::{
+    cluster::NodeState,
     lookup::TimelineEvent,
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
@@ -23,6 +24,21 @@ pub enum Command {
     Configure(PartitionSettings),
     /// Drops each segment's backlog up to the LSN, which storage nodes hold durably.
     TrimBacklog(Vec<(SegmentKey, Lsn)>),
+    /// Takes the next step in replacing a segment's lost replicas. Ignored unless the segment's
+    /// placement still has `epoch`.
+    ChangePlacement {
+        segment: SegmentKey,
+        epoch: u32,
+        change: PlacementChange,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PlacementChange {
+    /// Adds a replica that receives records, but serves no reads yet.
+    AddReplica(NodeId),
+    /// Makes these replicas, which are complete, the only ones.
+    KeepReplicas(SmallVec<[NodeId; 4]>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,7 +59,7 @@ impl Command {
                     command.record.get_pages().map_or(0, |pages| pages.as_bytes().len())
                 }
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
-                Self::AdvanceTime | Self::Configure(_) => 0,
+                Self::AdvanceTime | Self::Configure(_) | Self::ChangePlacement { .. } => 0,
             }
     }
 }
@@ -53,6 +69,7 @@ impl Command {
 pub struct PartitionSettings {
     /// The version of the cluster map that these settings come from.
     pub map_version: u64,
+    /// Sorted by ID.
     pub storage_nodes: Vec<StorageNode>,
     pub storage_replica_count: u32,
     /// The memory for records that storage nodes have not made durable yet.
@@ -63,7 +80,7 @@ pub struct PartitionSettings {
 pub struct StorageNode {
     pub id: NodeId,
     pub failure_domain: String,
-    pub is_healthy: bool,
+    pub state: NodeState,
 }
 
 /// What applied commands produced, for the leader to pass on.

@@ -24,7 +24,9 @@ mod time_index;
 mod timelines;
 
 pub use catalog::Catalog;
-pub use command::{Command, Effects, PartitionSettings, RecordCommand, StorageNode};
+pub use command::{
+    Command, Effects, PartitionSettings, PlacementChange, RecordCommand, StorageNode,
+};
 pub use segments::Segment;
 pub use tenant::Tenant;
 

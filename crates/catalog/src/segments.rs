@@ -12,19 +12,25 @@ use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Tenant, tenant::ApplyContext};
+use crate::{PlacementChange, Tenant, tenant::ApplyContext};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Segments {
     pub by_index: OrdMap<SegmentIndex, Segment>,
-    by_last_write: OrdSet<(Lsn, SegmentIndex)>,
+    by_changed_lsn: OrdSet<(Lsn, SegmentIndex)>,
     pub backlog_bytes: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Segment {
     pub replicas: SmallVec<[NodeId; 4]>,
+    /// The first replicas serve reads. Any others are being copied to.
+    serving_count: u8,
+    /// Increases with every change of `replicas`.
+    pub placement_epoch: u32,
     pub last_write_lsn: Lsn,
+    /// The LSN of the last change that clients must learn: a write, or new serving replicas.
+    changed_lsn: Lsn,
     /// Records up to this LSN have left the backlog. A replica that lacks one copies the segment from
     /// a peer.
     pub trimmed_lsn: Lsn,
@@ -48,12 +54,16 @@ impl Tenant {
 
     pub fn list_segments_changed_after(&self, lsn: Lsn) -> Vec<SegmentInfo> {
         let bounds = (Bound::Excluded((lsn, SegmentIndex(u32::MAX))), Bound::Unbounded);
-        let describe_segment = |&(last_write_lsn, index): &(Lsn, SegmentIndex)| SegmentInfo {
-            index,
-            last_write_lsn,
-            replicas: self.segments.by_index[&index].replicas.clone(),
+        let describe_segment = |&(_, index): &(Lsn, SegmentIndex)| {
+            let Segment { replicas, serving_count, last_write_lsn, .. } =
+                &self.segments.by_index[&index];
+            SegmentInfo {
+                index,
+                last_write_lsn: *last_write_lsn,
+                replicas: replicas[..usize::from(*serving_count)].into(),
+            }
         };
-        self.segments.by_last_write.range(bounds).map(describe_segment).collect()
+        self.segments.by_changed_lsn.range(bounds).map(describe_segment).collect()
     }
 
     /// Adds a record at the tenant's last LSN to a segment, which is placed if it is new.
@@ -66,7 +76,10 @@ impl Tenant {
         let (key, lsn) = (SegmentKey { tenant_id: self.id, index }, self.last_lsn);
         let segment = self.segments.by_index.entry(index).or_insert_with(|| Segment {
             replicas: context.settings.place_segment(key),
+            serving_count: context.settings.storage_replica_count as u8,
+            placement_epoch: 0,
             last_write_lsn: Lsn::ZERO,
+            changed_lsn: Lsn::ZERO,
             trimmed_lsn: Lsn::ZERO,
             backlog: OrdMap::new(),
         });
@@ -79,10 +92,37 @@ impl Tenant {
             change,
         });
         segment.backlog.insert(lsn, record.clone());
-        self.segments.by_last_write.remove(&(previous_lsn, index));
-        self.segments.by_last_write.insert((lsn, index));
+        self.segments
+            .by_changed_lsn
+            .remove(&(std::mem::replace(&mut segment.changed_lsn, lsn), index));
+        self.segments.by_changed_lsn.insert((lsn, index));
         self.segments.backlog_bytes += record.get_size_bytes() as u64;
         context.effects.segment_records.push((record, segment.replicas.clone()));
+    }
+
+    pub(crate) fn change_placement(
+        &mut self,
+        index: SegmentIndex,
+        epoch: u32,
+        change: PlacementChange,
+    ) {
+        if self.segments.by_index.get(&index).is_none_or(|segment| segment.placement_epoch != epoch)
+        {
+            return;
+        }
+        let lsn = self.allocate_lsn();
+        let segment = self.segments.by_index.get_mut(&index).expect("the segment exists");
+        segment.placement_epoch += 1;
+        match change {
+            PlacementChange::AddReplica(node_id) => segment.replicas.push(node_id),
+            PlacementChange::KeepReplicas(replicas) => {
+                (segment.serving_count, segment.replicas) = (replicas.len() as u8, replicas);
+                self.segments
+                    .by_changed_lsn
+                    .remove(&(std::mem::replace(&mut segment.changed_lsn, lsn), index));
+                self.segments.by_changed_lsn.insert((lsn, index));
+            }
+        }
     }
 
     pub(crate) fn trim_backlog(&mut self, index: SegmentIndex, durable_lsn: Lsn) {

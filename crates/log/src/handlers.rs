@@ -9,11 +9,11 @@ use pagefork_protocol::{
         RenewLock, SnapshotResponse,
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
-    retention::{GetAncestry, GetRetention, Retention},
+    retention::{GetAncestry, GetRetention, ListReplacedSegments, Retention},
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, TenantId, codec, ensure, error};
+use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{GetPartitionStatistics, PartitionStatistics, node::LogNode, partition::Partition};
@@ -29,6 +29,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), append_record);
     router.add_route(node.clone(), open_snapshot);
     router.add_route(node.clone(), get_retention);
+    router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
         find_led_partition(&node, request.tenant_id)?
@@ -196,6 +197,21 @@ async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<
         .environment
         .run_blocking(|| request.tenants.into_iter().map(describe_retention).collect())
         .await)
+}
+
+async fn list_replaced_segments(
+    node: Arc<LogNode>,
+    request: ListReplacedSegments,
+) -> Result<Vec<SegmentKey>> {
+    let ListReplacedSegments { node_id, mut segments } = request;
+    let Some(first_segment) = segments.first() else { return Ok(segments) };
+    let partition = node.find_partition(first_segment.tenant_id.get_partition_id())?;
+    partition.group.confirm_leadership().await?;
+    let catalog = partition.machine.0.read().catalog.clone();
+    segments.retain(|&key| {
+        catalog.get_segment(key).is_some_and(|segment| !segment.replicas.contains(&node_id))
+    });
+    Ok(segments)
 }
 
 async fn get_statistics(

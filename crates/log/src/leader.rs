@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, PartitionSettings, StorageNode};
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState};
+use pagefork_protocol::cluster::{ClusterMap, NodeRole};
 use tokio::time;
 
 use crate::{
@@ -76,7 +76,7 @@ fn create_settings(map: &ClusterMap, context: &NodeContext) -> PartitionSettings
     let storage_nodes = map.list_nodes(NodeRole::Storage).map(|node| StorageNode {
         id: node.id,
         failure_domain: node.descriptor.failure_domain.clone(),
-        is_healthy: node.state == NodeState::Healthy,
+        state: node.state,
     });
     let hosted_count = map
         .partitions

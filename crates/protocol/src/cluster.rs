@@ -32,6 +32,8 @@ pub enum NodeState {
     Healthy,
     /// Its heartbeats have stopped.
     Unreachable,
+    /// It has been unreachable for so long that its replicas are replaced. It may still return.
+    Lost,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 //! to `T`'s `fork_lsn`, and so on. A fork never precedes its parent's own fork point, so the
 //! ancestors of a timeline own disjoint, ordered LSN intervals.
 
-use pagefork_types::{Lsn, TenantId, TimelineId};
+use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::define_request;
@@ -75,3 +75,12 @@ pub struct RetainedTimeline {
 /// A position stays readable and leasable for this long after it leaves the retention window, so
 /// that only a snapshot that stays open longer needs a lease.
 pub const RETENTION_GRACE_PERIOD: std::time::Duration = std::time::Duration::from_secs(10);
+
+/// A linearizable read of the segments, among those of one partition, whose replica on `node_id` has
+/// been replaced by a complete one elsewhere. The node may delete them.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplacedSegments {
+    pub node_id: NodeId,
+    pub segments: Vec<SegmentKey>,
+}
+define_request!(222, ListReplacedSegments => Vec<SegmentKey>);

@@ -4,6 +4,7 @@ use pagefork_catalog::{
     Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode, Tenant,
 };
 use pagefork_protocol::{
+    cluster::NodeState,
     lookup::{OpenSnapshot, SnapshotInfo},
     record::{Commit, Fork, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, Position, Principal, TenantSettings, TimelineAttributes},
@@ -59,7 +60,7 @@ impl Fixture {
         let storage_nodes = (0..5).map(|id| StorageNode {
             id: NodeId(id),
             failure_domain: (id % 3).to_string(),
-            is_healthy: true,
+            state: NodeState::Healthy,
         });
         let settings = PartitionSettings {
             map_version: 1,

@@ -1,4 +1,5 @@
 mod branches;
 mod commits;
 mod fixture;
+mod placement;
 mod retention;

@@ -29,6 +29,8 @@ pub(super) struct Cursor {
     /// When the node last had nothing to do in this segment, or applied or flushed more of it.
     pub progressed_at: Instant,
     pub repair_requested_at: Option<Instant>,
+    /// A replacement waits for this replica's reports.
+    pub is_pinned: bool,
     is_ready: bool,
     /// The node rejected a record. Nothing more is sent until its next report.
     is_suspended: bool,
@@ -36,16 +38,17 @@ pub(super) struct Cursor {
 
 impl Cursors {
     /// Starts to track the segment, assuming until the next report that the node has `sent_lsn`.
-    pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) {
+    pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) -> &mut Cursor {
         self.by_segment.entry(key).or_insert_with(|| Cursor {
             sent_lsn,
             applied_lsn: Lsn::ZERO,
             durable_lsn: Lsn::ZERO,
             progressed_at: Instant::now(),
             repair_requested_at: None,
+            is_pinned: false,
             is_ready: false,
             is_suspended: false,
-        });
+        })
     }
 
     /// Returns whether the segment was not ready before.
@@ -112,7 +115,9 @@ impl Cursors {
         (cursor.sent_lsn, cursor.durable_lsn) = (status.applied_lsn, status.durable_lsn);
         if status.applied_lsn < segment.last_write_lsn {
             self.mark_ready(key);
-        } else if status.durable_lsn.min(segment.trimmed_lsn) >= segment.last_write_lsn {
+        } else if status.durable_lsn.min(segment.trimmed_lsn) >= segment.last_write_lsn
+            && !cursor.is_pinned
+        {
             self.by_segment.remove(&key);
         }
     }

@@ -7,14 +7,16 @@
 //! Lock order: the partition's state, then `Delivery::queues`, then one queue's cursors.
 
 mod cursors;
+mod replacement;
 mod sender;
 mod trimmer;
 
 use std::{sync::Arc, time::Duration};
 
+use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::SegmentRecord;
-use pagefork_types::NodeId;
+use pagefork_types::{NodeId, SegmentKey};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Notify, task::JoinSet, time};
@@ -54,6 +56,13 @@ impl Delivery {
                     queue.work_added.notify_one();
                 }
             }
+        }
+    }
+
+    /// Makes the next status reports check every replica of the segment.
+    fn track_replicas(&self, key: SegmentKey, segment: &Segment) {
+        for &node_id in &segment.replicas {
+            self.get_queue(node_id).cursors.lock().track_segment(key, segment.last_write_lsn);
         }
     }
 
@@ -98,13 +107,7 @@ pub(crate) async fn run_delivery(
         loop {
             let catalog = partition.machine.0.read().catalog.clone();
             for (key, segment) in catalog.list_segments() {
-                for &node_id in &segment.replicas {
-                    delivery
-                        .get_queue(node_id)
-                        .cursors
-                        .lock()
-                        .track_segment(key, segment.last_write_lsn);
-                }
+                delivery.track_replicas(key, segment);
                 tokio::task::coop::consume_budget().await;
             }
             drop(catalog);
@@ -112,5 +115,5 @@ pub(crate) async fn run_delivery(
                 time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
         }
     };
-    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config));
+    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery));
 }

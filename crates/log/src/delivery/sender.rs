@@ -148,7 +148,9 @@ impl Sender {
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
         for (&key, status) in keys.iter().zip(response.statuses) {
-            cursors.apply_status(key, status, catalog.get_segment(key));
+            let segment =
+                catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
+            cursors.apply_status(key, status, segment);
         }
         Ok(())
     }

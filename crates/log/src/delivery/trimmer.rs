@@ -41,8 +41,11 @@ fn list_trim_points(
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
     let mut reports: FxHashMap<SegmentKey, Vec<ReplicaProgress>> = FxHashMap::default();
-    for queue in delivery.queues.read().values() {
+    for (node_id, queue) in delivery.queues.read().iter() {
         for (&key, cursor) in &queue.cursors.lock().by_segment {
+            if catalog.get_segment(key).is_none_or(|segment| !segment.replicas.contains(node_id)) {
+                continue;
+            }
             reports
                 .entry(key)
                 .or_default()

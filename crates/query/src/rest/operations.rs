@@ -40,6 +40,7 @@ fn describe_node(node: &NodeInfo) -> Node {
     let state = match node.state {
         NodeState::Healthy => "healthy",
         NodeState::Unreachable => "unreachable",
+        NodeState::Lost => "lost",
     };
     Node {
         id: node.id.0,
