@@ -1,0 +1,10 @@
+//! The REST API and the client commands, on real clusters with two query nodes.
+
+mod branches;
+mod client_commands;
+mod fixture;
+mod fork_points;
+mod malformed_requests;
+mod restore;
+mod tenants;
+mod tokens;
