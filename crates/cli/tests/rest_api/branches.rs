@@ -24,13 +24,18 @@ async fn fork_with_defaults_and_isolate_writes() {
     assert_eq!(fixture.owners[1].get_branch(TENANT, name).await.unwrap().head_lsn, commit_lsn);
 
     let orphan = CreateBranchRequest::new("orphan", "missing");
-    assert_rejected(fixture.owners[1].create_branch(TENANT, &orphan).await, 404, "branch_not_found");
+    assert_rejected(
+        fixture.owners[1].create_branch(TENANT, &orphan).await,
+        404,
+        "branch_not_found",
+    );
 }
 
 #[tokio::test]
 async fn address_git_branch_names_by_url() {
     let fixture = Fixture::start().await;
-    let names = ["feature/ABC-12", "renovate/@types/node-20.x", "größe/分支", "a%2Fb#1+&", "x/reset"];
+    let names =
+        ["feature/ABC-12", "renovate/@types/node-20.x", "größe/分支", "a%2Fb#1+&", "x/reset"];
     for name in names {
         fixture.fork_branch(name, "main").await;
         fixture.insert_item(name, name).await;
@@ -39,7 +44,8 @@ async fn address_git_branch_names_by_url() {
             assert_eq!(branch.name, name);
             let path = branch.url.strip_prefix(owner.get_url()).expect("the URL names this node");
             assert!(path.is_ascii() && path.ends_with('/') && !path.contains(['@', '#']), "{path}");
-            let body = json!({"requests": [{"type": "execute", "stmt": {"sql": "SELECT * FROM items"}}]});
+            let body =
+                json!({"requests": [{"type": "execute", "stmt": {"sql": "SELECT * FROM items"}}]});
             let (_, response) =
                 send_request(owner, "POST", &format!("{path}v2/pipeline"), &body.to_string()).await;
             assert_eq!(response["results"][0]["response"]["result"]["rows"][0][0]["value"], name);
@@ -71,7 +77,8 @@ async fn reject_duplicate_name_unless_if_not_exists() {
     assert_eq!(fixture.list_items("ci").await, ["kept"]);
 
     fixture.fork_branch("other", "main").await;
-    for body in [r#"{"name": "ci"}"#, r#"{"name": "ci", "parent": "other", "if_not_exists": true}"#] {
+    for body in [r#"{"name": "ci"}"#, r#"{"name": "ci", "parent": "other", "if_not_exists": true}"#]
+    {
         let (status, error) = send_request(second, "POST", BRANCHES_PATH, body).await;
         assert_eq!((status, &error["code"]), (409, &json!("already_exists")));
     }
@@ -104,7 +111,8 @@ async fn page_through_branches_while_they_change() {
     let fixture = Fixture::start().await;
     let mut expected_names = Vec::from_iter((0..1100).map(|index| format!("b/{index:04}")));
     for names in expected_names.chunks(50) {
-        futures_util::future::join_all(names.iter().map(|name| fixture.fork_branch(name, "main"))).await;
+        futures_util::future::join_all(names.iter().map(|name| fixture.fork_branch(name, "main")))
+            .await;
     }
     expected_names.push("main".into());
     let branches = fixture.owners[1].list_all_branches(TENANT, false).await.unwrap();
@@ -136,8 +144,10 @@ async fn expire_branch_and_keep_its_child() {
     let fixture = Fixture::start().await;
     let owner = &fixture.owners[1];
     for name in ["expiring", "kept"] {
-        let request =
-            CreateBranchRequest { ttl_seconds: Some(3600), ..CreateBranchRequest::new(name, "main") };
+        let request = CreateBranchRequest {
+            ttl_seconds: Some(3600),
+            ..CreateBranchRequest::new(name, "main")
+        };
         owner.create_branch(TENANT, &request).await.unwrap();
     }
     fixture.insert_item("expiring", "inherited").await;
@@ -167,14 +177,18 @@ async fn read_raw_pages_from_storage() {
     assert_eq!((response.get_lsn(), response.body.len()), (Some(head_lsn), 4096));
     assert!(response.body.starts_with(b"SQLite format 3\0"));
 
-    for (lsn, has_second_marker) in [(Some(first_lsn), false), (Some(head_lsn), true), (None, true)] {
+    for (lsn, has_second_marker) in [(Some(first_lsn), false), (Some(head_lsn), true), (None, true)]
+    {
         let page = owner.read_page(TENANT, "main", 1, lsn).await.unwrap();
         let text = String::from_utf8_lossy(&page);
         assert!(text.contains("first-marker"));
         assert_eq!(text.contains("second-marker"), has_second_marker);
     }
     for page_number in [2, u32::MAX - 1] {
-        assert_eq!(owner.read_page(TENANT, "main", page_number, None).await.unwrap(), [0; 4096][..]);
+        assert_eq!(
+            owner.read_page(TENANT, "main", page_number, None).await.unwrap(),
+            [0; 4096][..]
+        );
     }
     let future_page = owner.read_page(TENANT, "main", 0, Some(head_lsn + 1000)).await;
     assert_rejected(future_page, 400, "invalid_argument");

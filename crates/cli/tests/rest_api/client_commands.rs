@@ -46,7 +46,8 @@ async fn run_with_input(command: &mut Command, input: &str) -> CommandOutput {
     let write_input = async move { stdin.write_all(input.as_bytes()).await };
     // The write fails if the command exits early, which its output shows.
     let output = tokio::join!(child.wait_with_output(), write_input).0.unwrap();
-    let [stdout, stderr] = [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
+    let [stdout, stderr] =
+        [output.stdout, output.stderr].map(|text| String::from_utf8(text).unwrap());
     CommandOutput { exit_code: output.status.code(), stdout, stderr }
 }
 
@@ -66,10 +67,17 @@ async fn run_script(fixture: &Fixture, script: &str) -> CommandOutput {
 #[tokio::test]
 async fn manage_tenants_and_tokens() {
     let fixture = &Fixture::start().await;
-    let created = run_json_command(fixture, "tenant create beta --retention 2h --default-ttl 60").await;
-    assert_eq!((&created["retention_seconds"], &created["default_ttl_seconds"]), (&json!(7200), &json!(60)));
+    let created =
+        run_json_command(fixture, "tenant create beta --retention 2h --default-ttl 60").await;
+    assert_eq!(
+        (&created["retention_seconds"], &created["default_ttl_seconds"]),
+        (&json!(7200), &json!(60))
+    );
     let updated = run_json_command(fixture, "tenant update beta --no-default-ttl").await;
-    assert_eq!((&updated["retention_seconds"], &updated["default_ttl_seconds"]), (&json!(7200), &Value::Null));
+    assert_eq!(
+        (&updated["retention_seconds"], &updated["default_ttl_seconds"]),
+        (&json!(7200), &Value::Null)
+    );
     assert_eq!(run_json_command(fixture, "tenant show beta").await, updated);
     assert_eq!(run_json_command(fixture, "tenant usage beta").await["branch_count"], 1);
 
@@ -80,18 +88,23 @@ async fn manage_tenants_and_tokens() {
     assert_eq!(run_json_command(fixture, "tenant undelete beta").await["id"], created["id"]);
     assert_eq!(run_json_command(fixture, "tenant list").await.as_array().unwrap().len(), 2);
 
-    let token = run_json_command(fixture, "token create beta --access read --branch main --ttl 1d").await;
+    let token =
+        run_json_command(fixture, "token create beta --access read --branch main --ttl 1d").await;
     let mut command = create_command(fixture, "branch show beta main");
     command.env("PAGEFORK_TOKEN", token["token"].as_str().unwrap());
     assert!(run_with_input(&mut command, "").await.expect_success().contains("/db/beta/main/"));
-    run_json_command(fixture, &format!("token revoke beta {}", token["id"].as_str().unwrap())).await;
+    run_json_command(fixture, &format!("token revoke beta {}", token["id"].as_str().unwrap()))
+        .await;
     run_with_input(&mut command, "").await.expect_failure("revoked");
 
     run_with_input(command.env_remove("PAGEFORK_TOKEN"), "").await.expect_failure("PAGEFORK_TOKEN");
     run_command(fixture, "tenant list --url localhost").await.expect_failure("http://HOST");
     run_command(fixture, "tenant create beta").await.expect_failure("already exists");
     run_command(fixture, "tenant update beta").await.expect_failure("--retention");
-    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(pagefork_test_support::NodeRole::Query)).await;
+    fixture
+        .cluster
+        .kill_nodes(&fixture.cluster.list_node_ids(pagefork_test_support::NodeRole::Query))
+        .await;
     run_command(fixture, "tenant list").await.expect_failure("pagefork up");
 }
 
@@ -100,9 +113,11 @@ async fn manage_branches() {
     let fixture = &Fixture::start().await;
     let lsn = fixture.insert_item("main", "first").await;
     fixture.insert_item("main", "second").await;
-    let fork = run_json_command(fixture, &format!("branch create acme a/1 --lsn {lsn} --ttl 1h")).await;
+    let fork =
+        run_json_command(fixture, &format!("branch create acme a/1 --lsn {lsn} --ttl 1h")).await;
     assert!(fork["fork_lsn"] == lsn && fork["expires_at"].is_string(), "{fork}");
-    for arguments in ["b --parent a/1", "c --parent b", "d --parent a/1", "e", "e --if-not-exists"] {
+    for arguments in ["b --parent a/1", "c --parent b", "d --parent a/1", "e", "e --if-not-exists"]
+    {
         run_json_command(fixture, &format!("branch create acme {arguments}")).await;
     }
     let print_tree = async || run_command(fixture, "branch tree acme").await.expect_success();
@@ -119,7 +134,10 @@ async fn manage_branches() {
     let expected_tree = "main\n├── a/1\n└── e\nd (from a former a/1)\nb (from a former c)\n└── c\n";
     assert_eq!(print_tree().await, expected_tree);
 
-    assert_eq!(run_json_command(fixture, "branch list acme --deleted").await.as_array().unwrap().len(), 2);
+    assert_eq!(
+        run_json_command(fixture, "branch list acme --deleted").await.as_array().unwrap().len(),
+        2
+    );
     run_json_command(fixture, "branch undelete acme a/1 --new-name restored").await;
     assert_eq!(fixture.list_items("restored").await, ["first"]);
     assert_eq!(run_command(fixture, "branch list acme").await.expect_success().lines().count(), 8);
@@ -141,7 +159,8 @@ async fn print_every_result_of_script() {
 
     let lsn = fixture.insert_item("main", "third").await;
     let mut command = create_command(fixture, "sql acme main --json");
-    command.arg("-- comment\nDELETE FROM items; SELECT NULL AS n, 0.5 AS f, x'ff' AS b, 'ü\"' AS t");
+    command
+        .arg("-- comment\nDELETE FROM items; SELECT NULL AS n, 0.5 AS f, x'ff' AS b, 'ü\"' AS t");
     let output = run_with_input(&mut command, "").await.expect_success();
     let expected_results = json!([
         {"columns": [], "rows": [], "affected_row_count": 3},
@@ -160,9 +179,11 @@ async fn print_every_result_of_script() {
 #[tokio::test]
 async fn stop_script_at_first_error() {
     let fixture = &Fixture::start().await;
-    let script = "INSERT INTO items VALUES ('kept');\nSELECT 1 AS x;\n\nSELEC 2;\nDELETE FROM items;";
+    let script =
+        "INSERT INTO items VALUES ('kept');\nSELECT 1 AS x;\n\nSELEC 2;\nDELETE FROM items;";
     assert_eq!(run_script(fixture, script).await.expect_failure("line 4"), "x\n1\n");
-    let output = run_script(fixture, "BEGIN; DELETE FROM items; SELECT * FROM missing; COMMIT;").await;
+    let output =
+        run_script(fixture, "BEGIN; DELETE FROM items; SELECT * FROM missing; COMMIT;").await;
     output.expect_failure("rolled back");
     run_script(fixture, "BEGIN; DELETE FROM items;").await.expect_failure("COMMIT");
     assert_eq!(fixture.list_items("main").await, ["kept"]);

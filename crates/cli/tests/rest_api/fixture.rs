@@ -55,8 +55,13 @@ impl Fixture {
     }
 
     /// Creates a token at the first query node, and returns it with its client of the second.
-    pub async fn create_token(&self, access: TokenAccess, branch: Option<&str>) -> (Token, ApiClient) {
-        let request = CreateTokenRequest { access, branch: branch.map(Into::into), ttl_seconds: None };
+    pub async fn create_token(
+        &self,
+        access: TokenAccess,
+        branch: Option<&str>,
+    ) -> (Token, ApiClient) {
+        let request =
+            CreateTokenRequest { access, branch: branch.map(Into::into), ttl_seconds: None };
         let token = self.owners[0].create_token(TENANT, &request).await.unwrap();
         let client = self.owners[1].with_token(&token.token).unwrap();
         (token, client)
@@ -64,8 +69,9 @@ impl Fixture {
 
     /// Restarts every storage and query node, so that no cache can hide a wrong page.
     pub async fn restart_caching_nodes(&self) {
-        let node_ids =
-            [NodeRole::Storage, NodeRole::Query].map(|role| self.cluster.list_node_ids(role)).concat();
+        let node_ids = [NodeRole::Storage, NodeRole::Query]
+            .map(|role| self.cluster.list_node_ids(role))
+            .concat();
         self.cluster.kill_nodes(&node_ids).await;
         for node_id in node_ids {
             self.cluster.start_node(node_id).await.unwrap();
@@ -96,12 +102,18 @@ pub async fn list_items(
     tenant: &str,
     branch: &str,
 ) -> Result<Vec<String>, ApiError> {
-    let result = client.execute_sql(tenant, branch, "SELECT item FROM items ORDER BY rowid").await?;
+    let result =
+        client.execute_sql(tenant, branch, "SELECT item FROM items ORDER BY rowid").await?;
     Ok(result.rows.iter().map(|row| row[0].as_text().unwrap().to_owned()).collect())
 }
 
 /// Sends `body` without a `Content-Type`. Returns the status and the JSON body, `null` if it is empty.
-pub async fn send_request(client: &ApiClient, method: &str, path: &str, body: &str) -> (u16, Value) {
+pub async fn send_request(
+    client: &ApiClient,
+    method: &str,
+    path: &str,
+    body: &str,
+) -> (u16, Value) {
     let method: Method = method.parse().unwrap();
     let response = client.send_raw(method, path, &[], body.to_owned()).await.unwrap();
     let body = if response.body.is_empty() { Value::Null } else { response.parse_json().unwrap() };

@@ -65,7 +65,10 @@ async fn fork_commit_that_storage_has_not_ingested() {
 
     let commit_lsn = stream.execute_and_close("COMMIT").await.unwrap().lsn.unwrap();
     let request = CreateBranchRequest::new("fork", "main");
-    assert_eq!(fixture.owners[1].create_branch(TENANT, &request).await.unwrap().fork_lsn, commit_lsn);
+    assert_eq!(
+        fixture.owners[1].create_branch(TENANT, &request).await.unwrap().fork_lsn,
+        commit_lsn
+    );
     let resume_storage = async {
         storage_ids.iter().for_each(|&node_id| fixture.cluster.resume_node(node_id).unwrap());
     };

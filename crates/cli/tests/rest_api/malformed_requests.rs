@@ -18,7 +18,8 @@ async fn assert_unchanged(fixture: &Fixture) {
 #[tokio::test]
 async fn reject_malformed_bodies() {
     let fixture = Fixture::start().await;
-    let (tokens_path, reset_path) = (format!("{TENANT_PATH}/tokens"), format!("{BRANCHES_PATH}/main/reset"));
+    let (tokens_path, reset_path) =
+        (format!("{TENANT_PATH}/tokens"), format!("{BRANCHES_PATH}/main/reset"));
     let long_name = format!(r#"{{"name": "{}"}}"#, "x".repeat(256));
     let deep_nesting = format!(r#"{{"name": {}}}"#, "[".repeat(50_000));
     for (path, body, expected_text) in [
@@ -29,7 +30,11 @@ async fn reject_malformed_bodies() {
         ("/v1/tenants", r#"{"name": "a", "quota": {}}"#, "`quota`"),
         ("/v1/tenants", r#"{"name": "a", "engine": "mysql"}"#, "engine"),
         ("/v1/tenants", r#"{"name": "a", "retention_seconds": -1}"#, "retention_seconds"),
-        ("/v1/tenants", r#"{"name": "a", "retention_seconds": 9999999999999}"#, "retention_seconds"),
+        (
+            "/v1/tenants",
+            r#"{"name": "a", "retention_seconds": 9999999999999}"#,
+            "retention_seconds",
+        ),
         ("/v1/tenants", r#"{"name": "a", "default_ttl_seconds": 0}"#, "default_ttl_seconds"),
         (BRANCHES_PATH, "{", "EOF"),
         (BRANCHES_PATH, "{} {}", "trailing"),
@@ -56,7 +61,8 @@ async fn reject_malformed_bodies() {
         (&tokens_path, r#"{"access": "read", "ttl_seconds": 0}"#, "ttl_seconds"),
     ] {
         let (status, error) = send_request(&fixture.admins[0], "POST", path, body).await;
-        let ErrorBody { code, message } = serde_json::from_value(error).unwrap_or_else(|_| panic!("{body}"));
+        let ErrorBody { code, message } =
+            serde_json::from_value(error).unwrap_or_else(|_| panic!("{body}"));
         assert_eq!((status, &*code), (400, "invalid_argument"), "{body:.100}: {message}");
         assert!(message.contains(expected_text), "{body:.100}: {message}");
     }
@@ -127,18 +133,26 @@ async fn reject_oversized_and_invalid_http() {
     for (request, expected_status) in [
         (format!("{head}Content-Length: {length}\r\n\r\n{padding}"), 413),
         (format!("{head}Content-Length: 1000000000000\r\n\r\n"), 413),
-        (format!("{head}Transfer-Encoding: chunked\r\n\r\n{length:x}\r\n{padding}\r\n0\r\n\r\n"), 413),
+        (
+            format!("{head}Transfer-Encoding: chunked\r\n\r\n{length:x}\r\n{padding}\r\n0\r\n\r\n"),
+            413,
+        ),
         (format!("{head}Transfer-Encoding: chunked\r\n\r\nnot a chunk\r\n"), 400),
         (format!("{head}Padding: x{padding}x\r\n\r\n"), 431),
         ("not HTTP\r\n\r\n".to_owned(), 400),
     ] {
         let response = exchange_bytes(&fixture, request.as_bytes()).await;
         assert!(response.starts_with(&format!("HTTP/1.1 {expected_status} ")), "{response}");
-        assert_eq!(response.contains(r#""code":"too_large""#), expected_status == 413, "{response}");
+        assert_eq!(
+            response.contains(r#""code":"too_large""#),
+            expected_status == 413,
+            "{response}"
+        );
     }
     assert_unchanged(&fixture).await;
 
-    let request = format!("GET {BRANCHES_PATH}/main HTTP/1.0\r\nauthorization: bearer {token}\r\n\r\n");
+    let request =
+        format!("GET {BRANCHES_PATH}/main HTTP/1.0\r\nauthorization: bearer {token}\r\n\r\n");
     let response = exchange_bytes(&fixture, request.as_bytes()).await;
     assert!(response.contains(&fixture.tenant.tenant.url), "{response}");
 }

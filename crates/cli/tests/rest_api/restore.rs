@@ -38,13 +38,16 @@ async fn reset_branch_and_restore_replaced_timeline() {
     assert_eq!(fixture.list_items("staging").await, ["upstream", "third"]);
 
     let replaced = owner.list_all_branches(TENANT, true).await.unwrap();
-    let replaced =
-        replaced.iter().map(|branch| (branch.timeline_id, branch.deletion.as_ref().unwrap().replaced));
+    let replaced = replaced
+        .iter()
+        .map(|branch| (branch.timeline_id, branch.deletion.as_ref().unwrap().replaced));
     assert_eq!(Vec::from_iter(replaced), [(original.timeline_id, true), (reset.timeline_id, true)]);
     let result = owner.undelete_branch(TENANT, "staging", &Default::default()).await;
     assert_rejected(result, 409, "already_exists");
-    let request =
-        UndeleteBranchRequest { timeline_id: Some(original.timeline_id), new_name: Some("old".into()) };
+    let request = UndeleteBranchRequest {
+        timeline_id: Some(original.timeline_id),
+        new_name: Some("old".into()),
+    };
     owner.undelete_branch(TENANT, "staging", &request).await.unwrap();
     fixture.restart_caching_nodes().await;
     assert_eq!(fixture.list_items("old").await, ["first", "second"]);
@@ -116,7 +119,11 @@ async fn restore_deleted_tenant() {
     assert_eq!(second.list_all_tenants(false).await.unwrap(), []);
 
     let successor = create_tenant(second, TENANT).await;
-    assert_rejected(first.undelete_tenant(TENANT, &Default::default()).await, 409, "already_exists");
+    assert_rejected(
+        first.undelete_tenant(TENANT, &Default::default()).await,
+        409,
+        "already_exists",
+    );
     second.delete_tenant(TENANT, false).await.unwrap();
     let deleted = first.list_all_tenants(true).await.unwrap();
     assert_eq!(deleted.iter().filter(|tenant| tenant.restorable_until.is_some()).count(), 2);
@@ -146,7 +153,8 @@ async fn forget_deletions_after_retention_period() {
     assert_rejected(result, 404, "branch_not_found");
 
     first.delete_tenant(TENANT, false).await.unwrap();
-    wait_until(async || second.list_all_tenants(true).await.unwrap().is_empty(), TEST_TIMEOUT).await;
+    wait_until(async || second.list_all_tenants(true).await.unwrap().is_empty(), TEST_TIMEOUT)
+        .await;
     let result = second.undelete_tenant(TENANT, &Default::default()).await;
     assert_rejected(result, 404, "tenant_not_found");
 }

@@ -135,13 +135,20 @@ async fn describe_cluster_metrics_and_routes() {
     addresses.sort();
     expected_addresses.sort();
     assert_eq!(addresses, expected_addresses);
-    assert!(admin.get_metrics().await.unwrap().contains("pagefork_http_responses_total{status=\"200\"}"));
+    assert!(
+        admin
+            .get_metrics()
+            .await
+            .unwrap()
+            .contains("pagefork_http_responses_total{status=\"200\"}")
+    );
 
     let anonymous = admin.with_token("").unwrap();
     anonymous.check_health().await.unwrap();
     let (_, document) = send_request(&anonymous, "GET", "/openapi.json", "").await;
     let fork_operation = &document["paths"]["/v1/tenants/{tenant}/branches"]["post"];
-    let reference = &fork_operation["responses"]["201"]["content"]["application/json"]["schema"]["$ref"];
+    let reference =
+        &fork_operation["responses"]["201"]["content"]["application/json"]["schema"]["$ref"];
     let schema = document.pointer(&reference.as_str().unwrap()[1..]).unwrap();
     assert_eq!(schema["properties"]["fork_lsn"]["type"], "integer");
 }

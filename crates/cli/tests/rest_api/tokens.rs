@@ -58,7 +58,8 @@ async fn reject_missing_altered_expired_and_revoked_tokens() {
     let fixture = Fixture::start().await;
     let owner = &fixture.owners[1];
     fixture.fork_branch("work", "main").await;
-    let request = CreateTokenRequest { access: TokenAccess::Tenant, branch: None, ttl_seconds: Some(1) };
+    let request =
+        CreateTokenRequest { access: TokenAccess::Tenant, branch: None, ttl_seconds: Some(1) };
     let expired_token = owner.create_token(TENANT, &request).await.unwrap().token;
     let expiring = owner.with_token(&expired_token).unwrap();
     wait_until(async || expiring.get_usage(TENANT).await.is_err(), TEST_TIMEOUT).await;
@@ -88,7 +89,8 @@ async fn hide_other_tenant_like_missing_one() {
     let other = create_tenant(&fixture.admins[0], "other").await;
     let outsider = fixture.admins[1].with_token(&other.token).unwrap();
     let collect_errors = async || {
-        let errors = assert_routes_rejected(&outsider, TENANT_PATH, &list_tenant_routes(), 404).await;
+        let errors =
+            assert_routes_rejected(&outsider, TENANT_PATH, &list_tenant_routes(), 404).await;
         (errors, list_items(&outsider, TENANT, "work").await.unwrap_err())
     };
     let errors = collect_errors().await;
@@ -114,7 +116,8 @@ async fn restrict_read_and_write_tokens() {
             let (_, client) = fixture.create_token(access, branch).await;
             let routes = [&ADMIN_ROUTES[..], &MANAGEMENT_ROUTES].concat();
             assert_routes_rejected(&client, TENANT_PATH, &routes, 403).await;
-            let fork = client.create_branch(TENANT, &CreateBranchRequest::new("fork", "work")).await;
+            let fork =
+                client.create_branch(TENANT, &CreateBranchRequest::new("fork", "work")).await;
             assert_rejected(fork, 403, "permission_denied");
 
             let is_written = insert_item(&client, TENANT, "work", "item").await.is_ok();
@@ -137,7 +140,8 @@ async fn restrict_fork_token_to_its_own_forks() {
     fixture.insert_item("main", "parent").await;
     let (_, runner) = fixture.create_token(TokenAccess::Fork, Some("main")).await;
     let (_, other_runner) = fixture.create_token(TokenAccess::Fork, Some("main")).await;
-    let request = CreateBranchRequest { if_not_exists: true, ..CreateBranchRequest::new("job", "main") };
+    let request =
+        CreateBranchRequest { if_not_exists: true, ..CreateBranchRequest::new("job", "main") };
     runner.create_branch(TENANT, &request).await.unwrap();
     insert_item(&runner, TENANT, "job", "own").await.unwrap();
     assert_eq!(list_items(&runner, TENANT, "job").await.unwrap(), ["parent", "own"]);
@@ -173,7 +177,10 @@ async fn create_and_replace_tokens() {
     let client = second.with_token(&replacement.token).unwrap();
     request.ttl_seconds = None;
     assert!(replacement.expires_at.is_some());
-    assert_eq!(client.create_token(TENANT, &request).await.unwrap().expires_at, replacement.expires_at);
+    assert_eq!(
+        client.create_token(TENANT, &request).await.unwrap().expires_at,
+        replacement.expires_at
+    );
     (request.access, request.branch) = (TokenAccess::Read, Some("missing".into()));
     assert_rejected(client.create_token(TENANT, &request).await, 404, "branch_not_found");
 }
