@@ -1,0 +1,80 @@
+//! `pagefork node`: runs one node over the operating system, with TLS between nodes.
+
+use std::{net::SocketAddr, sync::Arc};
+
+use anyhow::Result;
+use pagefork_launcher::{DirectoryLock, read_join_secret};
+use pagefork_log::start_log_node;
+use pagefork_node::{get_role_name, start_controller_node, start_node};
+use pagefork_platform::{Environment, TcpNetwork};
+use pagefork_protocol::cluster::NodeRole;
+use pagefork_query::{QueryConfig, start_query_node};
+use pagefork_rpc::TlsNetwork;
+use pagefork_storage::start_storage_node;
+
+use crate::{node_options::NodeOptions, process};
+
+/// Returns only with an error. A stop signal ends the process at once, because nodes are crash-only.
+pub async fn run_node(options: NodeOptions) -> Result<()> {
+    if options.role != NodeRole::Query {
+        process::abort_on_panic();
+    }
+    let stop_signal = process::listen_for_stop_signal()?;
+    tokio::spawn(async {
+        stop_signal.await;
+        std::process::exit(0)
+    });
+
+    let join_secret = read_join_secret(&options.secret_file)?;
+    let mut config = options.create_node_config(&join_secret)?;
+    let controller_config = options.create_controller_config()?;
+    let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
+    let network = Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &join_secret)?);
+    let environment = Environment { network, ..Environment::from_os() };
+    let listener = environment.network.listen(&options.listen).await?;
+    let (role, address) = (get_role_name(options.role), config.descriptor.address.clone());
+    tracing::info!(role, address, version = env!("CARGO_PKG_VERSION"), "starting");
+
+    match options.role {
+        NodeRole::Controller => {
+            start_controller_node(environment, listener, config, controller_config).await?;
+        }
+        NodeRole::Log => {
+            start_node(environment, listener, config, async |context, router| {
+                start_log_node(context, options.create_log_config(), router).await
+            })
+            .await?;
+        }
+        NodeRole::Storage => {
+            start_node(environment, listener, config, async |context, router| {
+                start_storage_node(context, options.create_storage_config(), router).await
+            })
+            .await?;
+        }
+        NodeRole::Query => {
+            let http_listener = TcpNetwork::bind_listener(&options.http_listen).await?;
+            let direct_url = format_direct_url(http_listener.local_addr()?, &address);
+            config.descriptor.public_url = options.public_url.clone().or(Some(direct_url));
+            let page_cache_bytes = options.get_page_cache_bytes();
+            let public_url = options.public_url;
+            let query_config =
+                QueryConfig { http_listener, public_url, join_secret, page_cache_bytes };
+            start_node(environment, listener, config, async |context, router| {
+                start_query_node(context, query_config, router).await
+            })
+            .await?;
+        }
+    }
+    tracing::info!(role, address, "serving");
+    std::future::pending().await
+}
+
+/// A listener on all interfaces is reached at the node's advertised host.
+fn format_direct_url(http_address: SocketAddr, advertised_address: &str) -> String {
+    match advertised_address.rsplit_once(':') {
+        Some((host, _)) if http_address.ip().is_unspecified() => {
+            format!("http://{host}:{}", http_address.port())
+        }
+        _ => format!("http://{http_address}"),
+    }
+}

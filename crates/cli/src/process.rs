@@ -1,0 +1,67 @@
+//! Process-wide setup: logging, limits, the runtime, panics and signals.
+
+use std::{
+    env,
+    io::{self, IsTerminal},
+    num::NonZeroUsize,
+    panic,
+};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::{
+    runtime::{Builder, Runtime},
+    signal::unix::{SignalKind, signal},
+};
+use tracing_subscriber::EnvFilter;
+
+/// Logs to standard error, filtered by `PAGEFORK_LOG` or else at `default_level`.
+pub fn initialize_logging(default_level: &str) -> Result<()> {
+    // openraft logs every failed request to a peer that is down as an error.
+    let filter =
+        env::var("PAGEFORK_LOG").unwrap_or_else(|_| format!("{default_level},openraft=off"));
+    tracing_subscriber::fmt()
+        .with_env_filter(EnvFilter::try_new(&filter).context("invalid PAGEFORK_LOG")?)
+        .with_ansi(io::stderr().is_terminal())
+        .with_writer(io::stderr)
+        .log_internal_errors(false)
+        .init();
+    Ok(())
+}
+
+/// Every client connection and layer file takes a descriptor, and the usual soft limit is 1,024.
+pub fn raise_open_file_limit() -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })
+        .context("cannot raise the limit of open files")
+}
+
+/// `None` starts one worker thread per available core.
+pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runtime> {
+    let mut builder = Builder::new_multi_thread();
+    if let Some(count) = worker_thread_count {
+        builder.worker_threads(count.get());
+    }
+    builder.enable_all().build().context("cannot start the runtime")
+}
+
+/// A node that holds data must not continue without one of its tasks. It recovers by restarting.
+pub fn abort_on_panic() {
+    let print_panic = panic::take_hook();
+    panic::set_hook(Box::new(move |information| {
+        print_panic(information);
+        std::process::abort();
+    }));
+}
+
+/// Installs the handlers, and returns a future that completes on SIGINT or SIGTERM.
+pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
+    let mut interrupts = signal(SignalKind::interrupt())?;
+    let mut terminations = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupts.recv() => {}
+            _ = terminations.recv() => {}
+        }
+    })
+}

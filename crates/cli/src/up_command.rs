@@ -1,0 +1,122 @@
+//! `pagefork up`: runs a local cluster in the foreground.
+
+use std::{
+    env,
+    io::{self, Write},
+    path::{Path, PathBuf},
+    pin::pin,
+};
+
+use anyhow::{Context, Result};
+use pagefork_launcher::{ClusterDescription, LocalCluster, LocalClusterConfig, RoleConfig};
+use pagefork_node::{NODE_ROLES, get_role_name};
+
+use crate::{node_options::parse_memory_budget, process};
+
+const EXAMPLES: &str = "\
+Examples:
+  pagefork up
+  pagefork up --data-dir /tmp/cluster --listen 127.0.0.1:0 --query-nodes 2
+
+Once it serves, it writes DIR/cluster.json with the URLs, the admin token and each node's command.
+A node that exits is reported and stays down. SIGINT or SIGTERM stops every node.";
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct UpCommand {
+    /// The directory of the cluster's data. Existing data is reopened.
+    #[arg(long = "data-dir", value_name = "DIR", default_value = "pagefork-data")]
+    data_directory: PathBuf,
+    /// The first query node's HTTP address. Port 0 picks a free port, as other query nodes do.
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7700")]
+    listen: String,
+    /// A new cluster keeps up to 3 replicas of the log, or 5 with 5 or more nodes [default: 3]
+    #[arg(long, value_name = "N")]
+    log_nodes: Option<usize>,
+    /// A new cluster keeps up to 3 replicas of each segment [default: 3]
+    #[arg(long, value_name = "N")]
+    storage_nodes: Option<usize>,
+    /// Each serves the REST API and SQL at its own URL [default: 1]
+    #[arg(long, value_name = "N")]
+    query_nodes: Option<usize>,
+    /// Fixed when the cluster is created [default: 3]
+    #[arg(long, value_name = "N")]
+    controller_nodes: Option<usize>,
+    /// Each node's memory for caches and buffers, such as 512MiB [default: 1GiB]
+    #[arg(long, value_name = "SIZE", value_parser = parse_memory_budget)]
+    memory_budget: Option<u64>,
+}
+
+impl UpCommand {
+    pub async fn run(self) -> Result<()> {
+        let mut stop_signal = pin!(process::listen_for_stop_signal()?);
+        let cluster = tokio::select! {
+            cluster = LocalCluster::start(self.create_config()?) => cluster?,
+            () = &mut stop_signal => return Ok(()),
+        };
+        // Write errors are ignored: a closed terminal or pipe must not stop the cluster.
+        let _ = writeln!(io::stdout(), "{}", format_instructions(&cluster));
+        loop {
+            let exit = tokio::select! {
+                exit = cluster.wait_for_node_exit() => exit,
+                () = &mut stop_signal => break,
+            };
+            let command: Vec<_> = exit.node.command.iter().map(|word| quote_word(word)).collect();
+            let _ = writeln!(
+                io::stderr(),
+                "node {}: {exit} and stays down. Its log is {}. To start it again:\n  {}",
+                exit.node.id,
+                exit.node.log_file.display(),
+                command.join(" ")
+            );
+        }
+        cluster.stop().await;
+        Ok(())
+    }
+
+    fn create_config(self) -> Result<LocalClusterConfig> {
+        let binary_path = env::current_exe().context("cannot find the pagefork executable")?;
+        let create_role_config = |node_count| RoleConfig {
+            node_count,
+            memory_budget_bytes: self.memory_budget,
+            extra_arguments: Vec::new(),
+        };
+        Ok(LocalClusterConfig {
+            listen_address: self.listen,
+            controller: create_role_config(self.controller_nodes),
+            log: create_role_config(self.log_nodes),
+            storage: create_role_config(self.storage_nodes),
+            query: create_role_config(self.query_nodes),
+            ..LocalClusterConfig::new(binary_path, self.data_directory)
+        })
+    }
+}
+
+fn format_instructions(cluster: &LocalCluster) -> String {
+    let description = cluster.get_description();
+    let node_counts = NODE_ROLES
+        .map(|role| format!("{} {}", description.list_nodes(role).count(), get_role_name(role)));
+    format!(
+        "Pagefork is serving at {}\n\
+         Nodes: {} (see {})\n\n\
+         In another terminal:\n  \
+           export PAGEFORK_URL={}\n  \
+           export PAGEFORK_TOKEN=$(cat {})\n  \
+           pagefork tenant create acme\n  \
+           pagefork sql acme main 'SELECT sqlite_version()'\n\n\
+         Press Ctrl-C to stop.",
+        description.query_urls.join(", "),
+        node_counts.join(", "),
+        ClusterDescription::get_path(cluster.get_data_directory()).display(),
+        quote_word(&description.url),
+        quote_path(&cluster.get_credentials().admin_token_path),
+    )
+}
+
+fn quote_path(path: &Path) -> String {
+    quote_word(&path.to_string_lossy())
+}
+
+fn quote_word(word: &str) -> String {
+    shlex::try_quote(word).expect("paths and arguments contain no NUL").into_owned()
+}
