@@ -47,11 +47,17 @@ pub(crate) struct IndexEntry {
 }
 
 #[derive(Serialize, Deserialize)]
+pub(crate) struct IndexBlock {
+    pub first_key: VersionKey,
+    pub last_page_number: PageNumber,
+    pub handle: BlockHandle,
+}
+
+#[derive(Serialize, Deserialize)]
 pub(crate) struct LayerRoot {
     /// The pages that have a version in the layer.
     pub pages: RoaringBitmap,
-    /// The first key of each index block.
-    pub index_blocks: Vec<(VersionKey, BlockHandle)>,
+    pub index_blocks: Vec<IndexBlock>,
     pub discards: DiscardSet,
     pub lineage: BlockHandle,
 }
@@ -177,13 +183,15 @@ impl FileLayer {
         let mut loaded_block: Option<(usize, Arc<[IndexEntry]>)> = None;
         ancestry.find_visible(max_lsn, |step| {
             let bound = VersionKey::new(page_number, step.timeline_id, step.max_lsn);
-            let block_count = root.index_blocks.partition_point(|(key, _)| *key <= bound);
-            let Some(index) = block_count.checked_sub(1) else { return Ok(None) };
+            let block_count = root.index_blocks.partition_point(|block| block.first_key <= bound);
+            let has_page =
+                |&index: &usize| root.index_blocks[index].last_page_number >= page_number;
+            let Some(index) = block_count.checked_sub(1).filter(has_page) else { return Ok(None) };
             let entries = match &loaded_block {
                 Some((loaded_index, entries)) if *loaded_index == index => entries,
                 _ => {
                     let entries =
-                        self.load_index_block(files, reader, root.index_blocks[index].1)?;
+                        self.load_index_block(files, reader, root.index_blocks[index].handle)?;
                     &loaded_block.insert((index, entries)).1
                 }
             };

@@ -1,14 +1,14 @@
 //! Writes one layer in the format of [`crate::file_layer`], from versions in key order.
 
 use pagefork_protocol::retention::TimelineLink;
-use pagefork_types::{Lsn, codec};
+use pagefork_types::{Lsn, PageNumber, codec};
 use roaring::RoaringBitmap;
 
 use crate::{
     StoreOptions,
-    data_file::{BlockHandle, FileWriter},
+    data_file::FileWriter,
     discard::DiscardSet,
-    file_layer::{FileLayer, IndexEntry, LayerRoot, LayerSummary, VersionHeader},
+    file_layer::{FileLayer, IndexBlock, IndexEntry, LayerRoot, LayerSummary, VersionHeader},
     version::{Version, VersionKey},
 };
 
@@ -30,9 +30,9 @@ pub(crate) struct LayerWriter {
     /// The entries of earlier pages that are not yet in an index block.
     block_entries: Vec<IndexEntry>,
     /// Index blocks are written in groups, so that a scan of the index is sequential.
-    pending_blocks: Vec<(VersionKey, Vec<u8>)>,
+    pending_blocks: Vec<(VersionKey, PageNumber, Vec<u8>)>,
     pending_bytes: usize,
-    index_blocks: Vec<(VersionKey, BlockHandle)>,
+    index_blocks: Vec<IndexBlock>,
     pages: RoaringBitmap,
     min_lsn: Lsn,
     version_count: u64,
@@ -132,7 +132,8 @@ impl LayerWriter {
         for entries in self.block_entries.chunks(self.options.max_index_block_entries) {
             let block = codec::encode(entries);
             self.pending_bytes += block.len();
-            self.pending_blocks.push((entries[0].key, block));
+            let last_page_number = entries[entries.len() - 1].key.page_number;
+            self.pending_blocks.push((entries[0].key, last_page_number, block));
         }
         self.block_entries.clear();
         if self.pending_bytes >= self.options.step_bytes {
@@ -141,8 +142,10 @@ impl LayerWriter {
     }
 
     fn write_index_blocks(&mut self, file: &mut FileWriter) {
-        let blocks = self.pending_blocks.drain(..);
-        self.index_blocks.extend(blocks.map(|(key, block)| (key, file.append_block(&block))));
+        for (first_key, last_page_number, block) in self.pending_blocks.drain(..) {
+            let handle = file.append_block(&block);
+            self.index_blocks.push(IndexBlock { first_key, last_page_number, handle });
+        }
         self.pending_bytes = 0;
     }
 

@@ -33,6 +33,10 @@ mod scan;
 mod segment;
 mod segment_rewrite;
 mod store;
+#[cfg(any(test, feature = "tenant-model"))]
+pub mod tenant_model;
+#[cfg(test)]
+mod tests;
 mod transfer;
 mod version;
 

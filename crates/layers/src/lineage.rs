@@ -186,7 +186,8 @@ impl Lineage {
         for timeline_id in timeline_ids {
             let mut next_id = Some(timeline_id);
             while let Some(link) = next_id.and_then(|id| self.get_link(id, rules)) {
-                next_id = link.parent_id.filter(|_| links.insert(link.id, link).is_none());
+                let is_new = links.insert(link.id, link).is_none();
+                next_id = link.parent_id.filter(|_| is_new);
             }
         }
         links.into_values().collect()

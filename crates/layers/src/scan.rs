@@ -100,7 +100,8 @@ impl PageScan {
                 Layer::File(layer) => {
                     let root = layer.load_root(&files, &mut reader)?;
                     discards.extend(root.discards.iter().copied());
-                    next_pages.push(root.index_blocks.first().map(|(key, _)| key.page_number));
+                    next_pages
+                        .push(root.index_blocks.first().map(|block| block.first_key.page_number));
                     let entries = Arc::default();
                     let cursor =
                         IndexCursor { root, next_block_index: 0, entries, next_entry_index: 0 };
@@ -197,9 +198,9 @@ impl PageScan {
                 let entry = layer.label_entry(entry);
                 runs.push(Run { key: entry.key, layer_index, content: RunContent::File(entry) });
                 cursor.next_entry_index += 1;
-            } else if let Some(&(_, handle)) = cursor.root.index_blocks.get(cursor.next_block_index)
-            {
-                cursor.entries = layer.load_index_block(&self.files, &mut self.reader, handle)?;
+            } else if let Some(block) = cursor.root.index_blocks.get(cursor.next_block_index) {
+                cursor.entries =
+                    layer.load_index_block(&self.files, &mut self.reader, block.handle)?;
                 (cursor.next_block_index, cursor.next_entry_index) =
                     (cursor.next_block_index + 1, 0);
             } else {

@@ -1,0 +1,6 @@
+//! Tests of the whole engine against the tenant model. They are unit tests because the deliberate
+//! faults exist only under `cfg(test)`.
+
+mod model;
+mod replica;
+mod scenarios;

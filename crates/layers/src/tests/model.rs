@@ -1,0 +1,400 @@
+//! The model test: random operations on a tenant, interleaved with every step of flush, compaction,
+//! collection and repair, and with disk errors, crashes and power losses.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use bytes::Bytes;
+use pagefork_protocol::{retention::RetentionSnapshot, storage::SegmentChange};
+use pagefork_simulated_platform::{DiskOperation, SeededRandom};
+use pagefork_types::{
+    Lsn, PageNumber, Result, SegmentKey, TenantId, TenantLayout, TimelineId, ensure,
+};
+use rand::{
+    RngExt, SeedableRng,
+    seq::{IndexedRandom, IteratorRandom},
+};
+
+use super::replica::{Replica, run_job};
+use crate::{
+    GarbageScan, Job, Rewrite, RewriteRequest, SegmentExport, SegmentImport, StoreOptions,
+    block_reader::{BlockReader, ReadPurpose},
+    fault::{ENABLED_FAULT, Fault},
+    tenant_model::{ModelCommit, Position, TenantModel},
+};
+
+const LAYOUT: TenantLayout = TenantLayout { page_size: 64, pages_per_segment: 6 };
+const PAGE_COUNT: PageNumber = 16;
+
+struct ModelTest {
+    random: SeededRandom,
+    model: TenantModel,
+    replica: Replica,
+    /// The recent snapshots, any of which a rewrite may use.
+    snapshots: Vec<RetentionSnapshot>,
+    rewrites: Vec<Rewrite>,
+    durable_lsns: BTreeMap<SegmentKey, Lsn>,
+    has_disk_faults: bool,
+    /// Makes most operations apply to the newest timeline, which grows a chain.
+    is_deep: bool,
+}
+
+impl ModelTest {
+    fn new(seed: u64, is_deep: bool) -> Self {
+        let mut random = SeededRandom::seed_from_u64(seed);
+        let options = StoreOptions {
+            cache_bytes: *[1, 20_000, 1 << 20].choose(&mut random).unwrap(),
+            max_open_files: 2,
+            step_bytes: random.random_range(1..2000),
+            index_block_entries: random.random_range(1..8),
+            max_index_block_entries: random.random_range(2..40),
+            max_run_deltas: random.random_range(1..6),
+            max_chain_runs: random.random_range(1..6),
+            min_manifest_log_bytes: 2000,
+            file_per_segment: random.random_bool(0.2),
+        };
+        let replica = Replica::new(seed, options);
+        replica.store.set_naive_ancestor_walk(random.random_bool(0.2));
+        let model = TenantModel::new(TenantId(7), LAYOUT);
+        let (snapshots, rewrites, durable_lsns, has_disk_faults) = Default::default();
+        Self { random, model, replica, snapshots, rewrites, durable_lsns, has_disk_faults, is_deep }
+    }
+
+    fn choose_live_timeline(&mut self) -> TimelineId {
+        let ids = self.model.list_live_timelines();
+        let is_newest = self.is_deep || self.random.random_bool(0.3);
+        *if is_newest { ids.last() } else { ids.choose(&mut self.random) }.unwrap()
+    }
+
+    fn choose_position(&mut self, id: TimelineId) -> Position {
+        let (_, lsn) = *self.model.list_positions(id).choose(&mut self.random).unwrap();
+        // A position can also lie between two commits.
+        let head_lsn = self.model.get_head(id).1;
+        (id, Lsn(lsn.0 + self.random.random_range(0..2)).min(head_lsn))
+    }
+
+    fn choose_retained_position(&mut self) -> Position {
+        let id = self.choose_live_timeline();
+        let position = match self.model.leases.iter().choose(&mut self.random) {
+            Some(&lease) if !self.is_deep && self.random.random_bool(0.1) => lease,
+            _ => self.choose_position(id),
+        };
+        if self.model.is_retained(position) { position } else { self.model.get_head(id) }
+    }
+
+    /// Returns a few pages of `id`, some slightly changed, some compressible and some random.
+    fn generate_pages(&mut self, id: TimelineId) -> BTreeMap<PageNumber, Bytes> {
+        let mut pages = BTreeMap::new();
+        for _ in 0..self.random.random_range(0..5) {
+            let page_number = self.random.random_range(0..PAGE_COUNT).saturating_sub(3);
+            let mut page = self.model.get_page(self.model.get_head(id), page_number);
+            match self.random.random_range(0..10) {
+                0 => self.random.fill(&mut page[..]),
+                1 => page.fill(self.random.random()),
+                _ => {}
+            }
+            let offset = self.random.random_range(0..page.len() - 3);
+            self.random.fill(&mut page[offset..][..3]);
+            pages.insert(page_number, page.into());
+        }
+        pages
+    }
+
+    fn commit_changes(&mut self) {
+        let id = self.choose_live_timeline();
+        let mut commit = ModelCommit { pages: self.generate_pages(id), ..ModelCommit::default() };
+        while self.random.random_bool(0.1) {
+            let start = self.random.random_range(0..PAGE_COUNT);
+            let ends = [start + 1, start + 4, PageNumber::MAX];
+            commit.discards.push(start..*ends.choose(&mut self.random).unwrap());
+        }
+        if let Some((&stage_id, staged_pages)) = self.model.stages.iter().choose(&mut self.random)
+            && self.random.random_bool(0.1)
+        {
+            commit.stage_id = Some(stage_id);
+            commit.pages.retain(|page_number, _| !staged_pages.contains_key(page_number));
+        }
+        self.model.apply_commit(id, commit);
+    }
+
+    fn change_tenant(&mut self) {
+        let live_ids = self.model.list_live_timelines();
+        let any_id = *live_ids.choose(&mut self.random).unwrap();
+        match self.random.random_range(0..100) {
+            0..45 => self.commit_changes(),
+            45..60 => {
+                let position = self.choose_retained_position();
+                self.model.fork_timeline(position);
+            }
+            60..75 if live_ids.len() > 2 && !(self.is_deep && live_ids.last() == Some(&any_id)) => {
+                self.model.set_retained_from(any_id, None);
+            }
+            75..87 => {
+                let (_, lsn) = self.choose_position(any_id);
+                self.model.set_retained_from(any_id, Some(lsn));
+            }
+            87..92 => match self.model.leases.iter().choose(&mut self.random) {
+                Some(&lease) if self.random.random_bool(0.6) => self.model.set_lease(lease, false),
+                _ => {
+                    let position = self.choose_retained_position();
+                    self.model.set_lease(position, true);
+                }
+            },
+            92.. => match self.model.stages.keys().choose(&mut self.random) {
+                Some(&stage_id) if self.random.random_bool(0.1) => self.model.abort_stage(stage_id),
+                Some(&stage_id) if self.random.random_bool(0.9) => {
+                    let pages = self.generate_pages(any_id);
+                    self.model.add_chunk(stage_id, pages);
+                }
+                _ => drop(self.model.begin_stage()),
+            },
+            _ => {}
+        }
+    }
+
+    fn start_rewrite(&mut self) {
+        if self.snapshots.len() > 3 {
+            self.snapshots.remove(0);
+        }
+        self.snapshots.push(self.model.create_snapshot());
+        let mut requests = Vec::new();
+        for segment in self.replica.store.list_segments() {
+            let snapshot =
+                self.snapshots.choose(&mut self.random).filter(|_| self.random.random_bool(0.8));
+            let rules = snapshot.map(|snapshot| self.replica.create_rules(snapshot.clone()));
+            let layer_index = self.random.random_range(0..=segment.list_layer_sizes().len());
+            let merge_from = self.random.random_bool(0.5).then_some(layer_index);
+            let is_collecting = self.random.random_bool(0.9);
+            let guard = segment.try_lock().filter(|_| self.random.random_bool(0.7));
+            requests.extend(guard.map(|segment| RewriteRequest {
+                segment,
+                merge_from,
+                rules,
+                is_collecting,
+            }));
+        }
+        let (sparse_files, _) = self.replica.store.plan_relocation(self.random.random());
+        self.rewrites.push(Rewrite::new(
+            self.replica.store.clone(),
+            requests,
+            Arc::new(sparse_files),
+        ));
+    }
+
+    fn advance_rewrite(&mut self) -> Result<()> {
+        let Some(index) = (0..self.rewrites.len()).choose(&mut self.random) else { return Ok(()) };
+        let mut rewrite = self.rewrites.swap_remove(index);
+        let result = match rewrite.run_step() {
+            Ok(progress) if !progress.is_finished => {
+                self.rewrites.push(rewrite);
+                return Ok(());
+            }
+            Ok(_) => rewrite.into_outcomes().into_iter().try_for_each(|(_, outcome)| outcome),
+            Err(error) => Err(error),
+        };
+        for segment in self.replica.store.list_segments() {
+            self.durable_lsns.insert(segment.key, segment.get_summary().durable_lsn);
+        }
+        self.replica.store.release_resources();
+        if self.has_disk_faults { Ok(()) } else { result }
+    }
+
+    /// Fails a few writes or syncs, or crashes the process in one of them.
+    fn inject_disk_faults(&mut self) -> Result<()> {
+        let (disk, is_crash) = (&self.replica.disk, self.random.random_bool(0.4));
+        if is_crash {
+            disk.schedule_crash(self.random.random_range(0..12));
+        } else {
+            let operations = [DiskOperation::Write, DiskOperation::Sync];
+            disk.set_error_probability(*operations.choose(&mut self.random).unwrap(), 0.4);
+        }
+        self.has_disk_faults = true;
+        self.start_rewrite();
+        while !self.rewrites.is_empty() {
+            self.advance_rewrite()?;
+        }
+        self.has_disk_faults = false;
+        self.replica.disk.clear_faults();
+        if is_crash { self.restart_replica() } else { Ok(()) }
+    }
+
+    fn restart_replica(&mut self) -> Result<()> {
+        if self.random.random_bool(0.7) {
+            self.replica.disk.lose_power();
+        }
+        self.rewrites.clear();
+        self.replica.restart_store(false)?;
+        for (&key, &durable_lsn) in &self.durable_lsns {
+            let segment = self.replica.store.get_segment(key);
+            let lsn = segment.map_or(Lsn::ZERO, |segment| segment.get_applied_lsn());
+            ensure!(lsn >= durable_lsn, Corrupt, "segment {key} lost durable_lsn={durable_lsn}");
+        }
+        Ok(())
+    }
+
+    /// Replaces a segment with a copy of its own durable state, as a repair does with a peer's.
+    fn repair_segment(&mut self) -> Result<()> {
+        let store = &self.replica.store;
+        let segment =
+            store.list_segments().choose(&mut self.random).and_then(|segment| segment.try_lock());
+        let Some(segment) = segment else { return Ok(()) };
+        let Some(export) = SegmentExport::new(store, segment.key)? else { return Ok(()) };
+        let mut import = SegmentImport::new(store.clone(), export.manifest.clone());
+        while let Some((object_index, offset)) = import.get_next_position() {
+            import.append_part(&export.read_part(object_index, offset)?)?;
+        }
+        run_job(import.finish_file()?)?;
+        import.install_copy(&segment).map(drop)
+    }
+
+    fn run_operation(&mut self) -> Result<()> {
+        match self.random.random_range(0..1000) {
+            0..350 => self.change_tenant(),
+            350..500 => {
+                if let Some(&index) = self.model.records.keys().choose(&mut self.random) {
+                    self.replica.ingest_records(&self.model, index, self.random.random_range(1..8));
+                }
+            }
+            500..540 if self.rewrites.len() < 2 => self.start_rewrite(),
+            500..800 => self.advance_rewrite()?,
+            800..890 => {
+                let position = self.choose_retained_position();
+                self.replica.check_position(&self.model, position)?;
+            }
+            890..988 => {
+                let ids = self.model.list_timelines();
+                let id = *ids.choose(&mut self.random).unwrap();
+                let position = self.choose_position(id);
+                self.replica.check_position(&self.model, position)?;
+            }
+            988..992 => self.inject_disk_faults()?,
+            992..995 => self.restart_replica()?,
+            995..998 => self.repair_segment()?,
+            _ => self.check_full_collection()?,
+        }
+        Ok(())
+    }
+
+    /// Checks both directions: every needed version reads exactly, and nothing else remains.
+    fn check_full_collection(&mut self) -> Result<()> {
+        self.rewrites.clear();
+        let Self { replica, model, .. } = &*self;
+        replica.collect_all(model)?;
+        replica.check_retained_positions(model)?;
+        let (statistics, needed_versions) =
+            (replica.store.get_statistics(), model.list_needed_versions());
+        let staged_count: usize = model.stages.values().map(BTreeMap::len).sum();
+        let needed_count = (needed_versions.len() + staged_count) as u64;
+        ensure!(
+            statistics.version_count == needed_count,
+            Internal,
+            "{statistics:?}, {needed_count} needed"
+        );
+
+        // A discard may stay only on a retained timeline, and only above a needed version.
+        let snapshot = model.create_snapshot();
+        let mut max_discard_count = 0;
+        for record in model.records.values().flatten() {
+            if let SegmentChange::Commit { timeline, discards, .. } = &record.change
+                && !discards.is_empty()
+                && snapshot.timelines.iter().any(|retained| retained.link.id == timeline.id)
+            {
+                let is_masking = |pages: &&std::ops::Range<PageNumber>| {
+                    needed_versions
+                        .iter()
+                        .any(|(page, lsn)| pages.contains(page) && *lsn < record.lsn)
+                };
+                max_discard_count += discards.iter().filter(is_masking).count() as u64;
+            }
+        }
+        ensure!(
+            statistics.discard_count <= max_discard_count,
+            Internal,
+            "too many discards: {statistics:?}"
+        );
+
+        let files = replica.disk.list_files();
+        let data_files =
+            files.iter().filter(|(path, _)| path.extension().is_some_and(|name| name == "layers"));
+        let disk_bytes: u64 = data_files.map(|(_, length)| length).sum();
+        ensure!(
+            disk_bytes == statistics.disk_bytes
+                && disk_bytes <= statistics.live_bytes + 4096 * statistics.file_count
+                && statistics.unflushed_bytes == 0,
+            Internal,
+            "disk_bytes={disk_bytes} disagrees with {statistics:?}"
+        );
+        let rules = replica.create_rules(snapshot);
+        for segment in replica.store.list_segments() {
+            let scan = run_job(GarbageScan::new(&segment, rules.clone()))?;
+            let has_garbage = scan.get_estimates().iter().any(|layer| layer.garbage_bytes > 0);
+            ensure!(
+                !has_garbage,
+                Internal,
+                "the sweep would collect segment {} again",
+                segment.key
+            );
+        }
+        self.check_chain_bound()
+    }
+
+    fn check_chain_bound(&self) -> Result<()> {
+        let files = &self.replica.store.files;
+        let mut reader = BlockReader::new(files, ReadPurpose::Scan);
+        for segment in self.replica.store.list_segments() {
+            for layer in
+                segment.state.read().stack.layers.iter().filter_map(|layer| layer.as_file())
+            {
+                for block in &layer.load_root(files, &mut reader)?.index_blocks {
+                    let entries = layer.load_index_block(files, &mut reader, block.handle)?;
+                    let is_bounded = entries
+                        .iter()
+                        .all(|entry| entry.chain_runs <= files.options.max_chain_runs);
+                    ensure!(is_bounded, Internal, "a chain is too long in {entries:?}");
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn run_seed(seed: u64) -> Result<()> {
+    let mut test = ModelTest::new(seed, false);
+    (0..2000).try_for_each(|_| test.run_operation())?;
+    test.check_full_collection()
+}
+
+/// `PAGEFORK_MODEL_SEEDS` sets the number of seeds.
+#[test]
+fn match_model_under_random_operations() {
+    let seed_count =
+        std::env::var("PAGEFORK_MODEL_SEEDS").map_or(200, |count| count.parse().unwrap());
+    for seed in 0..seed_count {
+        run_seed(seed).unwrap_or_else(|error| panic!("seed={seed}: {error}"));
+    }
+}
+
+#[test]
+fn match_model_at_depth_1000() {
+    for seed in 0..2 {
+        let mut test = ModelTest::new(seed, true);
+        while test.model.list_timelines().len() <= 1000 {
+            test.run_operation().unwrap_or_else(|error| panic!("seed={seed}: {error}"));
+        }
+        let leaf_id = test.choose_live_timeline();
+        assert_eq!(test.model.get_ancestry(leaf_id).unwrap().len(), 1001);
+        test.check_full_collection().unwrap_or_else(|error| panic!("seed={seed}: {error}"));
+    }
+}
+
+#[test]
+fn detect_each_broken_collection_rule() {
+    use Fault::*;
+    for fault in [IgnoreForkPoint, DropDeltaBase, DropTombstone, SkipRetainedSetCheck] {
+        ENABLED_FAULT.set(Some(fault));
+        let mut errors = (0..10).filter_map(|seed| run_seed(seed).err());
+        assert!(
+            errors.any(|error| error.message.starts_with("wrong pages")),
+            "{fault:?} was not detected"
+        );
+    }
+}

@@ -1,0 +1,253 @@
+//! Specific failures, and bounds on cost, at the default sizes.
+
+use pagefork_simulated_platform::DiskOperation;
+use pagefork_types::{
+    ErrorCode, Lsn, PageNumber, SegmentIndex, TenantId, TenantLayout, TimelineId,
+};
+
+use super::replica::{Replica, run_job};
+use crate::{
+    DiskAccess, Job, StoreOptions,
+    tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
+};
+
+fn create_tenant(page_count: PageNumber) -> (TenantModel, Replica) {
+    let layout = TenantLayout { page_size: 512, pages_per_segment: 256 };
+    let mut model = TenantModel::new(TenantId(1), layout);
+    model.edit_pages(ROOT_ID, 0..page_count);
+    (model, Replica::new(1, StoreOptions::default()))
+}
+
+fn fork_at_head(model: &mut TenantModel, parent_id: TimelineId) -> TimelineId {
+    model.fork_timeline(model.get_head(parent_id))
+}
+
+fn drop_history(model: &mut TenantModel, id: TimelineId) {
+    model.set_retained_from(id, Some(model.get_head(id).1));
+}
+
+/// Checks the retained positions in memory, after a flush, and after a collection and a power loss.
+fn check_in_every_state(model: &TenantModel, replica: &mut Replica) {
+    replica.catch_up(model);
+    replica.check_retained_positions(model).unwrap();
+    replica.flush_all(model).unwrap();
+    replica.check_retained_positions(model).unwrap();
+    replica.collect_all(model).unwrap();
+    replica.disk.lose_power();
+    replica.restart_store(false).unwrap();
+    for (&index, records) in &model.records {
+        let segment = replica.store.get_segment(model.get_segment_key(index)).unwrap();
+        assert_eq!(segment.get_applied_lsn(), records.last().unwrap().lsn);
+    }
+    replica.check_retained_positions(model).unwrap();
+    let version_count = replica.store.get_statistics().version_count;
+    assert_eq!(version_count, model.list_needed_versions().len() as u64);
+}
+
+#[test]
+fn keep_only_the_fork_point_of_an_overwritten_parent() {
+    let (mut model, mut replica) = create_tenant(20);
+    fork_at_head(&mut model, ROOT_ID);
+    let overwritten_position = model.edit_pages(ROOT_ID, 0..20);
+    for _ in 0..10 {
+        model.edit_pages(ROOT_ID, 0..20);
+        replica.flush_all(&model).unwrap();
+    }
+    drop_history(&mut model, ROOT_ID);
+    check_in_every_state(&model, &mut replica);
+    assert_eq!(replica.store.get_statistics().version_count, 40);
+    let error =
+        replica.read_pages(&model, &model.create_reads(overwritten_position)[0]).unwrap_err();
+    assert_eq!(error.code, ErrorCode::PositionNotRetained);
+}
+
+#[test]
+fn read_through_forks_without_writes() {
+    let (mut model, mut replica) = create_tenant(20);
+    let mut id = ROOT_ID;
+    for level in 0..60 {
+        id = fork_at_head(&mut model, id);
+        if level >= 30 && level % 2 == 0 {
+            model.edit_pages(id, [0, level % 20]);
+        }
+    }
+    check_in_every_state(&model, &mut replica);
+}
+
+#[test]
+fn keep_truncated_pages_zero_after_growth() {
+    let (mut model, mut replica) = create_tenant(1000);
+    let child_id = fork_at_head(&mut model, ROOT_ID);
+    let discards = std::iter::once(10..PageNumber::MAX).collect();
+    model.apply_commit(child_id, ModelCommit { discards, ..ModelCommit::default() });
+    model.edit_pages(child_id, [900]);
+    let grandchild_id = fork_at_head(&mut model, child_id);
+    assert_eq!(model.get_page(model.get_head(grandchild_id), 500), [0; 512]);
+    check_in_every_state(&model, &mut replica);
+
+    // Once nothing sees the truncated pages, they go, and so do their tombstones.
+    model.set_retained_from(ROOT_ID, None);
+    model.set_retained_from(child_id, None);
+    check_in_every_state(&model, &mut replica);
+    let statistics = replica.store.get_statistics();
+    assert_eq!((statistics.version_count, statistics.discard_count), (11, 0));
+}
+
+#[test]
+fn collect_a_chain_of_deleted_parents() {
+    let (mut model, mut replica) = create_tenant(20);
+    let mut id = ROOT_ID;
+    for level in 0..10_000 {
+        let parent_id = id;
+        id = fork_at_head(&mut model, parent_id);
+        model.set_retained_from(parent_id, None);
+        model.edit_pages(id, [0, level % 10]);
+    }
+    check_in_every_state(&model, &mut replica);
+    assert_eq!(replica.store.get_statistics().version_count, 22);
+}
+
+#[test]
+fn read_one_index_and_one_data_block_at_any_depth_width_and_history() {
+    let (mut model, replica) = create_tenant(4);
+    let mut positions = vec![(model.get_head(ROOT_ID), 0)];
+    let mut id = ROOT_ID;
+    for _ in 0..1000 {
+        id = fork_at_head(&mut model, id);
+        positions.push((model.edit_pages(id, [1]), 1));
+    }
+    positions.push((model.get_head(id), 0));
+    positions.extend((0..5000).map(|_| (model.edit_pages(ROOT_ID, [2]), 2)));
+    let sibling_ids: Vec<_> = (0..5000).map(|_| fork_at_head(&mut model, ROOT_ID)).collect();
+    let sibling_positions: Vec<_> =
+        sibling_ids.iter().map(|&id| model.edit_pages(id, [3])).collect();
+    replica.collect_all(&model).unwrap();
+    for &(position, page_number) in positions.iter().step_by(7) {
+        let read_count = replica.count_cold_reads(&model, position, page_number);
+        assert!(read_count <= 2, "read_count={read_count} at {position:?}");
+    }
+    // A sibling's delta and its parent's image lie apart.
+    for &position in sibling_positions.iter().step_by(100) {
+        assert!(replica.count_cold_reads(&model, position, 3) <= 3);
+    }
+}
+
+#[test]
+fn bound_delta_chains_in_memory_after_one_read() {
+    let (mut model, replica) = create_tenant(1);
+    let mut id = ROOT_ID;
+    for _ in 0..1000 {
+        id = fork_at_head(&mut model, id);
+        model.edit_pages(id, [0]);
+    }
+    replica.catch_up(&model);
+    replica.check_position(&model, model.get_head(id)).unwrap();
+    let segment = replica.store.get_segment(model.get_segment_key(SegmentIndex(0))).unwrap();
+    let versions: Vec<_> = segment.state.read().active_layer.versions.values().cloned().collect();
+    let longest_chain = versions.split(|version| version.is_image()).map(<[_]>::len).max();
+    assert!(longest_chain <= Some(replica.options.max_run_deltas), "{longest_chain:?}");
+    replica.check_retained_positions(&model).unwrap();
+}
+
+#[test]
+fn read_persisted_lineage_without_the_log() {
+    let (mut model, mut replica) = create_tenant(4);
+    let unwritten_id = fork_at_head(&mut model, ROOT_ID);
+    let parent_id = fork_at_head(&mut model, unwritten_id);
+    model.edit_pages(parent_id, [1]);
+    replica.flush_all(&model).unwrap();
+    replica.restart_store(false).unwrap();
+    let id = fork_at_head(&mut model, parent_id);
+    let request = &model.create_reads(model.get_head(id))[0];
+    let segment = replica.store.get_segment(request.segment).unwrap();
+    assert!(model.is_exact(request, &segment.read_pages(request, DiskAccess::Allowed).unwrap()));
+}
+
+#[test]
+fn keep_files_that_a_running_job_reads() {
+    let (mut model, replica) = create_tenant(200);
+    replica.flush_all(&model).unwrap();
+    let mut scrub = replica.store.list_segments()[0].create_scrub();
+    scrub.run_step().unwrap();
+    model.edit_pages(ROOT_ID, 0..200);
+    replica.collect_all(&model).unwrap();
+    assert_eq!(replica.store.get_statistics().file_count, 2);
+    run_job(scrub).unwrap();
+    replica.store.release_resources();
+    assert_eq!(replica.store.get_statistics().file_count, 1);
+}
+
+#[test]
+fn survive_a_power_loss_at_every_write_of_a_compaction() {
+    for mutation_count in 0.. {
+        let (mut model, mut replica) = create_tenant(300);
+        replica.flush_all(&model).unwrap();
+        let flushed_position = model.get_head(ROOT_ID);
+        fork_at_head(&mut model, ROOT_ID);
+        model.edit_pages(ROOT_ID, 0..300);
+        replica.restart_store(false).unwrap();
+        replica.disk.schedule_crash(mutation_count);
+        let has_finished = replica.collect_all(&model).is_ok();
+        replica.disk.lose_power();
+        replica.disk.clear_faults();
+        replica.restart_store(false).unwrap();
+        for request in model.create_reads(flushed_position) {
+            assert!(model.is_exact(&request, &replica.read_pages(&model, &request).unwrap()));
+        }
+        check_in_every_state(&model, &mut replica);
+        if has_finished {
+            assert!(
+                mutation_count >= 5,
+                "a compaction must write and sync a file and the manifest"
+            );
+            break;
+        }
+    }
+}
+
+#[test]
+fn keep_the_durable_lsn_when_a_flush_fails() {
+    for operation in [DiskOperation::Write, DiskOperation::Sync] {
+        let (model, mut replica) = create_tenant(20);
+        replica.disk.set_error_probability(operation, 1.0);
+        assert!(replica.flush_all(&model).is_err());
+        assert_eq!(replica.store.list_segments()[0].get_summary().durable_lsn, Lsn::ZERO);
+        replica.check_retained_positions(&model).unwrap();
+        replica.disk.clear_faults();
+        check_in_every_state(&model, &mut replica);
+    }
+}
+
+#[test]
+fn never_return_wrong_pages_from_a_corrupt_file() {
+    let (mut model, mut replica) = create_tenant(20);
+    let child_id = fork_at_head(&mut model, ROOT_ID);
+    model.edit_pages(child_id, 0..10);
+    model.edit_pages(child_id, 5..15);
+    drop_history(&mut model, child_id);
+    replica.collect_all(&model).unwrap();
+    let (intact_disk, live_bytes) =
+        (replica.disk.create_copy(), replica.store.get_statistics().live_bytes);
+    for (path, length) in replica.disk.list_files() {
+        let is_data_file = path.extension().is_some_and(|extension| extension == "layers");
+        for offset in 0..if is_data_file { live_bytes } else { length } {
+            replica.disk.restore_copy(&intact_disk);
+            replica.disk.flip_bit(&path, offset * 8 + offset % 8);
+            replica.restart_store(true).unwrap();
+            if let Err(error) = replica.check_retained_positions(&model) {
+                assert!(
+                    !error.message.starts_with("wrong pages"),
+                    "{path:?} offset={offset}: {error}"
+                );
+            }
+            if is_data_file {
+                let scrub = run_job(replica.store.list_segments()[0].create_scrub());
+                assert_eq!(
+                    scrub.err().map(|error| error.code),
+                    Some(ErrorCode::Corrupt),
+                    "offset={offset}"
+                );
+            }
+        }
+    }
+}
