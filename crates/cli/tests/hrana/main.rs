@@ -1,0 +1,10 @@
+//! The Hrana protocol on real clusters with two query nodes.
+
+mod bad_input;
+mod batons;
+mod cursors;
+mod fixture;
+mod pipelines;
+mod socket;
+mod stock_clients;
+mod websockets;

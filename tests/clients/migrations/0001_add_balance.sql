@@ -1,0 +1,1 @@
+ALTER TABLE `accounts` ADD `balance` integer DEFAULT 100 NOT NULL;
