@@ -234,10 +234,9 @@ async fn resume_stream(
                         if error.code == ErrorCode::Unavailable && recovery_state.is_some() => {}
                     reply => return Ok(Err(reply?)),
                 }
-            } else if let Some((HttpStream { mut stream, store }, lease)) =
+            } else if let Some((HttpStream { stream, store }, lease)) =
                 service.pinned_streams.take_stream(ticket).await?
             {
-                stream.confirm_access(service, target).await;
                 return Ok(Ok(ActiveStream { stream, store, lease: Some(lease) }));
             }
             recover_lost_stream(recovery_state)?

@@ -3,13 +3,12 @@
 //! Invariant: after the system ends a transaction, the stream is *aborted*. It still appears to be
 //! in the transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
 
-use pagefork_protocol::lookup::GetBranch;
 use pagefork_sqlite::{
     Arguments, Column, ExecutionSummary, Row, RowVisitor, Session, SessionState, SqlError,
     SqlResult,
 };
 use pagefork_types::{Error, ErrorCode, Result};
-use tokio::time::{Duration, Instant};
+use tokio::time::Instant;
 
 use crate::{
     Service, Target,
@@ -19,14 +18,10 @@ use crate::{
     sql_store::SqlStore,
 };
 
-/// An open transaction does not contact the catalog, so it would not notice a revoked token.
-const ACCESS_CHECK_INTERVAL: Duration = Duration::from_secs(3);
-
 pub struct Stream {
     pub session: Session,
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
-    access_check_time: Instant,
     admission: Admission,
     _permit: Permit,
 }
@@ -61,7 +56,6 @@ impl Stream {
             session: service.engine.restore_session(target.branch.clone(), target.position, state),
             state_before_transaction: None,
             abort_reason,
-            access_check_time: Instant::now(),
             admission: Admission::Admitted,
         })
     }
@@ -100,21 +94,6 @@ impl Stream {
         // If this fails, the client's own ROLLBACK reaches the session and reports the error.
         let _ = self.session.execute_sequence("ROLLBACK").await;
         self.abort_reason = Some(reason);
-    }
-
-    /// Aborts the open transaction if the token no longer admits the branch.
-    pub async fn confirm_access(&mut self, service: &Service, target: &Target) {
-        if self.session.is_autocommit() || self.access_check_time.elapsed() < ACCESS_CHECK_INTERVAL
-        {
-            return;
-        }
-        self.access_check_time = Instant::now();
-        let (tenant_id, principal) = (target.branch.tenant_id, target.branch.principal);
-        let request = GetBranch { tenant_id, principal, name: target.branch.name.clone() };
-        let response = service.cluster.query_partition(tenant_id.get_partition_id(), &request);
-        if let Err(error) = Box::pin(response).await {
-            Box::pin(self.abort_transaction(error.message)).await;
-        }
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -204,7 +183,6 @@ impl Stream {
         }
         if self.session.is_autocommit() {
             self.state_before_transaction = self.session.export_state();
-            self.access_check_time = Instant::now();
         }
         Ok(true)
     }

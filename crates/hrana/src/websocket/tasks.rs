@@ -50,7 +50,6 @@ pub async fn run_stream_jobs(
             return responder.send_acknowledgement("close_stream");
         }
         stream.session.set_principal(target.branch.principal);
-        stream.confirm_access(&service, &target).await;
         let Request { operation, .. } =
             parse_json(&request).expect("the request was parsed before");
         match (action, operation) {
