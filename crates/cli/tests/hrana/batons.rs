@@ -147,17 +147,17 @@ async fn refuse_statements_after_an_error_rolled_back_the_transaction() {
 }
 
 #[tokio::test]
-async fn abort_open_transaction_of_a_revoked_token() {
+async fn refuse_revoked_token_in_an_open_transaction() {
     let fixture = Fixture::start().await;
     let (token, token_id) = fixture.create_token(json!({"access": "read"})).await;
     let client = fixture.clients[0].with_token(&token).unwrap();
     let mut stream = HttpStream::new(MAIN_PATH);
     stream.run_pipeline(&client, &["BEGIN", COUNT_ITEMS].map(create_execute)).await;
     fixture.clients[1].revoke_token("acme", &token_id).await.unwrap();
-    let is_aborted = async || {
-        stream.execute_sql(&client, COUNT_ITEMS).await["error"]["code"] == "TRANSACTION_ABORTED"
+    let is_refused = async || {
+        stream.execute_sql(&client, COUNT_ITEMS).await["error"]["code"] == "unauthenticated"
     };
-    wait_until(is_aborted, TEST_TIMEOUT).await;
+    wait_until(is_refused, TEST_TIMEOUT).await;
 }
 
 #[tokio::test]
