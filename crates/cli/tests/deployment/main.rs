@@ -1,0 +1,6 @@
+//! Starts clusters as an operator does: with `pagefork up`, or with `cluster init` and `node`.
+
+mod controller_outage;
+mod manual;
+mod support;
+mod up;
