@@ -63,8 +63,8 @@ struct ProcessRuntime {
 /// Runs `test` on this thread, as the process of a host named `driver`, until it returns.
 ///
 /// Panics if any task panics, unless its process has seen an injected disk error: then only that
-/// process crashes. A run is determined by `seed` if tokio is built with `--cfg tokio_unstable`,
-/// without which `select!` and `watch` draw from a generator that cannot be seeded.
+/// process crashes. A run is determined by `seed`, which also seeds the generator of `select!` and
+/// `watch`.
 pub fn run_simulation<T>(seed: u64, test: impl AsyncFnOnce(Simulation) -> T) -> T {
     let mut random = SeededRandom::seed_from_u64(seed);
     let network = Arc::new(Mutex::new(NetworkState::new(SeededRandom::from_rng(&mut random))));
@@ -132,7 +132,6 @@ impl Simulation {
     pub(crate) fn add_process(&self, host: Host, process: Process) -> Handle {
         let mut state = self.state.lock();
         let mut builder = runtime::Builder::new_current_thread();
-        #[cfg(tokio_unstable)]
         builder.rng_seed(runtime::RngSeed::from_bytes(&state.random.random::<[u8; 8]>()));
         let runtime = (builder.enable_time().start_paused(true).build())
             .expect("a runtime without I/O needs no OS resources");

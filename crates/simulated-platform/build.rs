@@ -1,3 +1,0 @@
-fn main() {
-    println!("cargo::rustc-check-cfg=cfg(tokio_unstable)");
-}

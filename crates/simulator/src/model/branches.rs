@@ -1,0 +1,282 @@
+//! Branch names: which timeline had which name when, and the outcome that each record must have.
+//!
+//! Invariant: the workload changes one tenant's names one record at a time, and learns each outcome.
+//! Only deadlines make the state uncertain.
+
+use std::{ops::Not, time::Duration};
+
+use pagefork_protocol::{
+    record::{Fork, Record, RecordOutcome},
+    retention::TimelineLink,
+    tenant::{BranchInfo, Position},
+};
+use pagefork_types::{ErrorCode, Result, TimelineId, Timestamp};
+
+use super::{END_OF_TIME, Interval, Lookup, ResolvedPosition, TenantModel, TimelineModel};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Certainty {
+    No,
+    Maybe,
+    Yes,
+}
+
+impl Not for Certainty {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        [Self::Yes, Self::Maybe, Self::No][self as usize]
+    }
+}
+
+impl From<bool> for Certainty {
+    fn from(value: bool) -> Self {
+        if value { Self::Yes } else { Self::No }
+    }
+}
+
+/// A period in which a name pointed at a timeline.
+#[derive(Clone, Debug)]
+pub struct Binding {
+    pub name: String,
+    pub timeline_id: TimelineId,
+    pub creation: Interval,
+    /// The name has certainly existed since this time. A reset keeps it.
+    pub name_created_at: Timestamp,
+    pub removal: Option<Interval>,
+    pub expires_at: Option<Timestamp>,
+    pub is_protected: bool,
+    /// When the removed binding stops being restorable. `None` if it is not restorable.
+    pub purge: Option<Interval>,
+}
+
+impl Binding {
+    /// Returns when the binding ends, by a record or by expiry.
+    pub fn get_end(&self) -> Interval {
+        let expires_at = self.expires_at.unwrap_or(END_OF_TIME);
+        self.removal.unwrap_or(Interval { start: expires_at, end: expires_at })
+    }
+}
+
+impl TenantModel {
+    pub fn list_live_bindings(&self) -> impl Iterator<Item = &Binding> {
+        self.bindings.iter().filter(|binding| binding.removal.is_none())
+    }
+
+    pub fn find_binding(&self, name: &str) -> Option<&Binding> {
+        self.list_live_bindings().find(|binding| binding.name == name)
+    }
+
+    fn get_binding_mut(&mut self, name: &str) -> Option<&mut Binding> {
+        self.bindings.iter_mut().find(|binding| binding.removal.is_none() && binding.name == name)
+    }
+
+    fn has_branch(&self, name: &str, interval: Interval) -> Certainty {
+        let binding = self.find_binding(name);
+        binding.map_or(Certainty::No, |binding| !self.has_passed(binding.get_end(), interval))
+    }
+
+    fn is_protected(&self, name: &str) -> Certainty {
+        self.find_binding(name).is_some_and(|binding| binding.is_protected).into()
+    }
+
+    /// Lists the indexes of the bindings that a restore could select, the last removed one first.
+    fn list_restorable_bindings(
+        &self,
+        name: &str,
+        timeline_id: Option<TimelineId>,
+        interval: Interval,
+    ) -> impl Iterator<Item = (usize, Certainty)> {
+        self.bindings.iter().enumerate().rev().filter_map(move |(index, binding)| {
+            let is_selected =
+                binding.name == name && timeline_id.is_none_or(|id| id == binding.timeline_id);
+            Some((index, !self.has_passed(binding.purge.filter(|_| is_selected)?, interval)))
+        })
+    }
+
+    /// Lists each reason for which `record` can be refused, except its position.
+    fn list_refusals(&self, record: &Record, interval: Interval) -> Vec<(ErrorCode, Certainty)> {
+        use ErrorCode::*;
+        let require_branch = |name| (BranchNotFound, !self.has_branch(name, interval));
+        match record {
+            Record::Fork(Fork { name: Some(name), parent, .. }) => {
+                vec![require_branch(parent), (AlreadyExists, self.has_branch(name, interval))]
+            }
+            Record::UpdateBranch { name, .. } => vec![require_branch(name)],
+            Record::ResetBranch { name, source, .. } => {
+                vec![
+                    require_branch(name),
+                    require_branch(source),
+                    (Protected, self.is_protected(name)),
+                ]
+            }
+            Record::DeleteBranch { name, .. } => {
+                vec![require_branch(name), (Protected, self.is_protected(name))]
+            }
+            Record::RestoreBranch { name, timeline_id, new_name } => {
+                let candidates = self.list_restorable_bindings(name, *timeline_id, interval);
+                let exists = candidates.map(|(_, exists)| exists).max().unwrap_or(Certainty::No);
+                let is_name_used = self.has_branch(new_name.as_ref().unwrap_or(name), interval);
+                vec![(BranchNotFound, !exists), (AlreadyExists, is_name_used)]
+            }
+            _ => unreachable!("{record:?} is not a branch record of the workload"),
+        }
+    }
+
+    /// Checks the definite `result` of a branch record, and applies the record if it succeeded.
+    pub fn apply_branch_record(
+        &mut self,
+        record: &Record,
+        interval: Interval,
+        result: &Result<RecordOutcome>,
+    ) {
+        let refusals = self.list_refusals(record, interval);
+        let code = result.as_ref().err().map(|error| &error.code);
+        self.accesses.push((interval, code != Some(&ErrorCode::TenantNotFound)));
+        let is_expected = match (result, get_source(record)) {
+            (Ok(_), _) => refusals.iter().all(|(_, certainty)| *certainty != Certainty::Yes),
+            (Err(error), _) if error.code == ErrorCode::TenantNotFound => true,
+            (Err(error), Some((name, position)))
+                if matches!(
+                    error.code,
+                    ErrorCode::PositionNotRetained | ErrorCode::InvalidArgument
+                ) =>
+            {
+                let (name, result) = (name.to_owned(), Err(error.clone()));
+                self.lookups.push(Lookup { name, position, interval, result });
+                true
+            }
+            (Err(error), _) => (refusals.iter())
+                .any(|(code, certainty)| *code == error.code && *certainty != Certainty::No),
+        };
+        assert!(
+            is_expected,
+            "tenant_id={}: {record:?} in {interval:?} returned {result:?}, expected refusals {refusals:?}",
+            self.id
+        );
+        match (record, result) {
+            (_, Err(_)) => {}
+            (Record::DeleteBranch { name, purge }, Ok(RecordOutcome::Done)) => {
+                let has_ttl = self.find_binding(name).is_some_and(|old| old.expires_at.is_some());
+                self.remove_binding(name, interval, !purge && !has_ttl);
+            }
+            (_, Ok(RecordOutcome::Branch { branch, .. })) => {
+                self.apply_branch_outcome(record, interval, branch)
+            }
+            (_, Ok(outcome)) => panic!("{record:?} returned {outcome:?}"),
+        }
+    }
+
+    fn apply_branch_outcome(&mut self, record: &Record, interval: Interval, branch: &BranchInfo) {
+        if let Some((source, position)) = get_source(record) {
+            let parent_id = self.find_binding(source).expect("the source exists").timeline_id;
+            self.add_timeline(branch, Some(parent_id), interval);
+            let link = self.timelines[&parent_id].link;
+            let result = Ok(ResolvedPosition { link, lsn: branch.fork_lsn, tag: None });
+            self.lookups.push(Lookup { name: source.to_owned(), position, interval, result });
+        }
+        match record {
+            Record::Fork(Fork { name: Some(name), ttl_seconds, .. }) => {
+                self.check_expiry(branch, *ttl_seconds, interval);
+                self.add_binding(name, branch, interval);
+            }
+            Record::UpdateBranch { name, ttl_seconds: Some(ttl_seconds), protected } => {
+                self.check_expiry(branch, *ttl_seconds, interval);
+                let binding = self.get_binding_mut(name).expect("the branch exists");
+                assert_eq!(
+                    (branch.timeline_id, Some(branch.protected)),
+                    (binding.timeline_id, *protected)
+                );
+                (binding.expires_at, binding.is_protected) = (branch.expires_at, branch.protected);
+            }
+            Record::ResetBranch { name, .. } => {
+                let replaced = self.remove_binding(name, interval, true);
+                assert_eq!(branch.expires_at, replaced.expires_at, "a reset keeps the TTL");
+                self.add_binding(name, branch, interval).name_created_at = replaced.name_created_at;
+            }
+            Record::RestoreBranch { name, timeline_id, new_name } => {
+                let (index, _) = (self.list_restorable_bindings(name, *timeline_id, interval))
+                    .find(|&(index, exists)| {
+                        exists == Certainty::Yes
+                            || exists == Certainty::Maybe
+                                && self.bindings[index].timeline_id == branch.timeline_id
+                    })
+                    .unwrap_or_else(|| panic!("{record:?} restored the purged {branch:?}"));
+                assert_eq!(branch.timeline_id, self.bindings[index].timeline_id, "{record:?}");
+                self.bindings[index].purge = None;
+                self.check_expiry(branch, None, interval);
+                self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval);
+            }
+            _ => panic!("{record:?} returned {branch:?}"),
+        }
+    }
+
+    fn check_expiry(&self, branch: &BranchInfo, ttl_seconds: Option<u64>, interval: Interval) {
+        let expected = ttl_seconds.map(|ttl| self.get_deadline(interval, Duration::from_secs(ttl)));
+        let is_expected = match (branch.expires_at, expected) {
+            (Some(time), Some(expected)) => (expected.start..=expected.end).contains(&time),
+            (time, expected) => time.is_none() && expected.is_none(),
+        };
+        assert!(is_expected, "{branch:?} must expire in {expected:?}");
+    }
+
+    pub fn add_timeline(
+        &mut self,
+        branch: &BranchInfo,
+        parent_id: Option<TimelineId>,
+        creation: Interval,
+    ) {
+        let link = TimelineLink { id: branch.timeline_id, parent_id, fork_lsn: branch.fork_lsn };
+        let previous = self.timelines.insert(link.id, TimelineModel { link, creation });
+        assert!(
+            previous.is_none(),
+            "tenant_id={}: {link:?} reuses the ID of {previous:?}",
+            self.id
+        );
+        self.max_known_lsn = self.max_known_lsn.max(pagefork_types::Lsn(link.id.0));
+    }
+
+    pub fn add_binding(
+        &mut self,
+        name: &str,
+        branch: &BranchInfo,
+        creation: Interval,
+    ) -> &mut Binding {
+        assert_eq!(branch.name, name);
+        if let Some(expired) = self.get_binding_mut(name) {
+            expired.removal = Some(Interval { start: expired.get_end().start, end: creation.end });
+        }
+        self.bindings.push_mut(Binding {
+            name: name.to_owned(),
+            timeline_id: branch.timeline_id,
+            creation,
+            name_created_at: creation.end,
+            removal: None,
+            expires_at: branch.expires_at,
+            is_protected: branch.protected,
+            purge: None,
+        })
+    }
+
+    fn remove_binding(&mut self, name: &str, interval: Interval, is_restorable: bool) -> Binding {
+        let purge = (is_restorable && !self.retention.is_zero())
+            .then(|| self.get_deadline(interval, self.retention));
+        let binding = self.get_binding_mut(name).expect("the branch exists");
+        let expires_at = binding.get_end().start;
+        binding.removal = Some(interval);
+        binding.purge = purge.map(|purge| Interval {
+            start: purge.start.min(expires_at),
+            end: purge.end.min(expires_at),
+        });
+        binding.clone()
+    }
+}
+
+/// Returns the branch and position from which `record` creates a timeline.
+fn get_source(record: &Record) -> Option<(&str, Position)> {
+    match record {
+        Record::Fork(fork) => Some((&fork.parent, fork.position)),
+        Record::ResetBranch { source, position, .. } => Some((source, *position)),
+        _ => None,
+    }
+}

@@ -1,0 +1,319 @@
+//! Checks a tenant's complete history: one chain of commits per timeline, exact forks and positions,
+//! linearizable lookups, and a reason for every error.
+//!
+//! A commit with an unknown outcome counts as applied once a snapshot of the head has shown it. Until
+//! then it may or may not follow the last known commit of its timeline.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pagefork_protocol::tenant::Position;
+use pagefork_types::{ErrorCode, Lsn, TimelineId, Timestamp};
+
+use super::{
+    Binding, Certainty, CommitAttempt, END_OF_TIME, FailedRead, Interval, Lookup, ResolvedPosition,
+    Tag, TenantModel,
+};
+
+/// A timestamp resolves to a position at most this long before it.
+const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
+/// A leader with a wrong clock knows the time only from its followers' delayed reports, and so can
+/// date a commit this much too early.
+const MAX_CLOCK_REPORT_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug)]
+struct KnownCommit {
+    tag: Tag,
+    /// From the request until a client first knew that it was applied.
+    interval: Interval,
+}
+
+struct History<'a> {
+    model: &'a TenantModel,
+    wrong_clock_interval: Interval,
+    commits: BTreeMap<(TimelineId, Lsn), KnownCommit>,
+    /// The tags of the attempts with an unknown outcome, by timeline and base LSN.
+    unknown_attempts: BTreeMap<(TimelineId, Lsn), Vec<Tag>>,
+}
+
+/// Panics with a description of the first violation.
+pub fn check_history(model: &TenantModel, wrong_clock_interval: Interval) {
+    let history = History::new(model, wrong_clock_interval);
+    let tenant_id = model.id;
+    history.check_commit_chains();
+    for (tag, attempt) in &model.attempts {
+        let CommitAttempt { timeline_id, base_lsn, interval, result, .. } = attempt;
+        assert!(
+            history.is_commit_result_valid(*tag, attempt),
+            "tenant_id={tenant_id}: the commit of tag={tag} on timeline_id={timeline_id} at \
+             base_lsn={base_lsn} in {interval:?} must not return {result:?}"
+        );
+    }
+    for lookup in &model.lookups {
+        if let Err(reason) = history.check_lookup(lookup) {
+            panic!("tenant_id={tenant_id}: {reason}: {lookup:?}");
+        }
+    }
+    for read in &model.failed_reads {
+        assert!(history.may_read_fail(read), "tenant_id={tenant_id}: must succeed: {read:?}");
+    }
+    for &(interval, was_found) in &model.accesses {
+        let impossible_state = Certainty::from(was_found);
+        assert!(
+            history.is_tenant_deleted(interval) != impossible_state,
+            "tenant_id={tenant_id}: was_found={was_found} in {interval:?} contradicts {:?}",
+            model.deletions
+        );
+    }
+}
+
+fn require(condition: bool, reason: impl FnOnce() -> String) -> Result<(), String> {
+    if condition { Ok(()) } else { Err(reason()) }
+}
+
+impl<'a> History<'a> {
+    fn new(model: &'a TenantModel, wrong_clock_interval: Interval) -> Self {
+        let acknowledgements = model.attempts.iter().filter_map(|(&tag, attempt)| {
+            Some((tag, *attempt.result.as_ref()?.as_ref().ok()?, attempt.interval.end))
+        });
+        let observations = model.lookups.iter().filter_map(|lookup| {
+            let ResolvedPosition { link, lsn, tag } = lookup.result.as_ref().ok()?;
+            let is_commit = lookup.position == Position::Head && *lsn != link.fork_lsn;
+            Some((tag.filter(|&tag| is_commit && tag != 0)?, *lsn, lookup.interval.end))
+        });
+        let mut commits = BTreeMap::new();
+        for (tag, lsn, known_at) in acknowledgements.chain(observations) {
+            let attempt = &model.attempts[&tag];
+            assert!(
+                attempt.result.as_ref().is_none_or(|result| *result == Ok(lsn)),
+                "tenant_id={}: tag={tag} is at lsn={lsn}, but its commit returned {:?}",
+                model.id,
+                attempt.result
+            );
+            let interval = Interval { start: attempt.interval.start, end: known_at };
+            let commit =
+                commits.entry((attempt.timeline_id, lsn)).or_insert(KnownCommit { tag, interval });
+            assert_eq!(commit.tag, tag, "tenant_id={}: two commits have lsn={lsn}", model.id);
+            commit.interval.end = commit.interval.end.min(known_at);
+        }
+        let mut unknown_attempts = BTreeMap::<_, Vec<_>>::new();
+        for (&tag, attempt) in model.attempts.iter().filter(|entry| entry.1.result.is_none()) {
+            unknown_attempts.entry((attempt.timeline_id, attempt.base_lsn)).or_default().push(tag);
+        }
+        Self { model, wrong_clock_interval, commits, unknown_attempts }
+    }
+
+    /// A lost or repeated commit, or two commits on one base, break a chain.
+    fn check_commit_chains(&self) {
+        for (&(timeline_id, lsn), commit) in &self.commits {
+            let base_lsn = self.model.attempts[&commit.tag].base_lsn;
+            let (previous_lsn, _) = self.find_state(timeline_id, Lsn(lsn.0 - 1));
+            assert_eq!(
+                base_lsn, previous_lsn,
+                "tenant_id={}: {commit:?} at lsn={lsn} of timeline_id={timeline_id} does not \
+                 follow its base",
+                self.model.id
+            );
+        }
+    }
+
+    /// Returns the last known commit up to `lsn`, or else the fork point.
+    fn find_state(&self, timeline_id: TimelineId, lsn: Lsn) -> (Lsn, Option<KnownCommit>) {
+        match self.commits.range((timeline_id, Lsn::ZERO)..=(timeline_id, lsn)).next_back() {
+            Some((&(_, commit_lsn), &commit)) => (commit_lsn, Some(commit)),
+            None => (self.model.timelines[&timeline_id].link.fork_lsn, None),
+        }
+    }
+
+    fn find_next_commit(&self, timeline_id: TimelineId, lsn: Lsn) -> Option<KnownCommit> {
+        let mut commits =
+            self.commits.range((timeline_id, Lsn(lsn.0 + 1))..(timeline_id, Lsn::MAX));
+        commits.next().map(|(_, &commit)| commit)
+    }
+
+    /// Returns the attempts that may follow the state at `lsn`, if no known commit does.
+    fn list_unknown_successors(&self, timeline_id: TimelineId, lsn: Lsn) -> &[Tag] {
+        let key = (timeline_id, self.find_state(timeline_id, lsn).0);
+        let has_successor = self.find_next_commit(timeline_id, lsn).is_some();
+        self.unknown_attempts.get(&key).filter(|_| !has_successor).map_or(&[], Vec::as_slice)
+    }
+
+    fn list_possible_tags(&self, mut timeline_id: TimelineId, mut lsn: Lsn) -> Vec<Tag> {
+        let mut tags = Vec::new();
+        loop {
+            let (state_lsn, commit) = self.find_state(timeline_id, lsn);
+            if lsn > state_lsn {
+                tags.extend(self.list_unknown_successors(timeline_id, lsn));
+            }
+            match (commit, self.model.timelines[&timeline_id].link.parent_id) {
+                (None, Some(parent_id)) => (timeline_id, lsn) = (parent_id, state_lsn),
+                _ => return [tags, vec![commit.map_or(0, |commit| commit.tag)]].concat(),
+            }
+        }
+    }
+
+    /// Returns the earliest time at which a commit may have superseded the state at `lsn`.
+    fn get_superseded_time(&self, timeline_id: TimelineId, lsn: Lsn) -> Timestamp {
+        let known_tag = self.find_next_commit(timeline_id, lsn).map(|commit| commit.tag);
+        (known_tag.iter().chain(self.list_unknown_successors(timeline_id, lsn)))
+            .map(|tag| self.model.attempts[tag].interval.start)
+            .min()
+            .unwrap_or(END_OF_TIME)
+    }
+
+    /// Returns whether the position of a live branch must be readable at `time`.
+    fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
+        let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
+        lsn == fork_lsn
+            || lsn > fork_lsn
+                && time < self.get_superseded_time(timeline_id, lsn) + self.model.retention
+    }
+
+    fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
+        let has_ended = match binding.removal {
+            Some(removal) => removal.end < interval.start,
+            // Expiry needs a log entry, which an outage can delay for any time.
+            None => {
+                !self.model.fault_interval.overlaps(interval)
+                    && self.model.has_passed(binding.get_end(), interval) == Certainty::Yes
+            }
+        };
+        binding.creation.start < interval.end && !has_ended
+    }
+
+    fn list_timeline_bindings(&self, timeline_id: TimelineId) -> impl Iterator<Item = &Binding> {
+        self.model.bindings.iter().filter(move |binding| binding.timeline_id == timeline_id)
+    }
+
+    fn is_commit_result_valid(&self, tag: Tag, attempt: &CommitAttempt) -> bool {
+        let &CommitAttempt { timeline_id, base_lsn, interval, .. } = attempt;
+        let mut bindings = self.list_timeline_bindings(timeline_id);
+        match &attempt.result {
+            None => true,
+            Some(Ok(_)) => bindings.any(|binding| self.may_be_bound(binding, interval)),
+            Some(Err(error)) => match error.code {
+                ErrorCode::HeadMoved => {
+                    self.get_superseded_time(timeline_id, base_lsn) < interval.end
+                        && self
+                            .find_next_commit(timeline_id, base_lsn)
+                            .is_none_or(|next| next.tag != tag)
+                }
+                ErrorCode::TimelineReplaced => !bindings.any(|binding| {
+                    binding.creation.end < interval.start && interval.end < binding.get_end().start
+                }),
+                ErrorCode::TenantNotFound => self.is_tenant_deleted(interval) != Certainty::No,
+                _ => self.model.is_caused_by_faults(error, interval),
+            },
+        }
+    }
+
+    fn check_lookup(&self, lookup: &Lookup) -> Result<(), String> {
+        let &Lookup { position, interval, .. } = lookup;
+        let bindings = self.model.bindings.iter().filter(|binding| binding.name == lookup.name);
+        let mut candidate_ids = (bindings.clone())
+            .filter(|binding| self.may_be_bound(binding, interval))
+            .map(|binding| binding.timeline_id);
+        let error = match &lookup.result {
+            Ok(resolved) => {
+                require(candidate_ids.any(|id| id == resolved.link.id), || {
+                    format!("the name had another timeline: {:?}", bindings.collect::<Vec<_>>())
+                })?;
+                return self.check_position(position, interval, resolved);
+            }
+            Err(error) => error,
+        };
+        let is_valid = match (&error.code, position) {
+            (ErrorCode::BranchNotFound, _) => !bindings.clone().any(|binding| {
+                binding.name_created_at < interval.start && interval.end < binding.get_end().start
+            }),
+            (ErrorCode::InvalidArgument, Position::Lsn(lsn)) => lsn == Lsn::MAX,
+            (ErrorCode::PositionNotRetained, Position::Lsn(lsn)) => {
+                lsn != Lsn::MAX && candidate_ids.any(|id| !self.is_retained(id, lsn, interval.end))
+            }
+            (ErrorCode::PositionNotRetained, Position::Timestamp(time)) => {
+                candidate_ids.any(|id| {
+                    time < self.model.timelines[&id].creation.end
+                        || time + self.model.retention < interval.end
+                })
+            }
+            (ErrorCode::TenantNotFound, _) => self.is_tenant_deleted(interval) != Certainty::No,
+            _ => self.model.is_caused_by_faults(error, interval),
+        };
+        require(is_valid, || "the error has no cause".to_owned())
+    }
+
+    fn check_position(
+        &self,
+        position: Position,
+        interval: Interval,
+        &ResolvedPosition { link, lsn, tag }: &ResolvedPosition,
+    ) -> Result<(), String> {
+        let expected_link = self.model.timelines[&link.id].link;
+        require(link == expected_link, || format!("expected {expected_link:?}"))?;
+        require(lsn >= link.fork_lsn, || "the position precedes the fork point".to_owned())?;
+        let possible_tags = self.list_possible_tags(link.id, lsn);
+        require(tag.is_none_or(|tag| possible_tags.contains(&tag)), || {
+            format!("expected one of tags {possible_tags:?}")
+        })?;
+
+        let (state_lsn, commit) = self.find_state(link.id, lsn);
+        let (must_precede, must_follow) = match position {
+            Position::Lsn(expected_lsn) => {
+                return require(lsn == expected_lsn, || "another LSN was requested".to_owned());
+            }
+            Position::Head => {
+                let is_commit =
+                    lsn == state_lsn || !self.list_unknown_successors(link.id, lsn).is_empty();
+                require(is_commit, || format!("the head is no commit; the last is {commit:?}"))?;
+                (interval.start, interval.end)
+            }
+            Position::Timestamp(time) => {
+                let had_wrong_clock =
+                    commit.is_some_and(|it| it.interval.overlaps(self.wrong_clock_interval));
+                let tolerance = MAX_CLOCK_REPORT_DELAY * u32::from(had_wrong_clock);
+                (time - TIMESTAMP_RESOLUTION, time + tolerance)
+            }
+        };
+        let next_commit = self.find_next_commit(link.id, lsn);
+        require(next_commit.is_none_or(|next| next.interval.end > must_precede), || {
+            format!("the position omits the earlier {next_commit:?}")
+        })?;
+        require(commit.is_none_or(|commit| commit.interval.start <= must_follow), || {
+            format!("the position contains the later {commit:?}")
+        })
+    }
+
+    fn may_read_fail(&self, read: &FailedRead) -> bool {
+        let &FailedRead { timeline_id, lsn, opened_at, interval, .. } = read;
+        let binding = self.list_timeline_bindings(timeline_id).last().expect("it was opened");
+        let may_be_purged = binding.purge.unwrap_or(binding.get_end()).start < interval.end
+            || self.model.is_deleted()
+                && self.model.deletions.last().is_some_and(|last| last.purge.start < interval.end);
+        // A fault or a deleted tenant can keep a client from renewing the snapshot's lease.
+        let lease_interval = Interval { start: opened_at, end: interval.end };
+        let has_lease = self.is_retained(timeline_id, lsn, opened_at)
+            && !self.model.fault_interval.overlaps(lease_interval)
+            && self.is_tenant_deleted(lease_interval) == Certainty::No;
+        may_be_purged
+            || self.model.is_caused_by_faults(&read.error, interval)
+            || read.error.code == ErrorCode::PositionNotRetained
+                && !has_lease
+                && !self.is_retained(timeline_id, lsn, interval.end)
+    }
+
+    /// `Yes` and `No` hold for the whole interval.
+    fn is_tenant_deleted(&self, interval: Interval) -> Certainty {
+        let certainties = self.model.deletions.iter().map(|deletion| {
+            let restoration =
+                deletion.restoration.unwrap_or(Interval { start: END_OF_TIME, end: END_OF_TIME });
+            if deletion.deletion.end < interval.start && interval.end < restoration.start {
+                Certainty::Yes
+            } else if interval.overlaps(Interval { start: deletion.deletion.start, ..restoration })
+            {
+                Certainty::Maybe
+            } else {
+                Certainty::No
+            }
+        });
+        certainties.max().unwrap_or(Certainty::No)
+    }
+}

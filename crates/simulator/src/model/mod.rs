@@ -1,0 +1,172 @@
+//! What clients sent to one tenant and what they received: the facts that every check uses.
+//!
+//! Each commit attempt has a unique tag, which it stores as the timeline's `engine_tag`, and the
+//! model knows the pages that result from it. So a page read is checked at once against the tag of
+//! its snapshot, whatever the outcome of any commit. Whether each snapshot had the right tag depends
+//! on concurrent operations, and [`check_history`] decides it when all have ended.
+
+mod branches;
+mod history;
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+pub use branches::{Binding, Certainty};
+use bytes::Bytes;
+pub use history::check_history;
+use pagefork_protocol::{retention::TimelineLink, tenant::Position};
+use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp};
+
+/// Identifies a commit attempt within a simulation. 0 is the empty database.
+pub type Tag = u64;
+
+/// Every page of a database, by page number.
+pub type Pages = Arc<Vec<Bytes>>;
+
+pub const END_OF_TIME: Timestamp = Timestamp(u64::MAX);
+
+/// The true times between which something happened.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Interval {
+    pub start: Timestamp,
+    pub end: Timestamp,
+}
+
+impl Interval {
+    pub fn overlaps(self, other: Self) -> bool {
+        self.start < other.end && other.start < self.end
+    }
+}
+
+pub struct TenantModel {
+    pub id: TenantId,
+    pub retention: Duration,
+    /// From the first fault until the cluster must have recovered. Empty in a run without faults.
+    pub fault_interval: Interval,
+    pub deletions: Vec<TenantDeletion>,
+    pub timelines: BTreeMap<TimelineId, TimelineModel>,
+    pub bindings: Vec<Binding>,
+    pub attempts: BTreeMap<Tag, CommitAttempt>,
+    pub lookups: Vec<Lookup>,
+    pub failed_reads: Vec<FailedRead>,
+    /// Each request to the catalog with a definite response, and whether it found the tenant.
+    pub accesses: Vec<(Interval, bool)>,
+    pub max_known_lsn: Lsn,
+}
+
+#[derive(Debug)]
+pub struct TenantDeletion {
+    pub deletion: Interval,
+    /// When the tenant is purged, unless it is restored first.
+    pub purge: Interval,
+    pub restoration: Option<Interval>,
+}
+
+#[derive(Debug)]
+pub struct TimelineModel {
+    pub link: TimelineLink,
+    pub creation: Interval,
+}
+
+pub struct CommitAttempt {
+    pub timeline_id: TimelineId,
+    pub base_lsn: Lsn,
+    pub pages: Pages,
+    /// Ends at [`END_OF_TIME`] while the outcome is unknown.
+    pub interval: Interval,
+    /// `None` while the outcome is unknown.
+    pub result: Option<Result<Lsn, Error>>,
+}
+
+/// The resolution of a branch name and position, by a snapshot, fork or reset.
+#[derive(Debug)]
+pub struct Lookup {
+    pub name: String,
+    pub position: Position,
+    pub interval: Interval,
+    pub result: Result<ResolvedPosition, Error>,
+}
+
+#[derive(Debug)]
+pub struct ResolvedPosition {
+    pub link: TimelineLink,
+    pub lsn: Lsn,
+    /// A fork or reset does not report it.
+    pub tag: Option<Tag>,
+}
+
+#[derive(Debug)]
+pub struct FailedRead {
+    pub timeline_id: TimelineId,
+    pub lsn: Lsn,
+    pub opened_at: Timestamp,
+    pub interval: Interval,
+    pub error: Error,
+}
+
+impl TenantModel {
+    pub fn new(id: TenantId, retention: Duration, fault_interval: Interval) -> Self {
+        Self {
+            id,
+            retention,
+            fault_interval,
+            deletions: Vec::new(),
+            timelines: BTreeMap::new(),
+            bindings: Vec::new(),
+            attempts: BTreeMap::new(),
+            lookups: Vec::new(),
+            failed_reads: Vec::new(),
+            accesses: Vec::new(),
+            max_known_lsn: Lsn::ZERO,
+        }
+    }
+
+    /// Panics unless `tag` belongs to this tenant.
+    pub fn get_pages(&self, tag: Tag) -> Pages {
+        match self.attempts.get(&tag) {
+            Some(attempt) => attempt.pages.clone(),
+            None if tag == 0 => Pages::default(),
+            None => panic!("tenant_id={} shows tag={tag} of another tenant", self.id),
+        }
+    }
+
+    /// Returns whether `error` reports an outage that the injected faults explain.
+    pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
+        is_transient(error) && self.fault_interval.overlaps(interval)
+    }
+
+    /// Returns whether the retention period outlasts a run.
+    pub fn has_long_retention(&self) -> bool {
+        self.retention > Duration::from_secs(60)
+    }
+
+    pub fn is_deleted(&self) -> bool {
+        self.deletions.last().is_some_and(|deletion| deletion.restoration.is_none())
+    }
+
+    /// Returns when a period of `duration` ends that an operation in `interval` started.
+    pub fn get_deadline(&self, interval: Interval, duration: Duration) -> Interval {
+        let lag = self.get_max_clock_lag(interval);
+        Interval { start: interval.start + duration - lag, end: interval.end + duration }
+    }
+
+    /// Bounds how far the catalog's time trails the true time. It must never be ahead.
+    pub fn get_max_clock_lag(&self, interval: Interval) -> Duration {
+        Duration::from_secs(if self.fault_interval.overlaps(interval) { 10 } else { 1 })
+    }
+
+    /// Returns whether `deadline` has passed for an operation in `interval`.
+    pub fn has_passed(&self, deadline: Interval, interval: Interval) -> Certainty {
+        if interval.end < deadline.start {
+            Certainty::No
+        } else if interval.start > deadline.end + self.get_max_clock_lag(interval) {
+            Certainty::Yes
+        } else {
+            Certainty::Maybe
+        }
+    }
+}
+
+pub fn is_transient(error: &Error) -> bool {
+    use ErrorCode::*;
+    matches!(error.code, Unavailable | OutcomeUnknown | QuotaExceeded | StorageFull)
+}

@@ -1,0 +1,222 @@
+//! Runs the phases of one seed, and many seeds in parallel.
+
+use std::{collections::BTreeMap, ops::Range, panic, sync::Arc, thread, time::Duration};
+
+use futures_util::future::join_all;
+use pagefork_node::check_cluster_readiness;
+use pagefork_protocol::cluster::NodeRole;
+use pagefork_rpc::RpcClient;
+use pagefork_simulated_platform::{SeededRandom, Simulation, run_simulation};
+use pagefork_types::ensure;
+use parking_lot::Mutex;
+use rand::{SeedableRng, seq::IteratorRandom};
+
+use crate::{
+    cluster::{Node, create_nodes},
+    faults::FaultInjector,
+    final_checks::{self, check_backlogs_are_empty, check_quorums, wait_until},
+    model::{Interval, check_history},
+    scenario::{Mode, Scenario},
+    workload::{Worker, Workload, create_client},
+};
+
+/// The cluster starts and the tenants are created before this time.
+const SETUP_DURATION: Duration = Duration::from_secs(10);
+/// No request may fail because of a fault that ended this long ago.
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the workload continues after the recovery timeout.
+const RECOVERED_DURATION: Duration = Duration::from_secs(3);
+/// The only files that a storage node without segments may keep. A name ends with one of these.
+const STORAGE_METADATA_SUFFIXES: [&str; 5] =
+    ["identity", "cluster-map", "manifest", ".log", ".tmp"];
+const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
+/// Ends a run in which an operation never completes.
+const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
+
+#[derive(Debug, PartialEq, Eq)]
+pub struct RunReport {
+    /// A hash of every byte sent, and of its time.
+    pub trace_hash: u64,
+    pub virtual_duration: Duration,
+    /// How often each kind of event happened.
+    pub counters: BTreeMap<&'static str, u64>,
+}
+
+/// Returns the violation if the seed fails.
+pub fn run_seed(mode: Mode, seed: u64) -> Result<RunReport, String> {
+    let run = async |simulation: Simulation| {
+        let run = tokio::time::timeout(RUN_TIMEOUT, run_scenario(simulation, mode, seed));
+        run.await.unwrap_or_else(|_| panic!("the run did not end within {RUN_TIMEOUT:?}"))
+    };
+    panic::catch_unwind(|| run_simulation(seed, run)).map_err(|payload| {
+        let message = payload.downcast_ref::<String>().map(String::as_str);
+        message.or(payload.downcast_ref().copied()).unwrap_or("unknown panic").to_owned()
+    })
+}
+
+/// Runs `seeds` on `thread_count` threads, and passes each result to `report_result` as it arrives.
+pub fn run_seeds(
+    mode: Mode,
+    seeds: Range<u64>,
+    thread_count: usize,
+    report_result: impl FnMut(u64, Result<RunReport, String>) + Send,
+) {
+    let (seeds, report_result) = (Mutex::new(seeds), Mutex::new(report_result));
+    thread::scope(|scope| {
+        for _ in 0..thread_count {
+            scope.spawn(|| {
+                for seed in std::iter::from_fn(|| seeds.lock().next()) {
+                    let result = run_seed(mode, seed);
+                    report_result.lock()(seed, result);
+                }
+            });
+        }
+    });
+}
+
+async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunReport {
+    let random = &mut SeededRandom::seed_from_u64(!seed);
+    let scenario = Scenario::generate(mode, random);
+    tracing::info!(?scenario);
+    let nodes = create_nodes(&simulation, &scenario);
+    let start = simulation.get_time() + SETUP_DURATION;
+    let fault_interval = match mode {
+        Mode::Model => Interval::default(),
+        Mode::Faults => {
+            Interval { start, end: start + scenario.workload_duration + RECOVERY_TIMEOUT }
+        }
+    };
+    let workload = Arc::new(Workload::new(scenario, simulation.clone(), fault_interval));
+    let injector = FaultInjector::new(&workload, &nodes, random);
+    tokio::select! {
+        biased;
+        () = injector.restart_exited_processes() => unreachable!("the loop never ends"),
+        () = run_phases(&workload, &nodes, &injector, random) => {}
+    }
+    let counters = workload.counters.lock().clone();
+    let (trace_hash, virtual_duration) =
+        (simulation.get_trace_hash(), simulation.get_elapsed_time());
+    RunReport { trace_hash, virtual_duration, counters }
+}
+
+async fn run_phases<'a>(
+    workload: &Arc<Workload>,
+    nodes: &'a [Node],
+    injector: &FaultInjector<'a>,
+    random: &mut SeededRandom,
+) {
+    let Workload { scenario, simulation, fault_interval, .. } = &**workload;
+    // The checker is a client that no fault reaches. Its tasks run in the driver's process.
+    let environment = simulation.add_host("checker").start_process();
+    let rpc = RpcClient::new(environment.network.clone());
+    let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
+    let clients = join_all(client_nodes.clone().map(Node::start_client)).await;
+    let map = wait_for_readiness(&rpc, nodes).await;
+    let cluster = pagefork_membership::Cluster::new(
+        rpc.clone(),
+        Vec::new(),
+        tokio::sync::watch::channel(map).1,
+    );
+    let client = create_client(&environment, &cluster, scenario.client_cache_bytes);
+    let mut driver = Worker::new(workload.clone(), environment, cluster.clone(), client);
+    for index in 0..scenario.tenant_count {
+        driver.create_tenant(&format!("tenant{index}")).await;
+    }
+
+    let has_faults = !scenario.fault_weights.is_empty();
+    let end_time = match has_faults {
+        true => fault_interval.end + RECOVERED_DURATION,
+        false => simulation.get_time() + scenario.workload_duration,
+    };
+    let workers = client_nodes.zip(clients).map(|(node, (environment, cluster))| {
+        let workload = workload.clone();
+        node.host.run_task(async move {
+            let client =
+                create_client(&environment, &cluster, workload.scenario.client_cache_bytes);
+            let workers = (0..workload.scenario.workers_per_client).map(|_| {
+                let mut worker = Worker::new(
+                    workload.clone(),
+                    environment.clone(),
+                    cluster.clone(),
+                    client.clone(),
+                );
+                async move { worker.run_operations(end_time).await }
+            });
+            join_all(workers).await;
+        })
+    });
+    let faults = async {
+        if has_faults {
+            tokio::time::sleep(fault_interval.start.get_duration_since(simulation.get_time()))
+                .await;
+            injector.inject_faults(fault_interval.end - RECOVERY_TIMEOUT, random).await;
+        }
+    };
+    tokio::join!(biased; join_all(workers), faults);
+    check_histories(workload);
+
+    tracing::info!("checking the replicas");
+    wait_for_readiness(&rpc, nodes).await;
+    final_checks::check_replicas(&mut driver).await;
+    wait_until("the backlogs are empty", || check_backlogs_are_empty(&cluster)).await;
+    if has_faults {
+        for role in [NodeRole::Controller, NodeRole::Log] {
+            let is_reliable = |node: &Node| {
+                injector
+                    .unreliable_nodes
+                    .iter()
+                    .all(|other| other.get_address() != node.get_address())
+            };
+            let candidates = nodes.iter().filter(|node| node.role == role && is_reliable(node));
+            let node = candidates.choose(random).expect("a majority is reliable");
+            let goal = format!("quorums form without {}", node.get_address());
+            tracing::info!("waiting until {goal}");
+            injector.stop_node(node, wait_until(&goal, || check_quorums(&cluster))).await;
+        }
+        wait_for_readiness(&rpc, nodes).await;
+    }
+
+    tracing::info!("deleting all data");
+    final_checks::delete_all_data(&mut driver).await;
+    check_histories(workload);
+    wait_until("the storage disks are empty", async || check_storage_is_empty(nodes)).await;
+}
+
+fn check_histories(workload: &Workload) {
+    let wrong_clock_interval = workload.wrong_clock_interval.get().copied().unwrap_or_default();
+    for tenant in workload.tenants.lock().iter() {
+        check_history(&tenant.model.lock(), wrong_clock_interval);
+    }
+}
+
+async fn wait_for_readiness(
+    rpc: &RpcClient,
+    nodes: &[Node],
+) -> Arc<pagefork_protocol::cluster::ClusterMap> {
+    let addresses: Vec<_> = nodes.iter().map(|node| node.get_address().to_owned()).collect();
+    wait_until("the cluster is ready", async || {
+        for node in nodes {
+            let start_error = node.start_error.lock().clone();
+            start_error.map_or(Ok(()), |error| Err(error.add_context(node.get_address())))?;
+        }
+        check_cluster_readiness(rpc, &addresses).await
+    })
+    .await
+}
+
+fn check_storage_is_empty(nodes: &[Node]) -> pagefork_types::Result<()> {
+    for node in nodes.iter().filter(|node| node.role == NodeRole::Storage) {
+        let disk = node.host.get_disk();
+        let has_only_metadata = disk.list_files().iter().all(|(path, _)| {
+            STORAGE_METADATA_SUFFIXES.iter().any(|suffix| path.to_string_lossy().ends_with(suffix))
+        });
+        ensure!(
+            has_only_metadata && disk.get_used_bytes() <= MAX_STORAGE_METADATA_BYTES,
+            Internal,
+            "{} has the files {:?}",
+            node.get_address(),
+            disk.list_files()
+        );
+    }
+    Ok(())
+}

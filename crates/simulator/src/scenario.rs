@@ -1,0 +1,102 @@
+//! Derives a run's topology, sizes, workload mix and fault mix from its seed.
+//!
+//! Each seed disables or amplifies a random subset of the operations and faults, because a uniform mix
+//! rarely reaches the states that need a long run of one kind.
+
+use std::time::Duration;
+
+use pagefork_simulated_platform::SeededRandom;
+use pagefork_types::TenantLayout;
+use rand::{RngExt, seq::IndexedRandom};
+
+use crate::{
+    faults::{FAULT_WEIGHTS, Fault},
+    workload::{OPERATION_WEIGHTS, Operation},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Mode {
+    /// No faults: every operation must succeed or be refused for a documented reason.
+    Model,
+    /// Crashes, pauses, partitions, clock jumps and disk faults.
+    Faults,
+}
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub controller_count: u32,
+    pub log_node_count: u32,
+    pub log_replica_count: u32,
+    pub partition_count: u32,
+    pub storage_node_count: u32,
+    pub client_count: u32,
+    pub workers_per_client: u32,
+    pub tenant_count: u32,
+
+    pub layout: TenantLayout,
+    pub max_page_count: u32,
+    pub client_cache_bytes: u64,
+    /// Scales the buffers, files and budgets of the nodes.
+    pub size_unit_bytes: u64,
+
+    pub workload_duration: Duration,
+    pub max_think_time: Duration,
+    pub operation_weights: Vec<(Operation, u32)>,
+    pub max_fault_gap: Duration,
+    /// Empty in a run without faults.
+    pub fault_weights: Vec<(Fault, u32)>,
+}
+
+pub fn choose_value<T: Copy>(values: &[T], random: &mut SeededRandom) -> T {
+    *values.choose(random).expect("values is not empty")
+}
+
+/// The first entry keeps its weight, so that the sum is positive.
+fn scale_weights<T: Copy>(
+    weights: &[(T, u32)],
+    factors: &[u32],
+    random: &mut SeededRandom,
+) -> Vec<(T, u32)> {
+    let scaled =
+        weights[1..].iter().map(|&(item, weight)| (item, weight * choose_value(factors, random)));
+    weights[..1].iter().copied().chain(scaled).filter(|&(_, weight)| weight > 0).collect()
+}
+
+impl Scenario {
+    pub fn generate(mode: Mode, random: &mut SeededRandom) -> Self {
+        let (log_node_count, log_replica_count) =
+            choose_value(&[(3, 3), (3, 3), (3, 3), (4, 3), (5, 5)], random);
+        // Only the largest pages fill a record, so that `CommitBuilder` stages chunks.
+        let has_large_pages = random.random_bool(0.03);
+        let page_size = match has_large_pages {
+            true => TenantLayout::MAX_PAGE_SIZE,
+            false => choose_value(&[64, 128, 256, 1024], random),
+        };
+        let pages_per_segment = choose_value(&[3, 8, 16, 64], random);
+        let max_page_count = if has_large_pages { 80 } else { choose_value(&[6, 20, 50], random) };
+        let think_millis =
+            if has_large_pages { 1500 } else { choose_value(&[100, 300, 1000], random) };
+        Self {
+            controller_count: 3,
+            log_node_count,
+            log_replica_count,
+            partition_count: random.random_range(1..=2),
+            storage_node_count: random.random_range(3..=5),
+            client_count: random.random_range(2..=3),
+            workers_per_client: random.random_range(1..=2),
+            tenant_count: random.random_range(1..=3),
+            layout: TenantLayout { page_size, pages_per_segment },
+            max_page_count,
+            client_cache_bytes: u64::from(page_size) * choose_value(&[4, 64, 4096], random),
+            size_unit_bytes: u64::from(page_size.max(256)) * choose_value(&[4, 16, 128], random),
+            workload_duration: Duration::from_secs(random.random_range(20..50)),
+            max_think_time: Duration::from_millis(think_millis),
+            operation_weights: scale_weights(&OPERATION_WEIGHTS, &[0, 1, 1, 1, 1, 1, 2, 5], random),
+            max_fault_gap: Duration::from_millis(choose_value(&[1000, 3000, 8000], random)),
+            fault_weights: match mode {
+                Mode::Model => Vec::new(),
+                Mode::Faults => scale_weights(&FAULT_WEIGHTS, &[0, 0, 1, 1, 4], random),
+            },
+        }
+    }
+}

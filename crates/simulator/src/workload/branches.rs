@@ -1,0 +1,142 @@
+//! Forks, updates, resets, deletes and restores branches.
+
+use std::sync::Arc;
+
+use pagefork_protocol::{
+    record::{AppendRecord, Fork, IdempotencyKey, Record, RecordOutcome},
+    tenant::{Position, Principal},
+};
+use pagefork_types::{ErrorCode, Result};
+use rand::{RngExt, seq::IteratorRandom};
+
+use super::{Tenant, Worker};
+use crate::model::Interval;
+
+const MAX_CHAIN_DEPTH: u32 = 60;
+
+impl Worker {
+    pub(super) async fn fork_branch(&mut self, tenant: &Tenant, parent: String) {
+        let position = self.choose_position(tenant, &parent);
+        let (name, ttl_seconds) = (Some(self.generate_branch_name()), self.generate_ttl());
+        let fork = Fork { name, parent, position, ttl_seconds, if_not_exists: false };
+        self.change_branch(tenant, Record::Fork(fork)).await;
+    }
+
+    /// Forks each branch from the last, commits on some levels, and deletes most of the parents.
+    pub(super) async fn fork_chain(&mut self, tenant: &Arc<Tenant>, mut parent: String) {
+        let (chain_id, commit_probability) = (self.random.random::<u32>(), self.random.random());
+        for depth in 0..self.random.random_range(2..MAX_CHAIN_DEPTH) {
+            let name = format!("chain/{chain_id}/{depth}");
+            let fork = Fork {
+                name: Some(name.clone()),
+                parent: parent.clone(),
+                position: Position::Head,
+                ttl_seconds: None,
+                if_not_exists: false,
+            };
+            if !self.change_branch(tenant, Record::Fork(fork)).await {
+                break;
+            }
+            if self.random.random_bool(commit_probability) {
+                self.commit_to_branch(tenant, &name, 1).await;
+            }
+            let previous_name = std::mem::replace(&mut parent, name);
+            if depth > 0 && self.random.random_bool(0.9) {
+                self.delete_branch(tenant, previous_name).await;
+            }
+        }
+        self.read_branch(tenant, &parent).await;
+    }
+
+    pub(super) async fn update_branch(&mut self, tenant: &Tenant, name: String) {
+        let ttl_seconds = self.generate_ttl();
+        let protected = Some(ttl_seconds.is_none() && self.random.random_bool(0.2));
+        let record = Record::UpdateBranch { name, ttl_seconds: Some(ttl_seconds), protected };
+        self.change_branch(tenant, record).await;
+    }
+
+    pub(super) async fn reset_branch(&mut self, tenant: &Tenant, name: String) {
+        let is_own_source = self.random.random_bool(0.4);
+        let source = if is_own_source { name.clone() } else { self.choose_branch_name(tenant) };
+        let position = self.choose_position(tenant, &source);
+        self.change_branch(tenant, Record::ResetBranch { name, source, position }).await;
+    }
+
+    pub(super) async fn delete_branch(&mut self, tenant: &Tenant, name: String) {
+        // A tenant without a branch could run no other operation.
+        if tenant.model.lock().list_live_bindings().filter(|it| it.expires_at.is_none()).count() > 1
+        {
+            let purge = self.random.random_bool(0.4);
+            self.change_branch(tenant, Record::DeleteBranch { name, purge }).await;
+        }
+    }
+
+    pub(super) async fn restore_branch(&mut self, tenant: &Tenant) {
+        let candidate = (tenant.model.lock().bindings.iter().rev())
+            .filter(|binding| binding.removal.is_some())
+            .take(12)
+            .choose(&mut self.random)
+            .cloned();
+        let Some(binding) = candidate else { return };
+        let timeline_id = self.random.random_bool(0.6).then_some(binding.timeline_id);
+        let new_name = self.random.random_bool(0.5).then(|| self.generate_branch_name());
+        let record = Record::RestoreBranch { name: binding.name, timeline_id, new_name };
+        self.change_branch(tenant, record).await;
+    }
+
+    fn generate_ttl(&mut self) -> Option<u64> {
+        self.random.random_bool(0.25).then(|| self.random.random_range(1..20))
+    }
+
+    /// Appends a branch record and checks its outcome. Returns whether it succeeded.
+    pub async fn change_branch(&mut self, tenant: &Tenant, record: Record) -> bool {
+        let _guard = tenant.branch_lock.lock().await;
+        let idempotency_key = (self.random.random_bool(0.1))
+            .then(|| IdempotencyKey { key_hash: self.random.random(), request_hash: 0 });
+        let (interval, result) = self.append_once(tenant, &record, idempotency_key).await;
+        tracing::debug!(tenant_id = %tenant.id, ?record, ?interval, ?result);
+        tenant.model.lock().apply_branch_record(&record, interval, &result);
+        if result.is_ok() {
+            self.workload.count_event(match record {
+                Record::Fork(_) => "forks",
+                Record::ResetBranch { .. } => "resets",
+                Record::DeleteBranch { .. } => "branch_deletions",
+                Record::RestoreBranch { .. } => "branch_restorations",
+                _ => "branch_updates",
+            });
+        }
+        if result.is_ok() && idempotency_key.is_some() {
+            match self.append_once(tenant, &record, idempotency_key).await {
+                (interval, Err(error)) if error.code == ErrorCode::TenantNotFound => {
+                    tenant.model.lock().accesses.push((interval, false))
+                }
+                (_, repeated_result) => assert_eq!(repeated_result, result, "repeated {record:?}"),
+            }
+        }
+        result.is_ok()
+    }
+
+    /// Repeats one request ID until the outcome is known, which `Client` gives up on after a timeout.
+    pub async fn append_once(
+        &mut self,
+        tenant: &Tenant,
+        record: &Record,
+        idempotency_key: Option<IdempotencyKey>,
+    ) -> (Interval, Result<RecordOutcome>) {
+        self.workload.write_started.notify_waiters();
+        self.last_request_id.sequence_number += 1;
+        self.last_request_id.acknowledged_below += 1;
+        let request = AppendRecord {
+            tenant_id: tenant.id,
+            principal: Principal::Admin,
+            request_id: Some(self.last_request_id),
+            idempotency_key,
+            record: record.clone(),
+            release_lock: None,
+            known_lsn: None,
+        };
+        let append = || self.cluster.submit_to_partition(tenant.id.get_partition_id(), &request);
+        let (interval, result) = self.workload.retry_until_definite(append).await;
+        (interval, result.map(|response| response.outcome))
+    }
+}
