@@ -9,7 +9,7 @@ use pagefork_protocol::{
         RenewLock, SnapshotResponse,
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
-    retention::{GetAncestry, GetRetention, ListReplacedSegments, Retention},
+    retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     tenant::Principal,
 };
 use pagefork_rpc::Router;
@@ -31,6 +31,13 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListReplicas| {
+        let partition = find_led_partition(&node, request.segment.tenant_id)?;
+        let catalog = &partition.machine.0.read().catalog;
+        Ok(catalog
+            .get_segment(request.segment)
+            .map_or_else(Vec::new, |segment| segment.replicas.to_vec()))
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
         find_led_partition(&node, request.tenant_id)?
             .locks

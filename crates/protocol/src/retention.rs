@@ -84,3 +84,10 @@ pub struct ListReplacedSegments {
     pub segments: Vec<SegmentKey>,
 }
 define_request!(222, ListReplacedSegments => Vec<SegmentKey>);
+
+/// Returns a segment's replicas, also while its tenant is deleted but restorable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListReplicas {
+    pub segment: SegmentKey,
+}
+define_request!(223, ListReplicas => Vec<NodeId>);
