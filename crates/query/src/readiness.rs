@@ -12,6 +12,9 @@ use pagefork_types::{ErrorCode, PartitionId, Result, TenantId, ensure, error};
 use tokio::sync::watch;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(20);
+/// A probe retries with a delay, so the node can serve somewhat before it knows. A check waits this
+/// long for it instead of reporting a failure that is out of date.
+const PROBE_WAIT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) struct Readiness(watch::Receiver<Result<()>>);
 
@@ -29,7 +32,9 @@ impl Readiness {
     }
 
     /// Fails with the reason why the node cannot serve yet.
-    pub fn check_is_ready(&self) -> Result<()> {
+    pub async fn check_is_ready(&self) -> Result<()> {
+        let _ =
+            tokio::time::timeout(PROBE_WAIT_TIMEOUT, self.0.clone().wait_for(Result::is_ok)).await;
         self.0.borrow().clone()
     }
 }

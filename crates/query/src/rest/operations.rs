@@ -72,6 +72,6 @@ pub(super) async fn get_metrics(
 pub(super) async fn check_health(
     State(state): State<Arc<RestState>>,
 ) -> RestResult<Json<serde_json::Value>> {
-    state.readiness.check_is_ready()?;
+    state.readiness.check_is_ready().await?;
     Ok(Json(serde_json::json!({ "status": "ok" })))
 }
