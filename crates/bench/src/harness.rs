@@ -62,6 +62,15 @@ where
     result?
 }
 
+/// Runs a benchmark that has nothing to clean up outside its runtime, and prints its report.
+pub async fn run_and_print<T: Serialize + Send + 'static>(
+    options: GeneratorOptions,
+    benchmark: impl Future<Output = Result<T>> + Send + 'static,
+) -> Result<()> {
+    let run = |interrupt: Interrupt| async move { interrupt.run_until_set(benchmark).await };
+    print_json_line(&run_benchmark(&options, run).await?)
+}
+
 pub fn print_json_line(report: &impl Serialize) -> Result<()> {
     println!("{}", serde_json::to_string(report)?);
     Ok(())

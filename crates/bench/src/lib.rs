@@ -4,10 +4,14 @@
 //! stderr and one line of JSON on stdout. It leaves no process or file behind, also when interrupted.
 
 mod branch_jobs;
+mod closed_loop;
 mod demo;
 mod harness;
 mod latency;
+mod page_level;
 mod random;
+mod storage_admin;
+mod targets;
 mod temporary_cluster;
 mod usage;
 
@@ -15,7 +19,13 @@ use anyhow::Result;
 
 use crate::{
     branch_jobs::{BranchJobsOptions, run_branch_jobs},
-    harness::{print_json_line, run_benchmark},
+    harness::{print_json_line, run_and_print, run_benchmark},
+    page_level::{
+        churn::{ChurnOptions, run_churn},
+        depth::{DepthOptions, run_depth},
+        fork::{ForkOptions, run_fork},
+        page_reads::{PageReadsOptions, run_page_reads},
+    },
 };
 pub use demo::DemoCommand;
 
@@ -24,6 +34,14 @@ pub use demo::DemoCommand;
 pub enum BenchCommand {
     /// Run the main job: fork, read, migrate, commit, wait, read again, delete.
     BranchJobs(Box<BranchJobsOptions>),
+    /// Create and delete branches, and measure the cost of an idle one.
+    Fork(ForkOptions),
+    /// Read pages through deep, wide and long ancestries.
+    Depth(DepthOptions),
+    /// Measure page reads per core-second of the storage nodes.
+    PageReads(PageReadsOptions),
+    /// Measure disk use during a week of branching and overwriting, with time compressed.
+    Churn(ChurnOptions),
 }
 
 impl BenchCommand {
@@ -36,6 +54,18 @@ impl BenchCommand {
                         .await?;
                 print_json_line(&report)?;
                 report.check_answers()
+            }
+            Self::Fork(options) => {
+                run_and_print(options.generator.clone(), run_fork(options)).await
+            }
+            Self::Depth(options) => {
+                run_and_print(options.generator.clone(), run_depth(options)).await
+            }
+            Self::PageReads(options) => {
+                run_and_print(options.generator.clone(), run_page_reads(options)).await
+            }
+            Self::Churn(options) => {
+                run_and_print(options.generator.clone(), run_churn(options)).await
             }
         }
     }

@@ -46,6 +46,9 @@ pub struct ClusterOptions {
     /// The page cache of each query node [default: depends on the benchmark]
     #[arg(long, value_name = "MEGABYTES")]
     pub query_cache_megabytes: Option<u64>,
+    /// An option of `pagefork node` for the storage nodes, such as --storage-option=--flush-age-ms=500
+    #[arg(long = "storage-option", value_name = "OPTION", allow_hyphen_values = true)]
+    pub storage_options: Vec<String>,
 }
 
 impl ClusterOptions {
@@ -90,6 +93,7 @@ impl ClusterOptions {
         );
         config.query =
             create_role(self.query_nodes, self.query_memory_megabytes, self.query_cache_megabytes);
+        config.storage.extra_arguments.extend_from_slice(&self.storage_options);
         Ok(config)
     }
 }

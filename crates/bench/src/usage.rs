@@ -39,15 +39,9 @@ impl RoleUsage {
 }
 
 pub fn read_own_usage() -> Result<RoleUsage> {
-    let process = procfs::process::Process::myself()?;
-    let (times, counters) = (process.stat()?, process.io()?);
-    Ok(RoleUsage {
-        cpu_seconds: (times.utime + times.stime) as f64 / procfs::ticks_per_second() as f64,
-        peak_resident_bytes: process.status()?.vmhwm.unwrap_or(0) * 1024,
-        disk_read_bytes: counters.read_bytes,
-        disk_written_bytes: counters.write_bytes,
-        ..RoleUsage::default()
-    })
+    let mut usage = RoleUsage::default();
+    usage.add_process(ResourceUsage::read_process(std::process::id())?);
+    Ok(usage)
 }
 
 /// Returns the allocated size of the files under `directory`. Skips a file that is removed meanwhile.
@@ -59,12 +53,12 @@ pub async fn measure_directory_bytes(directory: PathBuf) -> Result<u64> {
     Ok(tokio::task::spawn_blocking(measure_files).await?)
 }
 
-/// The background work of all storage nodes.
+/// The segments that all storage nodes have rewritten, by cause.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct MaintenanceCounts {
     pub flushes: u64,
     pub compactions: u64,
-    pub collected_versions: u64,
+    pub collections: u64,
 }
 
 impl MaintenanceCounts {
@@ -72,7 +66,7 @@ impl MaintenanceCounts {
         Self {
             flushes: self.flushes - earlier.flushes,
             compactions: self.compactions - earlier.compactions,
-            collected_versions: self.collected_versions - earlier.collected_versions,
+            collections: self.collections - earlier.collections,
         }
     }
 
@@ -80,7 +74,7 @@ impl MaintenanceCounts {
         let counts = [
             ("flush", self.flushes),
             ("compaction", self.compactions),
-            ("garbage collection", self.collected_versions),
+            ("garbage collection", self.collections),
         ];
         counts.into_iter().filter(|&(_, count)| count == 0).map(|(task, _)| task).collect()
     }

@@ -129,6 +129,7 @@ impl Backend for ClusterBackend {
         let mut sample = UsageSample::default();
         if let Some(cluster) = &self.cluster {
             sample.roles = cluster.sample_roles().await?;
+            sample.maintenance = Some(cluster.count_maintenance().await?);
         }
         for client in &self.admin_clients {
             sample.page_reads.add_metrics(&client.get_metrics().await?)?;

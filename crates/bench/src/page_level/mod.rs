@@ -1,0 +1,11 @@
+//! The benchmarks of forks and of storage nodes. They write and read pages directly, as a query node
+//! does, so that no SQL engine or page cache is part of what they measure.
+
+pub mod churn;
+mod churn_workload;
+pub mod depth;
+mod depth_shapes;
+pub mod fork;
+mod page_cluster;
+pub mod page_reads;
+mod pages;

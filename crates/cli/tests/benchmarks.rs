@@ -1,0 +1,134 @@
+//! Runs the demo and each benchmark at a tiny scale, and asserts on correctness fields only.
+
+use std::process::{Output, Stdio};
+
+use pagefork_test_support::{TEST_TIMEOUT, TestCluster, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::process::Command;
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
+/// The TTL is 6 s, which leaves a loaded machine time to finish a job.
+const TINY_BRANCH_JOBS: &str = "bench branch-jobs --tenants 3 --data-megabytes 4 --warm-up 0.5 \
+    --duration 3 --lifetime-scale 0.1 --request-timeout 60";
+
+/// Returns a command whose temporary files go to the returned directory.
+fn create_command(arguments: &str) -> (Command, TempDir) {
+    let directory = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BINARY_PATH);
+    command.args(arguments.split_whitespace()).env("TMPDIR", directory.path()).kill_on_drop(true);
+    (command, directory)
+}
+
+fn count_entries(directory: &TempDir) -> usize {
+    std::fs::read_dir(directory).unwrap().count()
+}
+
+async fn run_command(arguments: &str) -> String {
+    let (mut command, directory) = create_command(arguments);
+    let Output { status, stdout, stderr } = command.output().await.unwrap();
+    assert!(status.success(), "{status}: {}", String::from_utf8_lossy(&stderr));
+    assert_eq!(count_entries(&directory), 0, "temporary files remain");
+    String::from_utf8(stdout).unwrap()
+}
+
+async fn run_benchmark(arguments: &str) -> Value {
+    serde_json::from_str(&run_command(arguments).await).unwrap()
+}
+
+fn assert_jobs_are_verified(report: &Value) {
+    assert_eq!(report["wrong_answers"], 0, "{report}");
+    assert!(report["verified_jobs"].as_u64() > Some(0), "{report}");
+}
+
+async fn run_page_benchmark(arguments: &str) -> Value {
+    let report = run_benchmark(arguments).await;
+    assert!(report["verified_pages"].as_u64() > Some(0), "{report}");
+    report
+}
+
+#[tokio::test]
+async fn run_demo() {
+    let output = run_command("demo").await;
+    let line = output.lines().find(|line| line.starts_with("Wrong answers"));
+    assert_eq!(line.and_then(|line| line.split_whitespace().last()), Some("0"), "{output}");
+}
+
+#[tokio::test]
+async fn run_branch_jobs_at_url_and_remove_tenants() {
+    let cluster = TestCluster::start(BINARY_PATH).await;
+    let description = cluster.get_description();
+    let target = format!("--url {} --token {}", description.url, description.admin_token);
+    let report = run_benchmark(&format!("{TINY_BRANCH_JOBS} --rate 20 {target}")).await;
+    assert_jobs_are_verified(&report);
+    assert_eq!(report["jobs_per_core_second"], Value::Null);
+    assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
+}
+
+#[tokio::test]
+async fn run_peak_profile() {
+    let report = run_benchmark(&format!("{TINY_BRANCH_JOBS} --rate 20 --profile peak")).await;
+    assert_jobs_are_verified(&report);
+    let scaled_data_set = Value::from("the data set is smaller than the standard one");
+    assert!(report["unmet_conditions"].as_array().unwrap().contains(&scaled_data_set));
+}
+
+#[tokio::test]
+async fn refuse_copies_past_disk_limit() {
+    let arguments = format!("{TINY_BRANCH_JOBS} --rate 20 --backend copy --max-copied-megabytes 4");
+    let report = run_benchmark(&arguments).await;
+    assert_eq!(report["wrong_answers"], 0);
+    assert!(report["failed_jobs"].as_u64() > Some(0), "{report}");
+    assert_eq!(report["limits_met"], false);
+}
+
+#[tokio::test]
+async fn remove_cluster_after_interrupt() {
+    let (mut command, directory) =
+        create_command("bench branch-jobs --tenants 2 --data-megabytes 2 --rate 5");
+    let child = command.stderr(Stdio::piped()).spawn().unwrap();
+    let is_serving = async || {
+        let mut entries = std::fs::read_dir(&directory).unwrap().flatten();
+        entries.any(|entry| entry.path().join("cluster.json").exists())
+    };
+    wait_until(is_serving, TEST_TIMEOUT).await;
+    kill_process(Pid::from_raw(child.id().unwrap() as i32).unwrap(), Signal::INT).unwrap();
+    let output = child.wait_with_output().await.unwrap();
+    assert!(!output.status.success());
+    assert!(String::from_utf8_lossy(&output.stderr).contains("interrupted"));
+    assert_eq!(count_entries(&directory), 0);
+}
+
+#[tokio::test]
+async fn run_fork_benchmark() {
+    run_page_benchmark(
+        "bench fork --tenants 3 --large-parent-megabytes 4 --latency-forks 20 \
+         --throughput-forks 200 --idle-branches 500 --concurrency 16",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn run_depth_benchmark() {
+    let report = run_page_benchmark(
+        "bench depth --depth 5 --max-depth 20 --root-megabytes 2 --siblings 50 --commits 1000 \
+         --deleting-chain-length 40 --rounds 1",
+    )
+    .await;
+    let cold_reads = &report["cases"]["root_pages_depth_20"]["cold"];
+    assert!(cold_reads["disk_reads_per_page"].as_f64() > Some(0.0), "{cold_reads}");
+}
+
+#[tokio::test]
+async fn run_page_reads_benchmark() {
+    run_page_benchmark("bench page-reads --data-megabytes 8 --cached-reads 2000 --concurrency 16")
+        .await;
+}
+
+#[tokio::test]
+async fn keep_exactly_needed_versions_after_churn() {
+    let arguments = "bench churn --tenants 2 --tenant-megabytes 1 --days 2 --day-seconds 0.5";
+    let report = run_page_benchmark(arguments).await;
+    assert_eq!(report["stored_versions"].as_f64(), report["needed_versions"].as_f64());
+}
