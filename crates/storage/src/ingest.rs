@@ -15,6 +15,7 @@ use crate::node::Node;
 impl Node {
     pub fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
         let incarnation = self.get_incarnation();
+        self.removal_candidates.keep_segments(request.records.iter().map(|record| record.segment));
         let (mut rejected, mut rejected_keys) = (Vec::new(), FxHashSet::default());
         for record in &request.records {
             let key = record.segment;
@@ -59,7 +60,7 @@ impl Node {
                 self.counters.ingested_bytes.fetch_add(size_bytes, Ordering::Relaxed);
             }
             self.signal_progress(key);
-            self.queue_flush(key, &summary);
+            self.queue_flush(key, &segment.get_summary());
         }
         Ok(outcome != IngestOutcome::Gap)
     }
@@ -72,6 +73,7 @@ impl Node {
 
     pub fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {
         let incarnation = self.get_incarnation();
+        self.removal_candidates.keep_segments(request.segments.iter().copied());
         let get_status = |&key| {
             let summary = self.store.get_segment(key).map(|segment| segment.get_summary());
             let status = summary.unwrap_or_default().to_status();

@@ -17,6 +17,7 @@ mod pacer;
 mod policy;
 mod read;
 mod repair;
+mod replaced;
 mod retention;
 mod rewrite;
 mod sweep;

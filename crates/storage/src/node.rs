@@ -32,6 +32,7 @@ use crate::{
     flush::FlushQueue,
     pacer::Pacer,
     repair::Repairs,
+    replaced::RemovalCandidates,
     retention::RetentionCache,
 };
 
@@ -69,6 +70,7 @@ pub(crate) struct Node {
     pub retention: RetentionCache,
     pub repairs: Repairs,
     pub exports: Exports,
+    pub removal_candidates: RemovalCandidates,
     incarnation: AtomicU64,
     is_collection_enabled: AtomicBool,
     progress_signals: Vec<Notify>,
@@ -114,6 +116,7 @@ pub async fn start_storage_node(
         retention: RetentionCache::default(),
         repairs: Repairs::new(&environment, &config),
         exports: Exports::default(),
+        removal_candidates: RemovalCandidates::default(),
         incarnation: environment.random.generate_u64().into(),
         is_collection_enabled: AtomicBool::default(),
         progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),

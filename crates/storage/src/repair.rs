@@ -70,6 +70,7 @@ impl Node {
 
     pub fn start_repair(self: Arc<Self>, request: RepairSegment) -> Result<()> {
         let RepairSegment { segment: key, min_lsn, sources } = request;
+        self.removal_candidates.keep_segments([key]);
         let mut active_segments = self.repairs.active_segments.lock();
         ensure!(
             active_segments.len() < MAX_QUEUED_REPAIRS,

@@ -1,8 +1,8 @@
 //! The periodic pass over all segments that returns disk space.
 //!
-//! It removes purged tenants, collects the segments that hold enough garbage, and empties shared
-//! files that are mostly dead. A segment costs no I/O while neither it nor its tenant's retention
-//! snapshot changes.
+//! It removes purged tenants and replaced replicas, collects the segments that hold enough garbage,
+//! and empties shared files that are mostly dead. A segment costs no disk I/O while neither it nor its
+//! tenant's retention snapshot changes.
 
 use std::{
     collections::BTreeSet,
@@ -38,7 +38,8 @@ impl Node {
         loop {
             time::sleep(self.config.sweep_interval).await;
             for segments in self.store.list_segments().chunks(SEGMENTS_PER_GROUP) {
-                if let Err(error) = self.sweep_segments(segments, &mut swept_segments).await {
+                let result = self.sweep_segments(segments, &mut swept_segments).await;
+                if let Err(error) = result.and(self.remove_replaced_segments(segments).await) {
                     tracing::warn!(%error, "the sweep skipped some segments");
                 }
             }

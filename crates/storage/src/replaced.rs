@@ -1,0 +1,75 @@
+//! Removes the replicas that the log has replaced while this node was away.
+//!
+//! The log may give a segment back to this node at any time, so its answer counts only for segments
+//! that it has not mentioned since the question was sent.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use pagefork_layers::Segment;
+use pagefork_protocol::{cluster::NodeRole, retention::ListReplacedSegments};
+use pagefork_types::{Result, SegmentKey, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashSet;
+use tokio::time;
+
+use crate::node::Node;
+
+/// The segments of the question in progress that the log has not mentioned since.
+#[derive(Default)]
+pub(crate) struct RemovalCandidates(Mutex<FxHashSet<SegmentKey>>);
+
+impl RemovalCandidates {
+    pub fn keep_segments(&self, keys: impl IntoIterator<Item = SegmentKey>) {
+        let mut candidates = self.0.lock();
+        if !candidates.is_empty() {
+            for key in keys {
+                candidates.remove(&key);
+            }
+        }
+    }
+}
+
+impl Node {
+    /// Only the sweep calls this. `segments` are in key order.
+    pub async fn remove_replaced_segments(&self, segments: &[Arc<Segment>]) -> Result<()> {
+        let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
+        *self.removal_candidates.0.lock() = keys.iter().copied().collect();
+        let mut guards = Vec::new();
+        let (replaced_keys, result) = self.list_replaced_segments(&keys).await;
+        for key in replaced_keys {
+            guards.extend(self.store.get_segment(key).and_then(|segment| segment.try_lock()));
+        }
+        let candidates = std::mem::take(&mut *self.removal_candidates.0.lock());
+        guards.retain(|guard| candidates.contains(&guard.key));
+        if !guards.is_empty() {
+            let store = self.store.clone();
+            self.environment.run_blocking(move || store.remove_segments(guards)).await?;
+            // A request during the removal may have been answered from a removed segment.
+            self.change_incarnation();
+        }
+        result
+    }
+
+    /// Returns the answers of the partitions that responded, and the first error of the others.
+    async fn list_replaced_segments(&self, keys: &[SegmentKey]) -> (Vec<SegmentKey>, Result<()>) {
+        let map = self.cluster.get_map();
+        let mut nodes = map.list_nodes(NodeRole::Storage);
+        let Some(node) = nodes.find(|node| node.descriptor.address == self.address) else {
+            return (Vec::new(), Err(error!(Unavailable, "this node is not in the cluster map")));
+        };
+        let get_partition_id = |key: &SegmentKey| key.tenant_id.get_partition_id();
+        let partitions =
+            keys.chunk_by(|left, right| get_partition_id(left) == get_partition_id(right));
+        let queries = partitions.map(async |keys| {
+            let request = ListReplacedSegments { node_id: node.id, segments: keys.to_vec() };
+            let response = self.cluster.query_partition(get_partition_id(&keys[0]), &request);
+            let timeout = self.config.retention_timeout;
+            (time::timeout(timeout, response).await)
+                .map_err(|_| error!(Unavailable, "the log did not respond within {timeout:?}"))?
+        });
+        let responses = join_all(queries.collect::<Vec<_>>()).await;
+        let replaced_keys = responses.iter().flatten().flatten().copied().collect();
+        (replaced_keys, responses.into_iter().try_for_each(|response| response.map(drop)))
+    }
+}

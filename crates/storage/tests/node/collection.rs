@@ -1,0 +1,138 @@
+use std::{collections::VecDeque, time::Duration};
+
+use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID};
+use pagefork_simulated_platform::run_simulation;
+use pagefork_storage::{
+    Baselines,
+    admin::{CompactEverything, SetBaselines},
+};
+use pagefork_types::{ErrorCode, TenantId};
+
+use crate::cluster::{TestCluster, generate_pages, wait_until};
+
+async fn wait_for_sweeps(cluster: &TestCluster, count: u64) {
+    let target_count = cluster.get_statistics(0).await.sweep_count + count;
+    wait_until("the sweeps finish", async || {
+        cluster.get_statistics(0).await.sweep_count >= target_count
+    })
+    .await;
+}
+
+#[test]
+fn shrink_idle_segments_and_remove_purged_tenants() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let old_position = cluster.overwrite_pages(1, 0..100);
+        let (_, head_lsn) = cluster.overwrite_pages(1, 0..5);
+        let stage_id = cluster.get_tenant(1).begin_stage();
+        cluster.get_tenant(1).add_chunk(stage_id, generate_pages(9, 0..50));
+        cluster.overwrite_pages(2, 0..50);
+        for tenant in [1, 2] {
+            cluster.deliver_records(0, tenant).await;
+            cluster.wait_until_durable(0, tenant).await;
+        }
+        wait_for_sweeps(&cluster, 2).await;
+        assert_eq!(cluster.get_statistics(0).await.store.version_count, 205);
+
+        cluster.get_tenant(1).abort_stage(stage_id);
+        cluster.deliver_records(0, 1).await;
+        cluster.restart_node(0).await;
+        cluster.deliver_records(0, 1).await;
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        cluster.log.lock().purged_tenants.insert(TenantId(2));
+        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 100;
+        wait_until("only the head remains", is_collected).await;
+        wait_for_sweeps(&cluster, 2).await;
+
+        let physical_bytes = cluster.list_statuses(0, 1).await[0].physical_bytes;
+        let disk_bytes = cluster.measure_disk_bytes(0);
+        assert!(
+            (physical_bytes..physical_bytes * 11 / 10).contains(&disk_bytes),
+            "{physical_bytes} {disk_bytes}"
+        );
+        cluster.restart_node(0).await;
+        assert_eq!(cluster.get_statistics(0).await.store.segment_count, 1);
+        cluster.check_retained_positions(0, 1).await;
+        let error = cluster.read_position(0, 1, old_position).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::PositionNotRetained);
+    });
+}
+
+/// Returns the peak disk use under churn, and the size after a full compaction under `baselines`.
+fn measure_churn(baselines: Baselines) -> (u64, u64) {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        cluster.call(0, &SetBaselines(baselines)).await.unwrap();
+        let (mut branches, mut peak_bytes) = (VecDeque::new(), 0);
+        for tenant in 0..8 {
+            cluster.overwrite_pages(tenant, 0..20 + 30 * tenant as u32);
+        }
+        for round in 0..1000 {
+            let (tenant, start) = (round % 8, round as u32 % 17);
+            let position = cluster.overwrite_pages(tenant, start..start + 1);
+            {
+                let mut model = cluster.get_tenant(tenant);
+                model.set_retained_from(ROOT_ID, Some(position.1));
+                let id = model.fork_timeline(position);
+                let pages = generate_pages(round, start..start + 3);
+                model.apply_commit(id, ModelCommit { pages, ..ModelCommit::default() });
+                branches.push_back((tenant, id));
+            }
+            if branches.len() > 60
+                && let Some((tenant, id)) = branches.pop_front()
+            {
+                cluster.get_tenant(tenant).set_retained_from(id, None);
+            }
+            cluster.deliver_records(0, tenant).await;
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            peak_bytes = peak_bytes.max(cluster.measure_disk_bytes(0));
+        }
+        cluster.call(0, &CompactEverything).await.unwrap();
+        let mut needed_count = 0;
+        for tenant in 0..8 {
+            cluster.check_retained_positions(0, tenant).await;
+            needed_count += cluster.get_tenant(tenant).list_needed_versions().len() as u64;
+        }
+        let version_count = cluster.get_statistics(0).await.store.version_count;
+        assert_eq!(version_count == needed_count, !baselines.disable_garbage_collection);
+        (peak_bytes, cluster.measure_disk_bytes(0))
+    })
+}
+
+#[test]
+fn keep_disk_use_level_under_churn() {
+    let (peak_bytes, compacted_bytes) = measure_churn(Baselines::default());
+    assert!(peak_bytes <= compacted_bytes * 3 / 2, "peak={peak_bytes} compacted={compacted_bytes}");
+    let (_, uncollected_bytes) =
+        measure_churn(Baselines { disable_garbage_collection: true, naive_ancestor_walk: true });
+    assert!(uncollected_bytes > 3 * compacted_bytes);
+}
+
+#[test]
+fn keep_a_replaced_segment_only_while_the_log_mentions_it() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        for tenant in [1, 2] {
+            cluster.overwrite_pages(tenant, 0..10);
+            cluster.deliver_records(0, tenant).await;
+            cluster.wait_until_durable(0, tenant).await;
+            let key = cluster.get_tenant(tenant).get_segment_key(Default::default());
+            let mut log = cluster.log.lock();
+            log.replacement_delay = Duration::from_millis(500);
+            log.replaced_segments.extend((tenant == 2).then_some(key));
+        }
+        let incarnation = cluster.get_status(0, 2, false).await.incarnation;
+        let poll_status = wait_until("the polled segment is removed", async || {
+            cluster.list_statuses(0, 2).await[0].physical_bytes == 0
+        });
+        tokio::select! {
+            biased;
+            () = poll_status => panic!("a segment that the log polls was removed"),
+            () = wait_for_sweeps(&cluster, 3) => {}
+        }
+        wait_for_sweeps(&cluster, 2).await;
+        assert_eq!(cluster.get_statistics(0).await.store.segment_count, 1);
+        assert_ne!(cluster.get_status(0, 1, false).await.incarnation, incarnation);
+        cluster.check_retained_positions(0, 1).await;
+    });
+}

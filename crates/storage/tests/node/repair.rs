@@ -1,0 +1,135 @@
+use std::time::Duration;
+
+use pagefork_layers::tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID};
+use pagefork_protocol::storage::RepairSegment;
+use pagefork_simulated_platform::run_simulation;
+use pagefork_storage::admin::CompactEverything;
+use pagefork_types::{ErrorCode, SegmentIndex};
+
+use crate::cluster::{STORAGE_NODE_IDS, TestCluster, generate_pages, wait_until};
+
+/// Returns the only position of a tenant that both nodes hold in one file.
+async fn write_to_both_nodes(cluster: &TestCluster) -> Position {
+    let position = cluster.overwrite_pages(1, 0..100);
+    for index in 0..2 {
+        cluster.deliver_records(index, 1).await;
+        cluster.call(index, &CompactEverything).await.unwrap();
+    }
+    position
+}
+
+fn corrupt_data_file(cluster: &TestCluster, index: usize, offset: u64) {
+    cluster.hosts[index].get_disk().flip_bit(&cluster.list_data_files(index)[0].0, offset * 8);
+}
+
+async fn wait_for_repair(cluster: &TestCluster, index: usize) {
+    wait_until("a repair finishes", async || cluster.get_statistics(index).await.repair_count > 0)
+        .await;
+}
+
+#[test]
+fn copy_layers_stages_and_the_retained_set_from_a_peer() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let collected_position = cluster.overwrite_pages(1, 0..50);
+        let (_, head_lsn) = cluster.overwrite_pages(1, 0..50);
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        cluster.deliver_records(0, 1).await;
+        cluster.call(0, &CompactEverything).await.unwrap();
+        let stage_id = cluster.get_tenant(1).begin_stage();
+        cluster.get_tenant(1).add_chunk(stage_id, generate_pages(5, 40..60));
+        let (_, min_lsn) = cluster.get_tenant(1).edit_pages(ROOT_ID, [1]);
+        cluster.deliver_records(0, 1).await;
+
+        let segment = cluster.get_tenant(1).get_segment_key(SegmentIndex(0));
+        let request = RepairSegment { segment, min_lsn, sources: STORAGE_NODE_IDS.into() };
+        cluster.call(1, &request).await.unwrap();
+        wait_for_repair(&cluster, 1).await;
+        cluster.restart_node(1).await;
+        assert_eq!(cluster.list_statuses(1, 1).await[0].durable_lsn, min_lsn);
+
+        let commit = ModelCommit { stage_id: Some(stage_id), ..ModelCommit::default() };
+        cluster.get_tenant(1).apply_commit(ROOT_ID, commit);
+        cluster.deliver_records(1, 1).await;
+        cluster.check_retained_positions(1, 1).await;
+        let error = cluster.read_position(1, 1, collected_position).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::PositionNotRetained);
+    });
+}
+
+#[test]
+fn fail_a_read_of_a_corrupt_block_and_repair_the_segment() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let position = write_to_both_nodes(&cluster).await;
+        corrupt_data_file(&cluster, 0, 5000);
+        assert_eq!(
+            cluster.read_position(0, 1, position).await.unwrap_err().code,
+            ErrorCode::Corrupt
+        );
+        wait_for_repair(&cluster, 0).await;
+        cluster.restart_node(0).await;
+        cluster.read_position(0, 1, position).await.unwrap();
+    });
+}
+
+#[test]
+fn find_corruption_by_scrubbing() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            config.scrub_interval = Duration::from_secs(2)
+        })
+        .await;
+        let position = write_to_both_nodes(&cluster).await;
+        corrupt_data_file(&cluster, 0, 5000);
+        wait_for_repair(&cluster, 0).await;
+        cluster.read_position(0, 1, position).await.unwrap();
+    });
+}
+
+#[test]
+fn keep_intact_blocks_when_both_replicas_are_damaged() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let position = write_to_both_nodes(&cluster).await;
+        let mut start_bytes = Vec::new();
+        for (index, offset) in [(0, 5000), (1, 50_000)] {
+            corrupt_data_file(&cluster, index, offset);
+            assert!(cluster.read_position(index, 1, position).await.is_err());
+            start_bytes.push(cluster.get_statistics(index).await.store.written_bytes);
+        }
+        for (index, start_bytes) in start_bytes.into_iter().enumerate() {
+            let has_copied_twice = async || {
+                cluster.get_statistics(index).await.store.written_bytes > start_bytes + 200_000
+            };
+            wait_until("the node has tried two copies", has_copied_twice).await;
+            assert_eq!(cluster.get_statistics(index).await.repair_count, 0);
+        }
+        for page_number in 0..100 {
+            let request = cluster.get_tenant(1).create_read(position, vec![page_number]).unwrap();
+            let response = cluster.call(0, &request).await.or(cluster.call(1, &request).await);
+            assert!(cluster.get_tenant(1).is_exact(&request, &response.unwrap()));
+        }
+    });
+}
+
+#[test]
+fn drop_segments_whose_file_or_manifest_is_lost() {
+    for is_manifest_lost in [false, true] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |_| ()).await;
+            let position = write_to_both_nodes(&cluster).await;
+            let disk = cluster.hosts[0].get_disk();
+            if is_manifest_lost {
+                disk.flip_bit("/data/layers/manifest".as_ref(), 100);
+            } else {
+                disk.get_file_system().remove_file(&cluster.list_data_files(0)[0].0).unwrap();
+                disk.get_file_system().sync_directory("/data/layers".as_ref()).unwrap();
+            }
+            cluster.restart_node(0).await;
+            assert_eq!(cluster.list_statuses(0, 1).await, [Default::default()]);
+            let error = cluster.read_position(0, 1, position).await.unwrap_err();
+            assert_eq!(error.code, ErrorCode::Unavailable);
+        });
+    }
+}
