@@ -1,0 +1,110 @@
+use pagefork_protocol::tenant::Position;
+
+use crate::{
+    get_error_code, query, run_script,
+    store::{TestStore, create_address},
+    try_query,
+};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_files_extensions_and_process_settings() {
+    let store = TestStore::start().await;
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path().join("other.db").display().to_string();
+    let mut session = store.open_session("main");
+    run_script(&mut session, "CREATE TABLE t(a); VACUUM").await;
+    for sql in [
+        &format!("ATTACH '{path}' AS other"),
+        &format!("ATTACH 'file:' || '{path}?vfs=unix' AS other"),
+        &format!("VACUUM INTO '{path}'"),
+        &format!("VACUUM INTO 'file:{path}?vfs=unix'"),
+        &format!("PRAGMA temp_store_directory = '{}'", directory.path().display()),
+        "ATTACH '' AS other",
+        "SELECT FTS3_tokenizer('simple')",
+        "PRAGMA Hard_Heap_Limit = 1",
+        "SELECT * FROM pragma_soft_heap_limit",
+    ] {
+        assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_AUTH", "{sql}");
+    }
+    for sql in [&format!("SELECT load_extension('{path}')"), "DELETE FROM sqlite_schema"] {
+        assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_ERROR", "{sql}");
+    }
+    assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn accept_durability_pragmas_without_effect() {
+    let store = TestStore::start().await;
+    let mut session = store.open_session("main");
+    for (sql, expected) in [
+        ("PRAGMA locking_mode = EXCLUSIVE", "normal"),
+        ("PRAGMA journal_mode = WAL", "wal"),
+        ("PRAGMA main.journal_mode = OFF", "wal"),
+        ("PRAGMA synchronous = OFF", ""),
+        ("PRAGMA synchronous", "2"),
+        ("PRAGMA mmap_size = 1000000", "0"),
+        ("PRAGMA cache_size = -1000000", ""),
+        ("PRAGMA wal_checkpoint(TRUNCATE)", "0|-1|-1"),
+        ("PRAGMA optimize", ""),
+        ("PRAGMA no_such_pragma = 1", ""),
+    ] {
+        assert_eq!(query(&mut session, sql).await, expected, "{sql}");
+    }
+    run_script(
+        &mut session,
+        "CREATE TABLE t(a); INSERT INTO t VALUES (1); BEGIN; DELETE FROM t; ROLLBACK",
+    )
+    .await;
+    assert_eq!(query(&mut store.open_cold_session("main"), "SELECT a FROM t").await, "1");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_statements_past_the_size_limits() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.max_connection_bytes = 16 << 20);
+    let mut session = engine.open_session(create_address("main"), Position::Head);
+    for (sql, expected) in [
+        (format!("SELECT '{}'", "a".repeat(16 << 20)), "SQLITE_TOOBIG"),
+        ("SELECT randomblob(70000000)".to_owned(), "SQLITE_TOOBIG"),
+        (format!("SELECT 1{}", ", randomblob(1000000)".repeat(100)), "SQLITE_NOMEM"),
+    ] {
+        assert_eq!(get_error_code(&mut session, &sql).await, expected);
+        assert_eq!(query(&mut session, "SELECT 1").await, "1");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn survive_deeply_nested_sql() {
+    const DEPTH: usize = 30_000;
+    let store = TestStore::start().await;
+    let mut session = store.open_session("main");
+    let nest =
+        |open: &str, close: &str| format!("SELECT {}1{}", open.repeat(DEPTH), close.repeat(DEPTH));
+    let tables: String =
+        (1..DEPTH).map(|index| format!(", c{index} AS (SELECT * FROM c{})", index - 1)).collect();
+    run_script(
+        &mut session,
+        &format!(
+            "CREATE TABLE v0(a); PRAGMA writable_schema = ON;
+             WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {DEPTH})
+             INSERT INTO sqlite_schema
+             SELECT 'view', 'v' || i, 'v' || i, 0, format('CREATE VIEW v%d AS SELECT * FROM v%d', i, i - 1) FROM n;
+             PRAGMA writable_schema = OFF"
+        ),
+    )
+    .await;
+    for sql in [
+        nest("(", ")"),
+        nest("(SELECT ", ")"),
+        nest("1 + ", ""),
+        nest("1 UNION SELECT ", ""),
+        format!("SELECT json('{}')", "[".repeat(DEPTH)),
+        format!("WITH c0 AS (SELECT 1){tables} SELECT * FROM c{}", DEPTH - 1),
+        format!("SELECT * FROM v{DEPTH}"),
+    ] {
+        assert!(try_query(&mut session, &sql).await.is_err(), "{sql:.50}");
+    }
+    let pattern = format!("SELECT '{}' LIKE '{}'", "a".repeat(25_000), "%a".repeat(25_000));
+    assert_eq!(query(&mut session, &pattern).await, "1");
+    assert_eq!(query(&mut session, &format!("SELECT 0{}", " + 1".repeat(900))).await, "900");
+}

@@ -1,0 +1,188 @@
+use pagefork_protocol::tenant::{Position, Principal, TokenScope};
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use pagefork_types::{ErrorCode, TokenId};
+
+use crate::{
+    format_bulk_insert, get_error_code, query, run_script,
+    store::{TestStore, create_address},
+    try_query,
+};
+
+async fn start_with_counter() -> TestStore {
+    let store = TestStore::start().await;
+    run_script(&mut store.open_session("main"), "CREATE TABLE t(a); INSERT INTO t VALUES (0)")
+        .await;
+    store
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn look_up_once_and_commit_once_per_transaction() {
+    let store = start_with_counter().await;
+    for (script, expected_commit_count) in [
+        ("SELECT * FROM t", 0),
+        ("UPDATE t SET a = a + 1", 1),
+        ("UPDATE t SET a = 0 WHERE false", 0),
+        ("WITH n(i) AS (VALUES (1)) INSERT INTO t SELECT i FROM n", 1),
+        ("BEGIN; SELECT 1; SELECT * FROM t; SELECT * FROM t; COMMIT", 0),
+        ("BEGIN; INSERT INTO t VALUES (1); SELECT * FROM t; DELETE FROM t; COMMIT", 1),
+        ("BEGIN IMMEDIATE; SELECT * FROM t; CREATE TABLE u(a); INSERT INTO u VALUES (1); END", 1),
+        ("BEGIN IMMEDIATE; INSERT INTO t VALUES (1); ROLLBACK", 0),
+        ("PRAGMA user_version = 4", 1),
+        ("VACUUM", 1),
+    ] {
+        (store.get_state().lookup_count, store.get_state().commit_count) = (0, 0);
+        run_script(&mut store.open_cold_session("main"), script).await;
+        let state = store.get_state();
+        assert_eq!(
+            (state.lookup_count, state.commit_count),
+            (1, expected_commit_count),
+            "{script}"
+        );
+    }
+    wait_until(async || store.get_state().locks.is_empty(), TEST_TIMEOUT).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_write_from_a_stale_snapshot() {
+    let store = start_with_counter().await;
+    let (mut reader, mut writer) = (store.open_session("main"), store.open_cold_session("main"));
+    run_script(&mut reader, "BEGIN; SELECT * FROM t").await;
+    run_script(&mut writer, "UPDATE t SET a = 1").await;
+    assert_eq!(get_error_code(&mut reader, "UPDATE t SET a = a + 10").await, "SQLITE_BUSY");
+    assert_eq!(query(&mut reader, "SELECT a FROM t").await, "0");
+
+    // A transaction that has read nothing starts at the head, whose schema may be new.
+    run_script(&mut reader, "ROLLBACK; SAVEPOINT s").await;
+    run_script(&mut writer, "ALTER TABLE t ADD b DEFAULT 5").await;
+    run_script(&mut reader, "UPDATE t SET a = a + b; RELEASE s").await;
+    assert_eq!(query(&mut writer, "SELECT a FROM t").await, "6");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn queue_writers_up_to_the_busy_timeout() {
+    let store = start_with_counter().await;
+    let (mut holder, mut session) = (store.open_session("main"), store.open_session("main"));
+    run_script(&mut holder, "BEGIN IMMEDIATE; UPDATE t SET a = 1").await;
+    assert_eq!(query(&mut session, "PRAGMA busy_timeout = 1").await, "1");
+    assert_eq!(get_error_code(&mut session, "UPDATE t SET a = 2").await, "SQLITE_BUSY");
+    assert_eq!(query(&mut session, "SELECT a FROM t").await, "0");
+    run_script(&mut session, "CREATE TEMP TABLE u(a); INSERT INTO u VALUES (1)").await;
+
+    // Far more waiters than threads. Those with a temporary table wait inside SQLite.
+    let writers: Vec<_> = (0..2000)
+        .map(|index| {
+            let mut session = store.open_session("main");
+            tokio::spawn(async move {
+                let prefix = if index % 10 == 0 { "CREATE TEMP TABLE u(a);" } else { "" };
+                let script =
+                    format!("{prefix} PRAGMA busy_timeout = 120000; UPDATE t SET a = a + 1");
+                run_script(&mut session, &script).await;
+            })
+        })
+        .collect();
+    wait_until(async || store.get_state().lookup_count > 4000, TEST_TIMEOUT).await;
+    run_script(&mut holder, "COMMIT").await;
+    futures_util::future::try_join_all(writers).await.unwrap();
+    assert_eq!(query(&mut session, "SELECT a FROM t").await, "2001");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fence_a_writer_that_lost_its_lock() {
+    let store = start_with_counter().await;
+    let (mut first, mut second) = (store.open_session("main"), store.open_cold_session("main"));
+    run_script(&mut first, "BEGIN IMMEDIATE; UPDATE t SET a = a + 1").await;
+    store.get_state().locks.clear();
+    run_script(&mut second, "UPDATE t SET a = a + 10").await;
+    assert_eq!(get_error_code(&mut first, "COMMIT").await, "SQLITE_BUSY");
+    assert!(first.is_autocommit());
+
+    store.get_state().next_commit_error = Some(ErrorCode::HeadMoved);
+    run_script(&mut first, "UPDATE t SET a = a + 100").await;
+    assert_eq!(query(&mut first, "SELECT a, total_changes() FROM t").await, "110|2");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn forget_the_writes_of_a_failed_commit() {
+    let store = start_with_counter().await;
+    let mut session = store.open_session("main");
+    run_script(&mut session, "CREATE TEMP TABLE pin(a)").await;
+    for sql in ["UPDATE t SET a = 1", "CREATE TABLE u(a)"] {
+        store.get_state().next_commit_error = Some(ErrorCode::StorageFull);
+        assert_eq!(get_error_code(&mut session, sql).await, "StorageFull");
+        assert_eq!(query(&mut session, "SELECT a FROM t").await, "0");
+        assert_eq!(get_error_code(&mut session, "SELECT * FROM u").await, "SQLITE_ERROR");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn fail_open_transactions_after_a_reset() {
+    let store = start_with_counter().await;
+    store.fork_branch("child", "main");
+    let (mut writer, mut reader) = (store.open_session("child"), store.open_session("child"));
+    run_script(&mut writer, "BEGIN; UPDATE t SET a = 1").await;
+    run_script(&mut reader, "BEGIN; SELECT * FROM t").await;
+    store.fork_branch("child", "main");
+    assert_eq!(get_error_code(&mut writer, "COMMIT").await, "TimelineReplaced");
+    assert_eq!(get_error_code(&mut reader, "UPDATE t SET a = 2").await, "TimelineReplaced");
+    wait_until(async || try_query(&mut reader, "SELECT a FROM t").await.is_err(), TEST_TIMEOUT)
+        .await;
+    run_script(&mut reader, "ROLLBACK").await;
+    assert_eq!(query(&mut reader, "SELECT a FROM t").await, "0");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_writes_in_read_only_sessions() {
+    let store = start_with_counter().await;
+    let mut writer = store.open_session("main");
+    run_script(&mut writer, "SELECT 1").await;
+    let view = store
+        .engine
+        .open_session(create_address("main"), Position::Lsn(writer.take_lsn().unwrap()));
+    let mut token_session = store.open_session("main");
+    token_session.set_principal(Principal::Token { id: TokenId(1), scope: TokenScope::Read(None) });
+    let mut transaction = store.open_session("main");
+    run_script(&mut transaction, "BEGIN TRANSACTION READONLY").await;
+    run_script(&mut writer, "UPDATE t SET a = 1").await;
+
+    for (mut session, expected) in [(view, "0"), (token_session, "1"), (transaction, "1")] {
+        for sql in ["UPDATE t SET a = 2", "DROP TABLE t", "PRAGMA user_version = 1"] {
+            assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_READONLY");
+        }
+        run_script(&mut session, "CREATE TEMP TABLE u AS SELECT a FROM t").await;
+        assert_eq!(query(&mut session, "SELECT a FROM u").await, expected);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn report_a_failed_read_and_not_corruption() {
+    let store = start_with_counter().await;
+    run_script(&mut store.open_session("main"), &format_bulk_insert(1000)).await;
+    let mut session = store.open_cold_session("main");
+    store.get_state().first_unreadable_page = Some(100);
+    for sql in ["PRAGMA integrity_check", "SELECT count(*) FROM t", "DELETE FROM t WHERE a > 0"] {
+        assert_eq!(get_error_code(&mut session, sql).await, "PositionNotRetained");
+    }
+    store.get_state().first_unreadable_page = None;
+    assert_eq!(query(&mut session, "SELECT count(*) FROM t").await, "1001");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn spill_a_large_transaction_and_prefetch_its_pages() {
+    let store = start_with_counter().await;
+    let engine = store.create_engine(|config| config.max_connection_bytes = 8 << 20);
+    let mut session = engine.open_session(create_address("main"), Position::Head);
+    let insert = format_bulk_insert(40_000);
+    run_script(
+        &mut session,
+        &format!("BEGIN; {insert}; SAVEPOINT s; UPDATE t SET a = 1; ROLLBACK TO s; COMMIT"),
+    )
+    .await;
+    run_script(&mut session, "BEGIN; UPDATE t SET a = zeroblob(1000); ROLLBACK").await;
+
+    store.get_state().read_request_count = 0;
+    let mut session = store.open_cold_session("main");
+    assert_eq!(query(&mut session, "SELECT count(DISTINCT a) FROM t").await, "40001");
+    let request_count = store.get_state().read_request_count;
+    assert!(request_count < 200, "10,000 pages took request_count={request_count}");
+    assert_eq!(query(&mut session, "PRAGMA integrity_check").await, "ok");
+}
