@@ -1,0 +1,195 @@
+//! Compiles and runs statements on a connection.
+
+use std::{
+    ffi::{CString, c_int},
+    ptr::{self, NonNull},
+};
+
+use rusqlite::ffi;
+
+use super::{Connection, DatabaseHandle};
+use crate::{
+    Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
+    coroutine::Runner,
+    sandbox::SqlSource,
+    sql_text::contains_statement,
+    statement::{Statement, StatementHandle, copy_string},
+};
+
+impl Connection {
+    /// Runs one of the engine's own statements, and returns its first value if that is an integer.
+    pub async fn query_integer(
+        &mut self,
+        runner: &mut Runner<'_>,
+        sql: &str,
+    ) -> SqlResult<Option<i64>> {
+        let mut statement = self.prepare_statement(runner, sql, SqlSource::Engine).await?;
+        let mut rows = Vec::new();
+        self.run_statement(runner, &mut statement, Arguments::default(), &mut rows).await?;
+        Ok(match rows.first().and_then(|row| row.first()) {
+            Some(Value::Integer(integer)) => Some(*integer),
+            _ => None,
+        })
+    }
+
+    pub async fn prepare_statement(
+        &mut self,
+        runner: &mut Runner<'_>,
+        sql: &str,
+        source: SqlSource,
+    ) -> SqlResult<Statement> {
+        let text = CString::new(sql).map_err(|cause| {
+            let message = format!("the SQL has a NUL character at offset {}", cause.nul_position());
+            SqlError::from_result_code(ffi::SQLITE_ERROR, message)
+        })?;
+        let authorizer = &self.get_context().authorizer;
+        authorizer.source.set(source);
+        authorizer.calls_expensive_function.set(false);
+        authorizer.intercepted_pragma.set(None);
+        let (database, text) = (self.database, text.as_c_str());
+        // SAFETY: the connection is open, and `text` outlives the call.
+        let (code, statement, length) = unsafe {
+            runner.run_call(self.context, move || {
+                let (mut handle, mut tail) = (ptr::null_mut(), text.as_ptr());
+                let code = ffi::sqlite3_prepare_v2(
+                    database.as_ptr(),
+                    text.as_ptr(),
+                    -1,
+                    &mut handle,
+                    &mut tail,
+                );
+                let statement =
+                    NonNull::new(handle).map(|handle| Statement::new(StatementHandle(handle)));
+                (code, statement, tail.addr().saturating_sub(text.as_ptr().addr()))
+            })
+        }
+        .await;
+        self.get_context().authorizer.source.set(SqlSource::Nested);
+        self.check_result(code)?;
+        if sql.get(length..).is_some_and(contains_statement) {
+            return Err(SqlError::new(
+                "SQL_MANY_STATEMENTS",
+                "the SQL has more than one statement",
+            ));
+        }
+        let mut statement = statement
+            .ok_or_else(|| SqlError::new("SQL_NO_STATEMENT", "the SQL has no statement"))?;
+        statement.calls_expensive_function =
+            self.get_context().authorizer.calls_expensive_function.get();
+        Ok(statement)
+    }
+
+    /// Runs `statement` to its end, and leaves it ready to run again. If the future is dropped,
+    /// the statement must be dropped too.
+    pub async fn run_statement(
+        &mut self,
+        runner: &mut Runner<'_>,
+        statement: &mut Statement,
+        arguments: Arguments<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<()> {
+        // SAFETY: the arguments are cleared below, or the statement is dropped with this future.
+        let result = match unsafe { statement.bind_arguments(arguments) } {
+            Ok(()) => self.visit_rows(runner, statement, visitor).await,
+            Err(error) => Err(error),
+        };
+        statement.clear_arguments();
+        result
+    }
+
+    async fn visit_rows(
+        &mut self,
+        runner: &mut Runner<'_>,
+        statement: &mut Statement,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<()> {
+        if statement.calls_expensive_function {
+            runner.time_slice.leave_worker().await;
+        }
+        let mut code = self.step_statement(runner, statement.handle).await;
+        self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
+        if self.has_called_visitor {
+            visitor.visit_columns(statement.get_columns());
+        }
+        while code == ffi::SQLITE_ROW {
+            // An integrity check reports a failed read as a row that describes corruption.
+            let error = self.get_context().error.borrow().clone();
+            let result = match error {
+                Some(error) => Err(error),
+                None => visitor.visit_row(Row(statement)).await,
+            };
+            if let Err(error) = result {
+                // A reset alone would keep the changes of a statement with a RETURNING clause.
+                // SAFETY: the connection is open.
+                unsafe { ffi::sqlite3_interrupt(self.database.as_ptr()) };
+                while self.step_statement(runner, statement.handle).await == ffi::SQLITE_ROW {}
+                self.take_callback_error();
+                return Err(error);
+            }
+            code = self.step_statement(runner, statement.handle).await;
+        }
+        let is_done = code == ffi::SQLITE_DONE;
+        let result = self.check_result(if is_done { ffi::SQLITE_OK } else { code });
+        if is_done && result.is_err() && !statement.is_read_only() && !self.is_autocommit() {
+            // SQLite ignored the error of a callback, and kept the statement's changes.
+            let database = self.database;
+            // SAFETY: the connection is open.
+            unsafe { runner.run_call(self.context, move || roll_back(database)) }.await;
+        }
+        result
+    }
+
+    /// Resets the statement unless the result is a row.
+    async fn step_statement(&mut self, runner: &mut Runner<'_>, handle: StatementHandle) -> c_int {
+        // SAFETY: the statement belongs to this connection.
+        unsafe {
+            runner.run_call(self.context, move || {
+                let code = ffi::sqlite3_step(handle.as_ptr());
+                if code != ffi::SQLITE_ROW {
+                    ffi::sqlite3_reset(handle.as_ptr());
+                }
+                code
+            })
+        }
+        .await
+    }
+
+    /// Returns the error of a callback if there is one, else the error that `code` names.
+    pub(super) fn check_result(&mut self, code: c_int) -> SqlResult<()> {
+        match self.take_callback_error() {
+            Some(error) => Err(error),
+            None if code == ffi::SQLITE_OK => Ok(()),
+            None => {
+                // SAFETY: the message is copied at once. SQLite accepts a null connection.
+                let message = unsafe { copy_string(ffi::sqlite3_errmsg(self.database.as_ptr())) };
+                Err(SqlError::from_result_code(code, message.unwrap_or_default()))
+            }
+        }
+    }
+
+    fn take_callback_error(&mut self) -> Option<SqlError> {
+        let error = self.get_context().error.take()?;
+        if !matches!(
+            error,
+            SqlError::Sql { code: "SQLITE_BUSY" | "SQLITE_READONLY" | "SQLITE_AUTH", .. }
+        ) {
+            // A failed read or allocation may have left either cache incomplete.
+            self.engine_tag = None;
+            self.get_context().file.borrow_mut().pager_position = None;
+        }
+        Some(error)
+    }
+}
+
+unsafe fn roll_back(database: DatabaseHandle) {
+    // SAFETY: the caller passes an open connection.
+    unsafe {
+        ffi::sqlite3_exec(
+            database.as_ptr(),
+            c"ROLLBACK".as_ptr(),
+            None,
+            ptr::null_mut(),
+            ptr::null_mut(),
+        )
+    };
+}

@@ -1,0 +1,192 @@
+//! Takes one statement through scheduling, retries, compilation and execution.
+
+use std::pin::pin;
+
+use rusqlite::ffi;
+
+use super::{Session, TransactionState};
+use crate::{
+    Arguments, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
+    coroutine::Runner,
+    pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
+    sandbox::{MAX_SQL_BYTES, SqlSource},
+    scheduler::TimeSlice,
+    sql_text::StatementKind,
+    statement::Statement,
+};
+
+const MAX_BUSY_TIMEOUT_MILLIS: u32 = 600_000;
+/// A writer that holds the lock conflicts only if the lock was lost, as in a leader change.
+const MAX_CONFLICT_RETRIES: usize = 8;
+
+/// Ends the session unless its statement ran to completion.
+struct CancellationGuard<'a>(&'a mut Session);
+
+impl Drop for CancellationGuard<'_> {
+    fn drop(&mut self) {
+        if self.0.is_cancelled {
+            self.0.connection = None;
+            self.0.transaction = TransactionState::default();
+        }
+    }
+}
+
+/// What to do with a statement.
+pub(super) enum Action<'a, V> {
+    Execute(Arguments<'a>, &'a mut V),
+    Describe(&'a mut Option<StatementDescription>),
+}
+
+impl Session {
+    pub(super) async fn schedule_action<V: RowVisitor>(
+        &mut self,
+        sql: &str,
+        kind: StatementKind,
+        action: Action<'_, V>,
+    ) -> SqlResult<()> {
+        if sql.len() > MAX_SQL_BYTES {
+            let message =
+                format!("a statement of {} bytes exceeds the limit of {MAX_SQL_BYTES}", sql.len());
+            return Err(SqlError::from_result_code(ffi::SQLITE_TOOBIG, message));
+        }
+        if std::mem::replace(&mut self.is_cancelled, true) {
+            return Err(SqlError::create_cancellation());
+        }
+        let (engine, mut unyielded_time) = (self.engine.clone(), self.unyielded_time);
+        let guard = CancellationGuard(self);
+        let time_slice = TimeSlice::new();
+        let result = {
+            let statement = pin!(guard.0.retry_action(&engine, &time_slice, sql, kind, action));
+            engine.0.scheduler.run_statement(&time_slice, &mut unyielded_time, statement).await
+        };
+        guard.0.unyielded_time = unyielded_time;
+        guard.0.is_cancelled = false;
+        result
+    }
+
+    async fn retry_action<V: RowVisitor>(
+        &mut self,
+        engine: &SqliteEngine,
+        time_slice: &TimeSlice,
+        sql: &str,
+        kind: StatementKind,
+        mut action: Action<'_, V>,
+    ) -> SqlResult<()> {
+        let has_temporary_database =
+            self.connection.as_ref().is_some_and(|connection| connection.has_temporary_database());
+        // A write to a temporary table must not wait for the branch lock.
+        let mut takes_lock =
+            kind.is_write() && (!has_temporary_database || kind == StatementKind::BeginImmediate);
+        let is_first_access = !self.has_read();
+        let was_autocommit = self.is_autocommit();
+        let mut retry_count = 0;
+        loop {
+            let transaction = self.look_up_branch(kind, takes_lock).await?;
+            let runner = &mut engine.0.stacks.create_runner(time_slice)?;
+            let mut result = self.attach_connection(runner, transaction).await;
+            if result.is_ok() {
+                result = self.perform_action(runner, sql, kind, &mut action).await;
+            }
+            let has_conflict = self.finish_statement(runner, kind, result.is_ok()).await;
+            let can_retry =
+                is_first_access && !self.has_read() && self.is_autocommit() == was_autocommit;
+            if result.is_ok() || !has_conflict || !can_retry || retry_count == MAX_CONFLICT_RETRIES
+            {
+                return result;
+            }
+            (takes_lock, retry_count) = (true, retry_count + 1);
+        }
+    }
+
+    async fn perform_action<V: RowVisitor>(
+        &mut self,
+        runner: &mut Runner<'_>,
+        sql: &str,
+        kind: StatementKind,
+        action: &mut Action<'_, V>,
+    ) -> SqlResult<()> {
+        let connection = self.connection.as_mut().expect("a connection was attached");
+        let (cached_sql, mut statement) = match kind
+            .is_cacheable()
+            .then(|| connection.statements.take_statement(sql))
+            .flatten()
+        {
+            Some((cached_sql, statement)) => (Some(cached_sql), statement),
+            None => (None, connection.prepare_statement(runner, sql, SqlSource::Tenant).await?),
+        };
+        let pragma = connection.get_context().authorizer.intercepted_pragma.take();
+        if let Some(pragma) = pragma.filter(|_| !kind.is_cacheable()) {
+            if matches!(action, Action::Execute(..)) {
+                self.assign_pragma(runner, &pragma).await?;
+            }
+            statement = self.prepare_pragma_result(runner, &pragma).await?.unwrap_or(statement);
+        }
+
+        let connection = self.connection.as_mut().expect("a connection was attached");
+        let (arguments, visitor) = match action {
+            Action::Execute(arguments, visitor) => (*arguments, &mut **visitor),
+            Action::Describe(description) => {
+                **description = Some(statement.describe());
+                return Ok(());
+            }
+        };
+        connection.load_counters(self.state.counters);
+        let result = connection.run_statement(runner, &mut statement, arguments, visitor).await;
+        let has_conflict =
+            connection.get_transaction().is_some_and(|transaction| transaction.has_conflict);
+        if !has_conflict && !matches!(result, Err(SqlError::Sql { code: "ARGS_INVALID", .. })) {
+            self.state.counters = connection.read_counters(kind == StatementKind::RowChange);
+        }
+        match cached_sql {
+            Some(cached_sql) => connection.statements.add_statement(cached_sql, statement),
+            None if kind.is_cacheable() => connection.statements.add_statement(sql, statement),
+            None => {}
+        }
+        result
+    }
+
+    async fn assign_pragma(
+        &mut self,
+        runner: &mut Runner<'_>,
+        pragma: &InterceptedPragma,
+    ) -> SqlResult<()> {
+        let InterceptedPragma { name, value: Some(value) } = pragma else { return Ok(()) };
+        let connection = self.connection.as_mut().expect("a connection was attached");
+        match get_pragma_policy(name) {
+            PragmaPolicy::Flag if name == "foreign_keys" && !connection.is_autocommit() => {
+                return Ok(());
+            }
+            // The next statement takes a connection that has the new settings.
+            PragmaPolicy::Flag
+                if connection.is_autocommit() && !connection.may_have_session_state() => {}
+            PragmaPolicy::Flag | PragmaPolicy::Setting => {
+                connection.apply_setting(runner, name, value, true).await?
+            }
+            _ => {
+                if let ("busy_timeout", Ok(millis)) = (name.as_str(), value.parse::<i64>()) {
+                    self.state.busy_timeout_millis =
+                        Some(millis.clamp(0, MAX_BUSY_TIMEOUT_MILLIS.into()) as u32);
+                }
+                return Ok(());
+            }
+        }
+        self.state.settings.0.insert(name.clone(), value.clone());
+        Ok(())
+    }
+
+    async fn prepare_pragma_result(
+        &mut self,
+        runner: &mut Runner<'_>,
+        pragma: &InterceptedPragma,
+    ) -> SqlResult<Option<Statement>> {
+        let connection = self.connection.as_mut().expect("a connection was attached");
+        let lsn =
+            connection.get_transaction().map_or(0, |transaction| transaction.get_info().lsn.0);
+        match pragma.get_result_sql(self.state.get_busy_timeout_millis(), lsn) {
+            Some(sql) => {
+                connection.prepare_statement(runner, &sql, SqlSource::Engine).await.map(Some)
+            }
+            None => Ok(None),
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! One client's view of a branch: settings, counters and at most one transaction.
+//!
+//! Invariants:
+//! - A session holds a snapshot, a branch lock and a connection only while a transaction is open.
+//!   The exception is a connection with state that cannot be copied, such as temporary tables.
+//! - The snapshot changes only while SQLite has read nothing in the transaction.
+
+mod actions;
+mod transactions;
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use pagefork_client::BranchAddress;
+use pagefork_protocol::tenant::{Position, Principal};
+use pagefork_types::Lsn;
+use serde::{Deserialize, Serialize};
+
+use self::actions::Action;
+use crate::{
+    Arguments, ExecutionSummary, RowVisitor, SqlResult, SqliteEngine, StatementDescription,
+    connection::Connection,
+    counters::SessionCounters,
+    pragma::PragmaSettings,
+    sql_text::{StatementKind, classify_statement, split_first_statement},
+};
+
+const DEFAULT_BUSY_TIMEOUT_MILLIS: u32 = 5_000;
+
+/// What a session remembers between transactions.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SessionState {
+    settings: PragmaSettings,
+    busy_timeout_millis: Option<u32>,
+    counters: SessionCounters,
+}
+
+impl SessionState {
+    fn get_busy_timeout_millis(&self) -> u32 {
+        self.busy_timeout_millis.unwrap_or(DEFAULT_BUSY_TIMEOUT_MILLIS)
+    }
+}
+
+/// The state of one SQL connection. Dropping it rolls back its transaction.
+///
+/// Statements run on the calling task. Dropping the future of one stops it and ends the session:
+/// every later call fails.
+pub struct Session {
+    engine: SqliteEngine,
+    branch: Arc<BranchAddress>,
+    position: Position,
+    state: SessionState,
+    connection: Option<Box<Connection>>,
+    transaction: TransactionState,
+    commit_lsn: Option<Lsn>,
+    read_lsn: Option<Lsn>,
+    unyielded_time: Duration,
+    is_cancelled: bool,
+}
+
+#[derive(Default)]
+struct TransactionState {
+    /// A deferred BEGIN reaches SQLite with the next statement, which decides the kind of lookup.
+    has_pending_begin: bool,
+    is_read_only: bool,
+    validated_at: Option<Instant>,
+    has_run_schema_change: bool,
+    has_failed_schema_change: bool,
+}
+
+impl Session {
+    pub(crate) fn new(
+        engine: SqliteEngine,
+        branch: BranchAddress,
+        position: Position,
+        state: SessionState,
+    ) -> Self {
+        Self {
+            engine,
+            branch: Arc::new(branch),
+            position,
+            state,
+            connection: None,
+            transaction: TransactionState::default(),
+            commit_lsn: None,
+            read_lsn: None,
+            unyielded_time: Duration::ZERO,
+            is_cancelled: false,
+        }
+    }
+
+    /// Runs exactly one statement.
+    pub async fn execute(
+        &mut self,
+        sql: &str,
+        arguments: Arguments<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<ExecutionSummary> {
+        let kind = classify_statement(sql);
+        let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
+        match kind {
+            _ if has_arguments || self.is_cancelled => {}
+            StatementKind::BeginDeferred { is_read_only } if self.is_autocommit() => {
+                self.transaction = TransactionState {
+                    has_pending_begin: true,
+                    is_read_only,
+                    ..TransactionState::default()
+                };
+                visitor.visit_columns(&[]);
+                return Ok(ExecutionSummary::default());
+            }
+            StatementKind::EndTransaction if self.transaction.has_pending_begin => {
+                self.transaction = TransactionState::default();
+                visitor.visit_columns(&[]);
+                return Ok(ExecutionSummary::default());
+            }
+            _ => {}
+        }
+        self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
+        let SessionCounters { last_insert_rowid, change_count, .. } = self.state.counters;
+        Ok(match kind {
+            StatementKind::RowChange => ExecutionSummary {
+                affected_row_count: change_count as u64,
+                last_insert_rowid: Some(last_insert_rowid),
+            },
+            _ => ExecutionSummary::default(),
+        })
+    }
+
+    /// Runs statements separated by semicolons until one fails, and discards their rows.
+    pub async fn execute_sequence(&mut self, mut sql: &str) -> SqlResult<()> {
+        while let Some((statement, remainder)) = split_first_statement(sql) {
+            self.execute(statement, Arguments::default(), &mut ()).await?;
+            sql = remainder;
+        }
+        Ok(())
+    }
+
+    pub async fn describe(&mut self, sql: &str) -> SqlResult<StatementDescription> {
+        let mut description = None;
+        let kind = StatementKind::Other { is_write: false };
+        self.schedule_action::<()>(sql, kind, Action::Describe(&mut description)).await?;
+        Ok(description.expect("a successful action sets the description"))
+    }
+
+    pub fn is_autocommit(&self) -> bool {
+        !self.transaction.has_pending_begin
+            && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
+    }
+
+    /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.
+    pub fn take_lsn(&mut self) -> Option<Lsn> {
+        self.commit_lsn.take().or(self.read_lsn.take())
+    }
+
+    /// Later transactions run as `principal`.
+    pub fn set_principal(&mut self, principal: Principal) {
+        if self.branch.principal != principal {
+            Arc::make_mut(&mut self.branch).principal = principal;
+        }
+    }
+
+    /// Returns `None` if the session cannot leave this node: it is in a transaction, has temporary
+    /// objects, or was cancelled.
+    pub fn export_state(&self) -> Option<SessionState> {
+        let is_movable = self.is_autocommit() && self.connection.is_none() && !self.is_cancelled;
+        is_movable.then(|| self.state.clone())
+    }
+}

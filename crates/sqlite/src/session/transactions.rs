@@ -1,0 +1,179 @@
+//! Acquires and releases what a transaction needs: a snapshot, the branch lock and a connection.
+
+use std::time::{Duration, Instant};
+
+use pagefork_protocol::tenant::Position;
+use pagefork_types::ErrorCode;
+use rusqlite::ffi;
+
+use super::{Session, TransactionState};
+use crate::{
+    SqlResult,
+    connection::{Connection, get_shareable_tag},
+    coroutine::Runner,
+    database_file::{Transaction, WriteAccess, check_timeline, convert_lock_error},
+    pool::PoolKey,
+    sql_text::StatementKind,
+};
+
+/// An open transaction checks this often that its branch and its token are still valid.
+const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Session {
+    fn get_busy_timeout(&self) -> Duration {
+        Duration::from_millis(self.state.get_busy_timeout_millis().into())
+    }
+
+    /// Returns whether SQLite has accessed the database in the open transaction.
+    pub(super) fn has_read(&self) -> bool {
+        self.connection
+            .as_ref()
+            .is_some_and(|connection| connection.get_transaction_state() != ffi::SQLITE_TXN_NONE)
+    }
+
+    /// Returns the snapshot for the next statement, or `None` if the current one stays.
+    pub(super) async fn look_up_branch(
+        &mut self,
+        kind: StatementKind,
+        takes_lock: bool,
+    ) -> SqlResult<Option<Transaction>> {
+        let current_info = self
+            .connection
+            .as_ref()
+            .and_then(|connection| Some(*connection.get_transaction()?.get_info()));
+        let can_write = self.position == Position::Head && !self.transaction.is_read_only;
+        let takes_lock = takes_lock && can_write && !self.has_read();
+        let busy_timeout = self.get_busy_timeout();
+        let (engine, branch) = (&*self.engine.0, &self.branch);
+        if let Some(info) = current_info.filter(|_| !takes_lock) {
+            let is_due = self
+                .transaction
+                .validated_at
+                .is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
+            if is_due && kind != StatementKind::EndTransaction {
+                check_timeline(
+                    &info,
+                    engine.client.open_snapshot(branch, Position::Head).await?.get_info(),
+                )?;
+                self.transaction.validated_at = Some(Instant::now());
+            }
+            return Ok(None);
+        }
+
+        let locked_snapshot = match takes_lock {
+            true => match engine.client.lock_branch(branch, busy_timeout).await {
+                Ok(locked_snapshot) => Some(locked_snapshot),
+                // SQLite refuses the statement if it does write to the branch.
+                Err(error) if error.code == ErrorCode::PermissionDenied => None,
+                Err(error) => return Err(convert_lock_error(error)),
+            },
+            false => None,
+        };
+        let (snapshot, lock) = match locked_snapshot {
+            Some((snapshot, lock)) => (snapshot, Some(lock)),
+            None => (engine.client.open_snapshot(branch, self.position).await?, None),
+        };
+        if let Some(info) = current_info {
+            check_timeline(&info, snapshot.get_info())?;
+        }
+        self.transaction.validated_at = Some(Instant::now());
+        let write_access = can_write.then(|| WriteAccess {
+            client: engine.client.clone(),
+            branch: branch.clone(),
+            lock,
+        });
+        Ok(Some(Transaction::new(snapshot, write_access, engine.temporary_directory.clone())))
+    }
+
+    pub(super) async fn attach_connection(
+        &mut self,
+        runner: &mut Runner<'_>,
+        transaction: Option<Transaction>,
+    ) -> SqlResult<()> {
+        let engine = &*self.engine.0;
+        if let Some(transaction) = transaction {
+            if self.connection.is_none()
+                && let Some(engine_tag) = get_shareable_tag(&transaction)
+            {
+                let (tenant_id, settings) = (self.branch.tenant_id, self.state.settings.clone());
+                self.connection = engine.connections.take_connection(&PoolKey {
+                    tenant_id,
+                    engine_tag,
+                    settings,
+                });
+            }
+            match &mut self.connection {
+                Some(connection) => connection.begin_transaction(runner, transaction).await?,
+                None => {
+                    self.connection = Some(
+                        Connection::open(engine, runner, transaction, &self.state.settings).await?,
+                    )
+                }
+            }
+        }
+        let busy_timeout = self.get_busy_timeout();
+        let connection = self.connection.as_mut().expect("an open transaction has a connection");
+        if let Some(mut transaction) = connection.get_transaction() {
+            transaction.busy_timeout = busy_timeout;
+        }
+        if self.transaction.has_pending_begin {
+            connection.query_integer(runner, "BEGIN").await?;
+            self.transaction.has_pending_begin = false;
+        }
+        Ok(())
+    }
+
+    /// Releases what the session no longer needs. Returns whether another writer's commit made the
+    /// statement fail before its visitor saw anything.
+    pub(super) async fn finish_statement(
+        &mut self,
+        runner: &mut Runner<'_>,
+        kind: StatementKind,
+        is_success: bool,
+    ) -> bool {
+        let Some(connection) = &mut self.connection else { return false };
+        if matches!(kind, StatementKind::SchemaChange { .. }) {
+            self.transaction.has_run_schema_change = true;
+            self.transaction.has_failed_schema_change |= !is_success;
+        }
+        let is_writing = connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE;
+        let has_called_visitor = connection.has_called_visitor;
+        let mut has_conflict = false;
+        if let Some(mut transaction) = connection.get_transaction() {
+            has_conflict = std::mem::take(&mut transaction.has_conflict) && !has_called_visitor;
+            let lsn =
+                if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };
+            *lsn = Some(transaction.get_info().lsn);
+            if let Some(access) = transaction.write_access.as_mut().filter(|_| !is_writing) {
+                access.lock = None;
+            }
+        }
+        if connection.is_autocommit() {
+            self.release_connection(runner).await;
+        }
+        has_conflict
+    }
+
+    async fn release_connection(&mut self, runner: &mut Runner<'_>) {
+        let Some(mut connection) = self.connection.take() else { return };
+        let keeps_connection = connection.has_session_state(runner).await;
+        let TransactionState { has_run_schema_change, has_failed_schema_change, .. } =
+            self.transaction;
+        if !self.transaction.has_pending_begin {
+            self.transaction = TransactionState::default();
+        }
+        connection.end_transaction(has_run_schema_change, has_failed_schema_change);
+        if keeps_connection {
+            self.connection = Some(connection);
+        } else if let Some(engine_tag) =
+            connection.engine_tag.filter(|_| !connection.has_temporary_database())
+        {
+            connection.release_pager_memory();
+            let (tenant_id, settings) = (self.branch.tenant_id, connection.settings.clone());
+            self.engine
+                .0
+                .connections
+                .add_connection(PoolKey { tenant_id, engine_tag, settings }, connection);
+        }
+    }
+}
