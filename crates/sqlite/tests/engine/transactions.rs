@@ -167,7 +167,7 @@ async fn report_a_failed_read_and_not_corruption() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn spill_a_large_transaction_and_prefetch_its_pages() {
+async fn spill_a_transaction_larger_than_its_memory() {
     let store = start_with_counter().await;
     let engine = store.create_engine(|config| config.max_connection_bytes = 8 << 20);
     let mut session = engine.open_session(create_address("main"), Position::Head);
@@ -179,10 +179,33 @@ async fn spill_a_large_transaction_and_prefetch_its_pages() {
     .await;
     run_script(&mut session, "BEGIN; UPDATE t SET a = zeroblob(1000); ROLLBACK").await;
 
-    store.get_state().read_request_count = 0;
     let mut session = store.open_cold_session("main");
     assert_eq!(query(&mut session, "SELECT count(DISTINCT a) FROM t").await, "40001");
-    let request_count = store.get_state().read_request_count;
-    assert!(request_count < 200, "10,000 pages took request_count={request_count}");
     assert_eq!(query(&mut session, "PRAGMA integrity_check").await, "ok");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_scans_in_both_directions() {
+    // About 5,000 pages: first of leaves only, then mostly of overflow chains.
+    for (row_count, row_bytes) in [(20_000, 1000), (1000, 20_000)] {
+        let store = start_with_counter().await;
+        let script = format!(
+            "{}; UPDATE t SET a = zeroblob({row_bytes}); VACUUM",
+            format_bulk_insert(row_count)
+        );
+        run_script(&mut store.open_session("main"), &script).await;
+        for sql in [
+            "SELECT a = x'00' FROM t ORDER BY rowid",
+            "SELECT a = x'00' FROM t ORDER BY rowid DESC",
+            "PRAGMA integrity_check",
+        ] {
+            store.get_state().read_request_count = 0;
+            run_script(&mut store.open_cold_session("main"), sql).await;
+            let request_count = store.get_state().read_request_count;
+            assert!(
+                request_count < 200,
+                "row_bytes={row_bytes}, {sql}: request_count={request_count}"
+            );
+        }
+    }
 }
