@@ -31,7 +31,9 @@ impl TimeIndex {
             return;
         }
         let entry = self.exact.pop_front().expect("the queue is not empty");
-        if self.exact[0].0.0 / MICROS_PER_SECOND == entry.0.0 / MICROS_PER_SECOND {
+        // The tenant's creation is kept, so that the times before the first remaining commit resolve.
+        let is_creation = entry.1 == Lsn::ZERO;
+        if !is_creation && self.exact[0].0.0 / MICROS_PER_SECOND == entry.0.0 / MICROS_PER_SECOND {
             return;
         }
         self.thinned.push(entry);
@@ -110,6 +112,7 @@ mod tests {
         (0..).zip(&times).for_each(|(lsn, &time)| index.add_entry(Timestamp(time), Lsn(lsn)));
         assert!(index.blocks.len() > 2);
         assert_eq!(index.find_lsn(Timestamp(0)), None);
+        assert_eq!(index.find_lsn(Timestamp(times[0])), Some(Lsn::ZERO));
 
         for cutoff_lsn in [0, 2500, 4990] {
             index.remove_before(Lsn(cutoff_lsn));
