@@ -35,10 +35,10 @@ impl CreateBranchRequest {
 
 /// An absent field keeps its value.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct UpdateBranchRequest {
     /// Expires the branch this long from now. `null` removes the TTL.
-    #[serde(deserialize_with = "crate::deserialize_nullable")]
+    #[serde(default, deserialize_with = "crate::deserialize_nullable")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ttl_seconds: Option<Option<u64>>,
     /// A protected branch cannot be deleted or reset.

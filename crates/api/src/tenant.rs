@@ -32,12 +32,12 @@ impl CreateTenantRequest {
 
 /// An absent field keeps its value.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
-#[serde(default, deny_unknown_fields)]
+#[serde(deny_unknown_fields)]
 pub struct UpdateTenantRequest {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_seconds: Option<u64>,
     /// `null` removes the default TTL.
-    #[serde(deserialize_with = "crate::deserialize_nullable")]
+    #[serde(default, deserialize_with = "crate::deserialize_nullable")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub default_ttl_seconds: Option<Option<u64>>,
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefork_membership::Cluster;
 use pagefork_platform::Clock;
-use pagefork_protocol::{directory::ResolveTenant, lookup::GetBranch, tenant::Principal};
+use pagefork_protocol::{lookup::GetBranch, tenant::Principal};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{
     Error, ErrorCode, MAIN_BRANCH, Result, TenantId, Timestamp, ensure, error, validate_tenant_name,
@@ -154,11 +154,11 @@ impl Authenticator {
 
     async fn resolve_tenant(&self, name: &str) -> Result<TenantId> {
         validate_tenant_name(name)?;
-        match self.0.cluster.query_controller(&ResolveTenant { name: name.to_owned() }).await {
+        match self.0.directory.resolve_tenant(&self.0.cluster, name).await {
             Err(error) if error.code == ErrorCode::TenantNotFound => {
                 Err(create_missing_tenant_error(name))
             }
-            result => Ok(result?.id),
+            result => result,
         }
     }
 

@@ -10,8 +10,11 @@ use std::{
 };
 
 use pagefork_membership::Cluster;
-use pagefork_protocol::{cluster::HEARTBEAT_INTERVAL, directory::WatchDirectory};
-use pagefork_types::TenantId;
+use pagefork_protocol::{
+    cluster::HEARTBEAT_INTERVAL,
+    directory::{ResolveTenant, WatchDirectory},
+};
+use pagefork_types::{Result, TenantId};
 use parking_lot::RwLock;
 
 #[derive(Default)]
@@ -27,6 +30,17 @@ impl DirectoryMirror {
 
     pub fn get_tenant_id(&self, name: &str) -> Option<TenantId> {
         self.0.read().get(name).copied()
+    }
+
+    /// Asks the controller, and keeps the answer unless the entry has changed meanwhile.
+    pub async fn resolve_tenant(&self, cluster: &Cluster, name: &str) -> Result<TenantId> {
+        let previous_id = self.get_tenant_id(name);
+        let entry = cluster.query_controller(&ResolveTenant { name: name.to_owned() }).await?;
+        let mut tenant_ids = self.0.write();
+        if tenant_ids.get(name).copied() == previous_id {
+            tenant_ids.insert(entry.name, entry.id);
+        }
+        Ok(entry.id)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pagefork_auth::Authenticator;
+use pagefork_auth::{Access, Authenticator};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
@@ -54,8 +54,8 @@ fn create_map(address: String) -> ClusterMap {
     }
 }
 
-#[tokio::test]
-async fn resolve_recreated_tenant_despite_stale_mirror() {
+/// Returns an authenticator whose mirror holds `DELETED_ID`, and the admin token.
+async fn create_stale_authenticator() -> (Authenticator, String) {
     let Environment { network, clock, .. } = Environment::from_os();
     let listener = network.listen("127.0.0.1:0").await.unwrap();
     let address = listener.get_address().unwrap();
@@ -67,9 +67,21 @@ async fn resolve_recreated_tenant_despite_stale_mirror() {
     let authenticator = Authenticator::new(&secret, clock, cluster);
     let token = authenticator.get_signer().create_admin_token();
     mirror_filled.notified().await;
+    (authenticator, token)
+}
 
+#[tokio::test]
+async fn authenticate_for_recreated_tenant() {
+    let (authenticator, token) = create_stale_authenticator().await;
     assert_eq!(authenticator.authenticate(Some(&token), "acme").await.unwrap().tenant_id, LIVE_ID);
+    let get_tenant_id = async |access: Access| Ok(access.tenant_id);
+    let cached_id = authenticator.run_with_access(Some(&token), "acme", get_tenant_id).await;
+    assert_eq!(cached_id, Ok(LIVE_ID));
+}
 
+#[tokio::test]
+async fn retry_operation_once_for_recreated_tenant() {
+    let (authenticator, token) = create_stale_authenticator().await;
     let attempted_ids = Mutex::new(Vec::new());
     let result = authenticator.run_with_access(Some(&token), "acme", async |access| {
         attempted_ids.lock().push(access.tenant_id);

@@ -79,7 +79,7 @@ impl SqlCommand {
             Err(error) => {
                 let has_stream = stream.get_baton().is_some();
                 if has_stream && matches!(close_stream(&mut stream).await, Ok(false)) {
-                    return Err(error.context("the open transaction was rolled back"));
+                    return Err(error.context("the transaction was rolled back after an error"));
                 }
                 return Err(error);
             }

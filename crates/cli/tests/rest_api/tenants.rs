@@ -110,6 +110,8 @@ async fn isolate_recreated_tenant_from_its_predecessors() {
 async fn serve_existing_tenant_without_controller() {
     let fixture = Fixture::start().await;
     let controller_ids = fixture.cluster.list_node_ids(NodeRole::Controller);
+    // A mirror may lag behind the creation of a tenant, but not behind its use.
+    fixture.admins[1].get_tenant(TENANT).await.unwrap();
     fixture.cluster.kill_nodes(&controller_ids).await;
 
     for (index, client) in fixture.admins.iter().chain(&fixture.owners).enumerate() {
