@@ -244,3 +244,49 @@ pub(crate) async fn wait_for_forced_recovery(group: &GroupState, replica: &Repli
     group.is_recovery_forced.store(false, Ordering::Relaxed);
     std::future::pending().await
 }
+
+#[cfg(test)]
+mod tests {
+    use Trust::{Stale, Unverified, Verified};
+
+    use super::*;
+    use crate::raft_types::create_log_id;
+
+    /// Voter `n` has term `n` and last index `10 * n`. `None` does not respond.
+    fn compute_fence_of(trusts: &[Option<Trust>]) -> Option<(u64, u64)> {
+        let addresses: Vec<_> = (0..trusts.len()).map(|index| format!("node{index}")).collect();
+        let membership = create_membership((0..).zip(addresses.iter().map(String::as_str)));
+        let statuses = (0..).zip(addresses).zip(trusts).filter_map(|((id, address), trust)| {
+            let status = ReplicaStatus {
+                replica_id: id,
+                format_version: 1,
+                origin: Origin::Learner,
+                trust: (*trust)?,
+                term: id,
+                last_log_id: Some(create_log_id(0, 10 * id)),
+                membership: Some(membership.clone()),
+                is_leader: false,
+                is_healthy: true,
+                is_recovery_forced: false,
+            };
+            Some((address, status))
+        });
+        compute_fence(&statuses.collect())
+            .map(|fence| (fence.term, fence.last_log_id.unwrap().index))
+    }
+
+    #[test]
+    fn require_a_verified_quorum_or_all_voters_with_an_intact_majority() {
+        let (verified, unverified, stale) = (Some(Verified), Some(Unverified), Some(Stale));
+        assert_eq!(compute_fence_of(&[unverified]), Some((0, 0)));
+        assert_eq!(compute_fence_of(&[unverified, verified, None]), None);
+        assert_eq!(compute_fence_of(&[unverified, unverified, unverified]), Some((2, 20)));
+        assert_eq!(compute_fence_of(&[unverified, unverified, stale]), Some((2, 10)));
+        assert_eq!(compute_fence_of(&[unverified, stale, stale]), None);
+        assert_eq!(
+            compute_fence_of(&[unverified, verified, verified, verified, None]),
+            Some((3, 30))
+        );
+        assert_eq!(compute_fence_of(&[unverified, verified, verified, unverified, None]), None);
+    }
+}

@@ -60,6 +60,8 @@ impl ReplicationConfig {
             heartbeat_min_interval: Some(heartbeat_interval / 2),
             election_timeout_min: self.min_election_timeout.as_millis() as u64,
             election_timeout_max: self.max_election_timeout.as_millis() as u64,
+            // `supervisor` triggers the heartbeats of all groups at the same instants.
+            enable_tick: false,
             enable_pre_vote: Some(true),
             // `admission` enables elections once the replica is known to be complete.
             enable_elect: false,

@@ -114,7 +114,7 @@ pub(crate) async fn converge_on_members(
             if let Err(error) = convergence.perform_step().await {
                 tracing::debug!(%error, group_id = group.id, "cannot change the membership yet");
             }
-            time::sleep(STEP_INTERVAL).await;
+            time::sleep_until(group.node.get_next_tick(STEP_INTERVAL)).await;
         }
     }
 }

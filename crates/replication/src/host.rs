@@ -11,7 +11,10 @@ use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, Environment, File};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::{mpsc, watch};
+use tokio::{
+    sync::{mpsc, watch},
+    time::Instant,
+};
 
 use crate::{
     Group, ReplicationConfig, StateMachine, compaction,
@@ -54,6 +57,16 @@ pub(crate) struct Node {
     pub snapshot_rpc: RpcClient,
     /// Only one encoded snapshot is in memory at a time.
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
+    start_time: Instant,
+}
+
+impl Node {
+    /// Returns the next multiple of `interval` since the start. Groups that wake together share their
+    /// context switches and their writes to a peer.
+    pub fn get_next_tick(&self, interval: Duration) -> Instant {
+        let tick_count = self.start_time.elapsed().as_nanos() / interval.as_nanos() + 1;
+        self.start_time + Duration::from_nanos_u128(tick_count * interval.as_nanos())
+    }
 }
 
 #[derive(Default)]
@@ -118,6 +131,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             append_rpc: create_rpc_client(),
             snapshot_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
+            start_time: Instant::now(),
             environment,
             config,
             raft_config,

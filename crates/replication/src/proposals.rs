@@ -194,8 +194,6 @@ impl<S: StateMachine> Proposer<S> {
             self.group.node.wal.check_writable()?;
             let raft = self.group.get_replica()?.get_raft()?;
             let time = self.group.get_quorum_time();
-            // Zero means that no majority has reported a time, so this node has no quorum.
-            ensure!(time.0 > 0, Unavailable, "group {} has no quorum", self.group.id);
             let (responder, receiver) = ProgressResponder::complete_only();
             let payload = CommandBatch { id, time, commands: commands.into() };
             raft.client_write_ff(payload, Some(responder)).await.map_err(convert_raft_error)?;

@@ -183,7 +183,7 @@ impl Supervisor {
             raft.runtime_config().elect(true);
             convergence::converge_on_members(group, replica, &raft).await
         };
-        tokio::try_join!(biased; self.publish_leadership(replica, &raft), enable_elections)
+        tokio::try_join!(biased; self.maintain_leadership(replica, &raft), enable_elections)
             .map(drop)
     }
 
@@ -242,16 +242,19 @@ impl Supervisor {
         Ok(())
     }
 
-    /// Ends only when Raft has failed. Raft's metrics change with every message, so they are polled.
-    async fn publish_leadership(&self, replica: &Replica, raft: &Raft) -> Result<()> {
+    /// Publishes leadership and sends heartbeats, until Raft fails. Raft's metrics change with every
+    /// message, so they are polled.
+    async fn maintain_leadership(&self, replica: &Replica, raft: &Raft) -> Result<()> {
         loop {
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_raft_error)?;
             self.group.set_leader_term(replica.get_leader_term(raft));
-            let interval = match replica.is_elected_in(replica.log.get_term()) {
-                true => self.group.node.config.heartbeat_interval,
-                false => FOLLOWER_CHECK_INTERVAL,
-            };
-            let _ = time::timeout(interval, replica.log.term_changed.notified()).await;
+            let mut interval = FOLLOWER_CHECK_INTERVAL;
+            if replica.is_elected_in(replica.log.get_term()) {
+                interval = self.group.node.config.heartbeat_interval;
+                raft.trigger().heartbeat().await.map_err(convert_raft_error)?;
+            }
+            let next_tick = self.group.node.get_next_tick(interval);
+            let _ = time::timeout_at(next_tick, replica.log.term_changed.notified()).await;
         }
     }
 

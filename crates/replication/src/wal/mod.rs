@@ -10,6 +10,8 @@ mod high_water_mark;
 mod recovery;
 mod segments;
 mod stored_entry;
+#[cfg(test)]
+mod tests;
 mod writer;
 
 use std::{

@@ -4,4 +4,5 @@ mod cluster;
 mod consensus;
 mod disks;
 mod membership;
+mod random_faults;
 mod rejoin;
