@@ -49,6 +49,8 @@ struct Arguments {
     groups: u32,
     #[arg(long, default_value_t = 1000)]
     command_bytes: usize,
+    #[arg(long, default_value_t = 0)]
+    snapshot_bytes: usize,
     #[arg(long, default_value_t = 2)]
     seconds: u64,
     /// Runtime threads of each process.
@@ -60,17 +62,19 @@ struct Arguments {
     node_index: usize,
     #[arg(long, hide = true)]
     directory: Option<PathBuf>,
+    #[arg(long, hide = true)]
+    mark_directory: Option<PathBuf>,
     #[arg(long, hide = true, value_delimiter = ',')]
     addresses: Vec<String>,
 }
 
-#[derive(Default)]
-struct CommandCounter(AtomicU64);
+/// A count, and padding for its snapshots.
+struct CommandCounter(AtomicU64, Bytes);
 
 impl StateMachine for CommandCounter {
     type Command = Bytes;
     type Output = ();
-    type Snapshot = u64;
+    type Snapshot = (u64, Bytes);
     const FORMAT_VERSION: u32 = 1;
 
     fn get_command_size(command: &Bytes) -> usize {
@@ -82,11 +86,11 @@ impl StateMachine for CommandCounter {
         vec![(); commands.len()]
     }
 
-    fn capture_snapshot(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+    fn capture_snapshot(&self) -> (u64, Bytes) {
+        (self.0.load(Ordering::Relaxed), self.1.clone())
     }
 
-    fn restore_snapshot(&self, command_count: u64) {
+    fn restore_snapshot(&self, (command_count, _): (u64, Bytes)) {
         self.0.store(command_count, Ordering::Relaxed);
     }
 }
@@ -102,6 +106,8 @@ async fn start_node(arguments: &Arguments) -> Result<(Vec<Group<CommandCounter>>
     let address = &arguments.addresses[arguments.node_index];
     let directory = arguments.directory.as_ref().expect("the leader sets the directory");
     let mut config = ReplicationConfig::new(address, directory.join(address));
+    config.high_water_mark_directory =
+        arguments.mark_directory.clone().expect("the leader sets it");
     if let Some(entry_count) = arguments.max_partial_entries_in_flight {
         config.max_partial_entries_in_flight = entry_count;
     }
@@ -113,7 +119,11 @@ async fn start_node(arguments: &Arguments) -> Result<(Vec<Group<CommandCounter>>
     let host = ReplicationHost::open(environment.clone(), config, &mut router).await?;
     tokio::spawn(router.serve(listener));
     let (_, members) = watch::channel(arguments.addresses.clone());
-    let open_group = |group_id| host.open_group(group_id, Arc::default(), members.clone());
+    let padding = Bytes::from(vec![7; arguments.snapshot_bytes]);
+    let open_group = |group_id| {
+        let counter = CommandCounter(AtomicU64::new(0), padding.clone());
+        host.open_group(group_id, Arc::new(counter), members.clone())
+    };
     let groups = try_join_all((0..arguments.groups).map(open_group)).await?;
     Ok((groups, RpcClient::new(environment.network)))
 }
@@ -170,7 +180,7 @@ async fn measure_load(arguments: &Arguments) -> Result<()> {
         latencies.len() as f64 / seconds,
         get_percentile(50),
         get_percentile(99),
-        total_cpu_seconds * 1e6 / latencies.len() as f64,
+        total_cpu_seconds * 1e6 / latencies.len().max(1) as f64,
         total_cpu_seconds / seconds,
         cpu_seconds[0] / seconds,
     );
@@ -180,6 +190,8 @@ async fn measure_load(arguments: &Arguments) -> Result<()> {
 async fn run_leader(mut arguments: Arguments) -> Result<()> {
     let directory = tempfile::tempdir()?;
     arguments.directory = Some(directory.path().to_owned());
+    let mark_directory = tempfile::tempdir_in("/dev/shm")?;
+    arguments.mark_directory = Some(mark_directory.path().to_owned());
     for listener in [(); 3].map(|()| std::net::TcpListener::bind("127.0.0.1:0")) {
         arguments.addresses.push(listener?.local_addr()?.to_string());
     }
@@ -189,6 +201,7 @@ async fn run_leader(mut arguments: Arguments) -> Result<()> {
         command.args(std::env::args().skip(1)).args(["--node-index", node_index]);
         command.args(["--addresses", &arguments.addresses.join(",")]);
         command.arg("--directory").arg(directory.path());
+        command.arg("--mark-directory").arg(mark_directory.path());
         followers.push(command.stdin(Stdio::piped()).spawn()?);
     }
     measure_load(&arguments).await?;

@@ -82,6 +82,7 @@ impl<S: StateMachine> Proposer<S> {
             "the command has {size} bytes, limit {MAX_COMMAND_BYTES}"
         );
         self.group.get_leader_term()?;
+        self.group.node.wal.check_writable()?;
         let (responder, receiver) = oneshot::channel();
         let queue = &mut *self.queue.lock();
         ensure!(
@@ -191,7 +192,6 @@ impl<S: StateMachine> Proposer<S> {
         let id = self.group.node.environment.random.generate_u64();
         self.batches_in_flight.lock().push_back((id, batch));
         let submit = async {
-            self.group.node.wal.check_writable()?;
             let raft = self.group.get_replica()?.get_raft()?;
             let time = self.group.get_quorum_time();
             let (responder, receiver) = ProgressResponder::complete_only();
