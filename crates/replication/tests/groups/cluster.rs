@@ -10,7 +10,7 @@ use bytes::Bytes;
 use pagefork_platform::IoMode;
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost, StateMachine};
 use pagefork_rpc::Router;
-use pagefork_simulated_platform::{Host, Simulation, run_simulation};
+use pagefork_simulated_platform::{DiskOperation, Host, Simulation, run_simulation};
 use pagefork_types::{Result, Timestamp};
 use parking_lot::Mutex;
 use tokio::{
@@ -215,6 +215,15 @@ impl Cluster {
         self.wait_for_convergence().await;
         self.commit_numbers(commit_count).await;
         self.wait_for_convergence().await;
+    }
+
+    /// Restarts a node so that it reports its status, but can neither campaign nor vote.
+    pub async fn restart_with_failing_disk(&mut self, index: usize) {
+        self.start_node(index).await;
+        let has_loaded =
+            |cluster: &Self| !cluster.nodes[index].get_list().restored_lengths.lock().is_empty();
+        self.wait_until("loading", has_loaded).await;
+        self.nodes[index].host.get_disk().set_error_probability(DiskOperation::Sync, 1.0);
     }
 
     pub fn isolate_node(&self, index: usize) {

@@ -89,3 +89,14 @@ fn keep_commits_when_a_lagging_member_is_preferred_and_the_leader_is_replaced() 
         cluster.wait_for_convergence().await;
     });
 }
+
+#[test]
+fn elect_no_leader_until_every_founder_has_recorded_the_group() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.restart_with_failing_disk(2).await;
+        cluster.start_stopped_nodes().await;
+        cluster.assert_no_leader(&[0, 1]).await;
+        cluster.nodes[2].host.get_disk().clear_faults();
+        cluster.start_with_commits(1).await;
+    });
+}

@@ -123,3 +123,40 @@ fn continue_from_the_last_intact_member_with_the_override() {
         cluster.start_with_commits(3).await;
     });
 }
+
+#[test]
+fn refuse_a_vote_from_a_fenced_replica_to_a_candidate_that_lacks_commits() {
+    run_seeds(3, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        let old_copy = cluster.nodes[1].copy_directory();
+        cluster.nodes[2].host.crash_process();
+        cluster.commit_numbers(3).await;
+        cluster.nodes[1].restore_directory(&old_copy);
+        cluster.nodes[1].lose_power();
+        cluster.restart_with_failing_disk(0).await;
+        cluster.start_stopped_nodes().await;
+        cluster.assert_no_leader(&[1, 2]).await;
+        cluster.nodes[0].host.get_disk().clear_faults();
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn refuse_a_deposed_leader_on_a_fenced_replica() {
+    run_seeds(3, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        let old_copy = cluster.nodes[1].copy_directory();
+        cluster.isolate_node(0);
+        cluster.commit_numbers(3).await;
+        cluster.nodes[1].restore_directory(&old_copy);
+        cluster.nodes[1].lose_power();
+        cluster.restart_with_failing_disk(2).await;
+        cluster.simulation.heal_network();
+        cluster.simulation.block_link(&cluster.nodes[0].host, &cluster.nodes[2].host);
+        cluster.start_node(1).await;
+        cluster.assert_no_leader(&[0, 1]).await;
+        cluster.nodes[2].host.get_disk().clear_faults();
+        cluster.simulation.heal_network();
+        cluster.start_with_commits(3).await;
+    });
+}
