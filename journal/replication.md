@@ -1,0 +1,101 @@
+# Replication: library, WAL and rejoin safety
+
+Figures come from `examples/measure_replication.rs` in a release build: three processes, loopback TLS, 32 cores.
+**Other jobs kept the load average between 60 and 140 and shared the disk**, so only large differences mean anything.
+Variants ran alternately, three times each, and all runs are listed. CPU is the sum of the three processes.
+
+## Library
+
+openraft 0.10, because it is maintained; raft-rs was last released in 2023 and carries an advisory. An earlier
+in-process comparison had raft-rs ahead with many small groups (200,000 against 75,000 commits/s at 32 groups of 8), so
+the design makes entries few and large, and keeps reads out of openraft's core task.
+
+A profile of one client put 64% of the CPU in the kernel, mostly context switches and the disk. `strace` counted 4
+socket writes per commit, the minimum for two followers, but 23 `futex` and 10 `epoll_wait` calls. With the WAL on tmpfs
+an entry costs 320 to 480 µs on two threads per process and 280 to 320 µs on one. The remaining cost per entry is thus
+mostly wake-ups between tasks and threads, and batching is what divides it.
+
+| Change | Without | With | Kept |
+|---|---|---|---|
+| Send no append that only announces a commit (1 client, tmpfs, CPU per commit) | 562, 485, 588 µs | 477, 319, 372 µs | Yes. Invisible on the real disk and with 64 clients |
+| A read round asks only the previous round's quorum, and the rest after 2 ms (CPU per round) | 110, 119, 105 µs | 62, 66, 70 µs | Yes. p50 fell from 74 to 48 µs |
+| All groups' heartbeats at the same instants (64 idle groups, cores) | 0.24, 0.13, 0.18 | 0.095, 0.097, 0.099 | Yes |
+| Skip openraft's 1 µs sleep before it reports a sync, which Tokio rounds up to 1 ms (64 clients, tmpfs, p50) | 381, 446, 439 µs | 556, 416, 399 µs | Yes, on reasoning only: I expected a clear gain and saw none |
+
+Partly filled entries in flight, with 64 clients on the real disk:
+
+| Limit | p50 (ms) | CPU per commit (µs) |
+|---|---|---|
+| 1 | 2.5, 2.3, 2.3 | 40, 31, 34 |
+| 2 | 2.5, 2.7, 3.2 | 42, 32, 44 |
+| 8 | 2.8, 2.8, 2.6 | 52, 43, 39 |
+
+The default is 2, although 1 is slightly better here. Closed-loop clients arrive together, which favours 1; with
+independent arrivals a command would wait for the whole previous round trip. That is reasoned, not measured.
+
+Reads do not use openraft's ReadIndex, which passes through the core task and a heartbeat worker on the leader and the
+core task of every follower (not measured). A follower's connection task answers with its term instead. My first
+argument for not waiting on an index had a hole: a deposed leader could apply an entry before its successor and show it
+to a reader. openraft's relaxed-read mode closes it, by letting no follower apply ahead of the leader.
+
+Still open: idle CPU grows with the group count, by about 1.3 ms per group and second across the cluster. One heartbeat
+per pair of nodes would remove that, but openraft's follower lease is per group.
+
+## WAL
+
+- **Direct, 4 KiB-aligned batches in pre-zeroed segments.** Write and sync of 4 KiB had measured 128 µs this way, 138 µs
+  buffered, and 300 µs in a growing or `fallocate`d file. No write touches a synced sector, and a failed sync is
+  repaired by writing the same buffer again. The cost is 4 KiB for the smallest batch.
+- **Recycled segments are not zeroed again**, which would double the bytes written. Headers carry the segment number and a
+  random disk ID, so old content and user data never pass as a batch.
+- **Torn or corrupt.** A batch is written only after its predecessor is synced, so any later header proves corruption.
+  The last batch has no such witness, and the high-water mark covers it.
+- **One retention window** instead of a snapshot trigger per group plus a rule for idle groups. An entry that leaves the
+  window is purged, after a snapshot if necessary. Rewriting an idle group's entries at the head was rejected by
+  reasoning: a crash in the middle would need its own recovery rules.
+- **Paced snapshots**: 1 MiB, then a 2 ms pause. With 1 MiB commands, one run without large snapshots gave 219/s (p99
+  179 ms) and one with 300 MB snapshots 265/s (p99 76 ms): the noise exceeds the effect. Unpaced writes were not tried.
+
+## Rejoin safety
+
+A replica that forgets an acknowledgement or a vote can lose commits, and a disk cannot show that it is old. Two cases
+must still recover unattended: two of three processes die and one returns, and the whole cluster loses power. These
+options were compared by reasoning.
+
+| Option | Why it is not enough |
+|---|---|
+| Bar the replica from elections | It still acknowledges a deposed leader |
+| A new Raft ID at every start | Fails both cases, and costs a snapshot per restart |
+| A start counter that peers remember | Misses a copy that was taken during the same run |
+| Ask all peers at every start | Fails the first case |
+| A high-water mark in tmpfs | Gone after a power loss |
+
+The last two cover each other. Within one boot the mark decides, for one write to tmpfs per sync; tmpfs makes a boot ID
+unnecessary. After a reboot the replica asks its peers and gets a *fence*: it adopts their highest term, and refuses
+candidates that lack their latest entry. Admitting only replicas that already hold that entry would not work, because
+after a power loss under load only one of them does.
+
+Further decisions:
+
+- A replica that is known to be stale keeps its files until a leader with a confirmed quorum replaces it. Discarding at
+  startup would destroy a cluster that was restored from a backup.
+- Founding has two phases. With one, A and B can commit before C has heard of the group; if both are then wiped, all
+  three report that they never held it.
+- The override has one meaning, "become the only voter", because that ends every kind of wait.
+
+### Do the tests notice?
+
+Each check was disabled in turn. Three of the seven survived the first 31 tests, because every scenario let the intact
+node win the race. Tests that give that node a failing disk, so that it answers but cannot lead, now catch them.
+
+| Disabled check | First 31 tests |
+|---|---|
+| High-water mark | 3 failed |
+| Distrust after a reboot | 2 failed |
+| The read round | At least 2 failed |
+| The term comparison in a read round | Only the random-fault test failed |
+| The fence on votes | None failed |
+| The fence on the term | None failed |
+| The second phase of founding | None failed |
+
+The random-fault test passed 100 seeds (`SEED_COUNT=100`).
