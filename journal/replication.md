@@ -83,6 +83,10 @@ Further decisions:
   three report that they never held it.
 - The override has one meaning, "become the only voter", because that ends every kind of wait.
 
+Quorum time first aged each follower's clock report from its arrival. It then trailed the true time by the network
+delay, and the simulator found commits dated before their request in 26 of 30 seeds. A report now gives an interval,
+from the request to the response, and the leader's own clock is used whenever it lies inside the majority's.
+
 ### Do the tests notice?
 
 Each check was disabled in turn. Three of the seven survived the first 31 tests, because every scenario let the intact

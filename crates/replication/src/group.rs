@@ -69,8 +69,8 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.leadership.subscribe()
     }
 
-    /// Returns a time that a majority's wall clocks have reached. It is current only on the leader,
-    /// and can be zero elsewhere.
+    /// Returns a time that a majority's wall clocks have reached, to within one round trip. It is
+    /// current only on the leader, and can be zero elsewhere.
     pub fn get_quorum_time(&self) -> Timestamp {
         self.proposer.group.get_quorum_time()
     }

@@ -85,10 +85,11 @@ impl Peer {
         request: AppendEntriesRequest<RaftTypes>,
     ) -> BoxFuture<'_, RaftResult<AppendResult<RaftTypes>>> {
         let request = AppendEntries { target: self.target, request };
+        let sent_at = tokio::time::Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {
             let (result, peer_time) = response.await.map_err(convert_error)?;
-            self.replica.peer_clocks.record_time(self.target.replica_id, peer_time);
+            self.replica.peer_clocks.record_time(self.target.replica_id, peer_time, sent_at);
             Ok(result.into())
         })
     }
