@@ -151,6 +151,8 @@ fn refuse_a_deposed_leader_on_a_fenced_replica() {
         cluster.nodes[1].restore_directory(&old_copy);
         cluster.nodes[1].lose_power();
         cluster.restart_with_failing_disk(2).await;
+        // Discards the delayed requests that would tell node 0 the new term.
+        cluster.simulation.reset_connections(&cluster.nodes[0].host);
         cluster.simulation.heal_network();
         cluster.simulation.block_link(&cluster.nodes[0].host, &cluster.nodes[2].host);
         cluster.start_node(1).await;
