@@ -1,6 +1,6 @@
 //! The options of `pagefork node`, and the configurations that they produce.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -59,6 +59,7 @@ pub struct NodeOptions {
     page_cache: Option<ByteSize>,
     /// Log node or controller: continue from this node's data if its group finds no leader. Loses
     /// the commits that only the missing members hold; use it once, when they are gone for good.
+    // Off by default because it can lose data; see "Rejoin safety" in journal/replication.md.
     #[arg(long)]
     force_recovery: bool,
 
@@ -95,6 +96,9 @@ struct ControllerOptions {
     /// The size of a new tenant's segments, a multiple of 4KiB [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     segment_size: Option<ByteSize>,
+    /// How long a node is unreachable before its replicas are replaced.
+    #[arg(long, value_name = "SECONDS", default_value_t = ControllerConfig::default().replacement_timeout.as_secs())]
+    replacement_timeout_seconds: u64,
 }
 
 impl NodeOptions {
@@ -154,6 +158,7 @@ impl NodeOptions {
             log_replica_count: self.controller.log_replicas,
             storage_replica_count: self.controller.storage_replicas,
             partition_count: self.controller.partitions,
+            replacement_timeout: Duration::from_secs(self.controller.replacement_timeout_seconds),
             adjust_replication: self.create_replication_adjustment(),
             ..ControllerConfig::default()
         };

@@ -45,6 +45,10 @@ pub struct UpCommand {
     /// Each node's memory for caches and buffers, such as 512MiB [default: 1GiB]
     #[arg(long, value_name = "SIZE", value_parser = parse_memory_budget)]
     memory_budget: Option<u64>,
+    /// Start although most log nodes or controllers have lost their data. Loses the commits that
+    /// only those nodes held.
+    #[arg(long)]
+    force_recovery: bool,
 }
 
 impl UpCommand {
@@ -79,7 +83,9 @@ impl UpCommand {
         let create_role_config = |node_count| RoleConfig {
             node_count,
             memory_budget_bytes: self.memory_budget,
-            extra_arguments: Vec::new(),
+            extra_arguments: Vec::from_iter(
+                self.force_recovery.then(|| "--force-recovery".to_owned()),
+            ),
         };
         Ok(LocalClusterConfig {
             listen_address: self.listen,

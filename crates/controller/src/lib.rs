@@ -44,6 +44,8 @@ pub struct ControllerConfig {
     pub tenant_layout: TenantLayout,
     /// A node is unreachable after this long without a heartbeat.
     pub failure_timeout: Duration,
+    /// A node is lost, and its replicas are replaced, after it has been unreachable for this long.
+    pub replacement_timeout: Duration,
     /// Adjusts the replication settings, for tests and for the operator's override.
     pub adjust_replication: Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>,
 }
@@ -62,6 +64,7 @@ impl Default for ControllerConfig {
                 pages_per_segment: (256 << 20) / PAGE_SIZE,
             },
             failure_timeout: Duration::from_secs(5),
+            replacement_timeout: Duration::from_secs(5 * 60),
             adjust_replication: Arc::new(|_| ()),
         }
     }

@@ -1,15 +1,15 @@
-//! Serves heartbeats, and detects nodes whose heartbeats have stopped.
+//! Serves heartbeats, detects nodes whose heartbeats have stopped, and replaces lost log nodes.
 
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::cluster::{
-    ClusterMap, HEARTBEAT_INTERVAL, HeartbeatResponse, NodeState, SendHeartbeat,
+    ClusterMap, HEARTBEAT_INTERVAL, HeartbeatResponse, NodeRole, NodeState, SendHeartbeat,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{NodeId, Result, ensure, error};
 use tokio::time::{self, Instant};
 
-use crate::{Controller, state::Command};
+use crate::{Controller, ControllerConfig, state::Command};
 
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A changed map is held back for this long per node of the cluster, so that a burst of changes sends
@@ -70,7 +70,9 @@ impl Controller {
         let node_id =
             node_id.ok_or_else(|| error!(Internal, "node {address} is not registered"))?;
         tracing::info!(%node_id, address, role = ?descriptor.role, "node is healthy");
-        if let Err(error) = self.state_machine.read_state().membership.check_partitions_exist() {
+        if descriptor.role == NodeRole::Log
+            && let Err(error) = self.state_machine.read_state().membership.check_partitions_exist()
+        {
             tracing::info!("{error}");
         }
         Ok(node_id)
@@ -86,27 +88,41 @@ impl Controller {
                 self.missed_check_counts.lock().clear();
                 continue;
             }
-            let node_ids = self.count_missed_check();
-            if !node_ids.is_empty() {
-                tracing::warn!(?node_ids, "nodes are unreachable");
-                // After an error, the next check proposes the same nodes.
-                let _ = self.group.propose(Command::MarkUnreachable(node_ids)).await;
+            for command in self.count_missed_check() {
+                tracing::warn!(?command, "reacting to failed nodes");
+                // After an error, the next check proposes the same command.
+                let _ = self.group.propose(command).await;
             }
         }
     }
 
-    /// Returns the healthy nodes that have been silent for longer than the failure timeout.
-    fn count_missed_check(&self) -> Vec<NodeId> {
-        let map = self.cluster.get_map();
+    /// Returns the commands that are due after one more check.
+    fn count_missed_check(&self) -> Vec<Command> {
+        let membership = self.state_machine.read_state().membership.clone();
+        let ControllerConfig { failure_timeout, replacement_timeout, .. } = self.config;
+        let (mut unreachable_ids, mut lost_ids) = (Vec::new(), Vec::new());
         let mut missed_check_counts = self.missed_check_counts.lock();
-        let mut silent_node_ids = Vec::new();
-        for node in map.nodes.iter().filter(|node| node.state == NodeState::Healthy) {
+        for node in &membership.get_map().nodes {
             let missed_check_count = missed_check_counts.entry(node.id).or_default();
-            *missed_check_count += 1;
-            if FAILURE_CHECK_INTERVAL * *missed_check_count > self.config.failure_timeout {
-                silent_node_ids.push(node.id);
+            *missed_check_count = missed_check_count.saturating_add(1);
+            let silence = FAILURE_CHECK_INTERVAL * *missed_check_count;
+            match node.state {
+                NodeState::Healthy if silence > failure_timeout => unreachable_ids.push(node.id),
+                NodeState::Unreachable
+                    if silence > failure_timeout.saturating_add(replacement_timeout) =>
+                {
+                    lost_ids.push(node.id)
+                }
+                _ => {}
             }
         }
-        silent_node_ids
+        drop(missed_check_counts);
+        let can_replace = membership.has_replaceable_replica(self.group.get_quorum_time());
+        let commands = [
+            (!unreachable_ids.is_empty()).then_some(Command::MarkUnreachable(unreachable_ids)),
+            (!lost_ids.is_empty()).then_some(Command::MarkLost(lost_ids)),
+            can_replace.then_some(Command::ReplaceLostReplicas),
+        ];
+        commands.into_iter().flatten().collect()
     }
 }

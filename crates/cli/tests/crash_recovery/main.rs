@@ -3,14 +3,16 @@
 mod workload;
 
 use futures_util::future::try_join_all;
-use pagefork_test_support::{NodeRole, TestCluster};
+use pagefork_storage::admin::GetStorageStatistics;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 
 use crate::workload::{TenantModel, Workload};
 
-/// Segments are small, so that a database spans several.
+/// A database spans several segments, and kills interrupt flushes and the trimming of the log.
 async fn start_cluster() -> TestCluster {
     TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |config| {
         config.controller.extra_arguments = vec!["--segment-size=64KiB".to_owned()];
+        config.storage.extra_arguments = vec!["--flush-age-ms=300".to_owned()];
     })
     .await
 }
@@ -71,5 +73,21 @@ async fn restart_a_node_of_each_role_on_an_empty_directory() {
         cluster.restart_node(node_id).await.unwrap();
         workload.wait_for_progress().await;
     }
-    verify_tenants(&cluster, &workload.stop().await).await;
+    let models = workload.stop().await;
+    verify_tenants(&cluster, &models).await;
+
+    // The emptied storage node must come to serve everything by itself.
+    let storage_ids = cluster.list_node_ids(NodeRole::Storage);
+    let count_segments = async |node_id| {
+        let address = cluster.get_node(node_id).address;
+        let statistics =
+            cluster.get_rpc_client().call(&address, &GetStorageStatistics, TEST_TIMEOUT);
+        statistics.await.unwrap().store.segment_count
+    };
+    let has_all_segments =
+        async || count_segments(storage_ids[0]).await == count_segments(storage_ids[1]).await;
+    wait_until(has_all_segments, TEST_TIMEOUT).await;
+    cluster.kill_nodes(&storage_ids[1..]).await;
+    cluster.restart_node(cluster.list_node_ids(NodeRole::Query)[0]).await.unwrap();
+    try_join_all(models.iter().map(|model| model.verify_branches(&cluster.client))).await.unwrap();
 }

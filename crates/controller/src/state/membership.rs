@@ -3,17 +3,19 @@
 //! Invariant: an address keeps its `NodeId` and role, and the map's version increases exactly when
 //! the map changes.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState};
-use pagefork_types::{NodeId, Result, ensure, error};
+use pagefork_types::{NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
-use super::placement::{get_max_replicas_per_domain, place_partition};
+use super::placement::{get_max_replicas_per_domain, place_partition, replace_lost_replica};
 
 const MAX_REPLICA_COUNT: u32 = 7;
 const MAX_PARTITION_COUNT: u32 = 4096;
+/// Gives a partition's new replica time to catch up before the next one is replaced.
+pub(super) const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSettings {
@@ -21,7 +23,7 @@ pub(crate) struct ClusterSettings {
     pub controller_addresses: Vec<String>,
     pub log_replica_count: u32,
     pub storage_replica_count: u32,
-    /// `None` means one per log node.
+    /// `None` means one per log node that is not lost.
     pub partition_count: Option<u32>,
 }
 
@@ -48,6 +50,8 @@ pub(crate) struct Membership {
     map: Arc<ClusterMap>,
     node_ids: OrdMap<String, NodeId>,
     last_node_id: NodeId,
+    /// When each partition last had a replica replaced.
+    replacement_times: OrdMap<PartitionId, Timestamp>,
 }
 
 impl Membership {
@@ -136,7 +140,8 @@ impl Membership {
             Err(index) => map.nodes.insert(index, node),
         }
         if role == NodeRole::Log {
-            let log_node_count = map.list_nodes(NodeRole::Log).count();
+            let log_node_count =
+                map.list_nodes(NodeRole::Log).filter(|node| node.state != NodeState::Lost).count();
             let partition_count =
                 settings.partition_count.map_or(log_node_count, |count| count as usize);
             while map.partitions.len() < partition_count
@@ -148,12 +153,41 @@ impl Membership {
         Ok(())
     }
 
-    pub(super) fn mark_unreachable(&mut self, node_ids: &[NodeId]) {
+    /// Ignores the nodes that are not in `old_state`.
+    pub(super) fn change_states(
+        &mut self,
+        node_ids: &[NodeId],
+        old_state: NodeState,
+        new_state: NodeState,
+    ) {
         for node_id in node_ids {
             if let Ok(index) = self.map.nodes.binary_search_by_key(node_id, |node| node.id)
-                && self.map.nodes[index].state == NodeState::Healthy
+                && self.map.nodes[index].state == old_state
             {
-                self.modify_map().nodes[index].state = NodeState::Unreachable;
+                self.modify_map().nodes[index].state = new_state;
+            }
+        }
+    }
+
+    /// Returns the new replicas of the partition at `index`, if one can be replaced now.
+    fn plan_replacement(&self, index: usize, now: Timestamp) -> Option<Vec<NodeId>> {
+        let partition = &self.map.partitions[index];
+        let last_time = self.replacement_times.get(&partition.id);
+        if last_time.is_some_and(|&time| now < time + MIN_REPLACEMENT_INTERVAL) {
+            return None;
+        }
+        replace_lost_replica(&self.map, partition)
+    }
+
+    pub fn has_replaceable_replica(&self, now: Timestamp) -> bool {
+        (0..self.map.partitions.len()).any(|index| self.plan_replacement(index, now).is_some())
+    }
+
+    pub(super) fn replace_lost_replicas(&mut self, now: Timestamp) {
+        for index in 0..self.map.partitions.len() {
+            if let Some(replicas) = self.plan_replacement(index, now) {
+                self.replacement_times.insert(self.map.partitions[index].id, now);
+                self.modify_map().partitions[index].replicas = replicas;
             }
         }
     }

@@ -12,7 +12,10 @@ mod tests;
 
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 pub(crate) use membership::{ClusterSettings, Membership};
-use pagefork_protocol::{cluster::NodeDescriptor, directory::DirectoryRequestKey};
+use pagefork_protocol::{
+    cluster::{NodeDescriptor, NodeState},
+    directory::DirectoryRequestKey,
+};
 use pagefork_types::{NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -24,19 +27,17 @@ pub(crate) enum Command {
     InitializeCluster(ClusterSettings),
     /// Adds or updates a node, and marks it healthy.
     RegisterNode(NodeDescriptor),
+    /// Applies to healthy nodes.
     MarkUnreachable(Vec<NodeId>),
+    /// Applies to unreachable nodes.
+    MarkLost(Vec<NodeId>),
+    /// Replaces at most one lost log node in each partition.
+    ReplaceLostReplicas,
     /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
     /// `request_key`.
-    BeginChange {
-        request_key: DirectoryRequestKey,
-        name: String,
-        change: DirectoryChange,
-    },
+    BeginChange { request_key: DirectoryRequestKey, name: String, change: DirectoryChange },
     /// Ignored if the operation has already finished.
-    FinishChange {
-        operation_id: u64,
-        result: RecordResult,
-    },
+    FinishChange { operation_id: u64, result: RecordResult },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -58,7 +59,13 @@ impl ControllerState {
             Command::AdvanceTime => {}
             Command::InitializeCluster(settings) => self.membership.initialize_cluster(settings),
             Command::RegisterNode(descriptor) => self.membership.register_node(descriptor)?,
-            Command::MarkUnreachable(node_ids) => self.membership.mark_unreachable(&node_ids),
+            Command::MarkUnreachable(node_ids) => {
+                self.membership.change_states(&node_ids, NodeState::Healthy, NodeState::Unreachable)
+            }
+            Command::MarkLost(node_ids) => {
+                self.membership.change_states(&node_ids, NodeState::Unreachable, NodeState::Lost)
+            }
+            Command::ReplaceLostReplicas => self.membership.replace_lost_replicas(self.time),
             Command::BeginChange { request_key, name, change } => self.directory.begin_change(
                 request_key,
                 name,

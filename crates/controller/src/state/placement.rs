@@ -1,4 +1,4 @@
-//! Chooses the replicas of a new log partition, and the partition of a new tenant.
+//! Chooses the replicas of a log partition, and the partition of a new tenant.
 
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo};
@@ -16,9 +16,36 @@ struct NodeLoad {
     replica_count: usize,
 }
 
-/// Places the next partition on healthy log nodes. The preferred leader is the node that leads the
-/// fewest partitions. Followers go to the least used failure domain, then to the least loaded node.
+/// Places the next partition on healthy log nodes.
 pub(super) fn place_partition(map: &ClusterMap, replica_count: u32) -> Option<PartitionInfo> {
+    Some(PartitionInfo {
+        id: PartitionId(map.partitions.last().map_or(0, |partition| partition.id.0) + 1),
+        replicas: add_replicas(map, Vec::new(), replica_count)?,
+    })
+}
+
+/// Returns the partition's replicas with one lost node replaced, if a spare node exists. Without a
+/// healthy majority the group cannot change its members, and it needs the old ones to return.
+pub(super) fn replace_lost_replica(
+    map: &ClusterMap,
+    partition: &PartitionInfo,
+) -> Option<Vec<NodeId>> {
+    let mut replicas: Vec<_> =
+        partition.replicas.iter().filter_map(|&id| map.get_node(id)).collect();
+    replicas.remove(replicas.iter().position(|node| node.state == NodeState::Lost)?);
+    if !has_healthy_majority(map, partition) {
+        return None;
+    }
+    add_replicas(map, replicas, partition.replicas.len() as u32)
+}
+
+/// The first replica goes to the node that leads the fewest partitions. Each other one goes to the
+/// least used failure domain, and there to the node with the fewest replicas.
+fn add_replicas<'a>(
+    map: &'a ClusterMap,
+    mut replicas: Vec<&'a NodeInfo>,
+    replica_count: u32,
+) -> Option<Vec<NodeId>> {
     let mut loads = FxHashMap::<NodeId, NodeLoad>::default();
     for (index, &node_id) in
         map.partitions.iter().flat_map(|partition| partition.replicas.iter().enumerate())
@@ -29,8 +56,7 @@ pub(super) fn place_partition(map: &ClusterMap, replica_count: u32) -> Option<Pa
     }
 
     let max_replicas_per_domain = get_max_replicas_per_domain(replica_count);
-    let mut replicas: Vec<&NodeInfo> = Vec::new();
-    for _ in 0..replica_count {
+    while replicas.len() < replica_count as usize {
         let count_domain_replicas = |node: &NodeInfo| {
             let domain = &node.descriptor.failure_domain;
             replicas.iter().filter(|replica| replica.descriptor.failure_domain == *domain).count()
@@ -47,10 +73,12 @@ pub(super) fn place_partition(map: &ClusterMap, replica_count: u32) -> Option<Pa
             (rank, load.replica_count)
         })?);
     }
-    Some(PartitionInfo {
-        id: PartitionId(map.partitions.last().map_or(0, |partition| partition.id.0) + 1),
-        replicas: replicas.iter().map(|node| node.id).collect(),
-    })
+    Some(replicas.iter().map(|node| node.id).collect())
+}
+
+fn has_healthy_majority(map: &ClusterMap, partition: &PartitionInfo) -> bool {
+    let replicas = partition.replicas.iter().filter_map(|&node_id| map.get_node(node_id));
+    replicas.filter(|node| node.state == NodeState::Healthy).count() * 2 > partition.replicas.len()
 }
 
 /// Returns the partition with the fewest tenants, preferring those with a healthy majority.
@@ -58,13 +86,11 @@ pub(super) fn choose_partition(
     map: &ClusterMap,
     tenant_counts: &OrdMap<PartitionId, u64>,
 ) -> Option<PartitionId> {
-    let is_healthy = |node_id: &&NodeId| {
-        map.get_node(**node_id).is_some_and(|node| node.state == NodeState::Healthy)
-    };
     let partition = map.partitions.iter().min_by_key(|partition| {
-        let healthy_count = partition.replicas.iter().filter(is_healthy).count();
-        let lacks_majority = healthy_count * 2 <= partition.replicas.len();
-        (lacks_majority, tenant_counts.get(&partition.id).copied().unwrap_or(0))
+        (
+            !has_healthy_majority(map, partition),
+            tenant_counts.get(&partition.id).copied().unwrap_or(0),
+        )
     })?;
     Some(partition.id)
 }

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use pagefork_protocol::{
-    cluster::{ClusterMap, NodeRole, NodeState},
+    cluster::{ClusterMap, NodeRole},
     directory::{DirectoryEntry, ListTenants},
     tenant::{Engine, TenantSettings},
 };
@@ -9,6 +9,7 @@ use pagefork_types::{ErrorCode, PartitionId, TenantId, codec, error};
 
 use super::{
     directory::{OUTCOME_RETENTION, REMOVAL_RETENTION},
+    membership::MIN_REPLACEMENT_INTERVAL,
     *,
 };
 use crate::ControllerConfig;
@@ -76,6 +77,12 @@ impl Fixture {
             let address = format!("log:{}", self.get_map().nodes.len());
             self.register_node(NodeRole::Log, &address, domain).unwrap();
         }
+    }
+
+    fn lose_nodes(&mut self, node_ids: &[u32]) {
+        let node_ids: Vec<_> = node_ids.iter().copied().map(NodeId).collect();
+        self.apply_command(Command::MarkUnreachable(node_ids.clone())).unwrap();
+        self.apply_command(Command::MarkLost(node_ids)).unwrap();
     }
 
     fn list_replica_domains(&self) -> Vec<String> {
@@ -162,6 +169,31 @@ fn place_at_most_two_of_five_replicas_in_one_failure_domain() {
     assert_eq!(fixture.get_map().partitions, []);
     fixture.add_log_nodes(&["c", "c"]);
     assert_eq!(fixture.list_replica_domains(), ["abcab"]);
+}
+
+#[test]
+fn replace_one_lost_replica_at_a_time() {
+    let mut fixture = Fixture::new(5, Some(1));
+    fixture.add_log_nodes(&["a", "b", "c", "d", "e", "f", "g"]);
+    fixture.apply_command(Command::MarkLost(vec![NodeId(3)])).unwrap();
+    fixture.lose_nodes(&[1, 2]);
+    for expected_domains in ["bcdef", "bcdef", "cdefg", "cdefg"] {
+        fixture.apply_command(Command::ReplaceLostReplicas).unwrap();
+        assert_eq!(fixture.list_replica_domains(), [expected_domains]);
+        fixture.advance_time(MIN_REPLACEMENT_INTERVAL / 2);
+    }
+}
+
+#[test]
+fn keep_lost_replicas_without_a_majority_or_a_spare_domain() {
+    for (lost_ids, spare_domain, is_replaceable) in
+        [(&[1][..], "a", true), (&[1], "b", false), (&[1, 2], "d", false)]
+    {
+        let mut fixture = Fixture::new(3, Some(1));
+        fixture.add_log_nodes(&["a", "b", "c", spare_domain]);
+        fixture.lose_nodes(lost_ids);
+        assert_eq!(fixture.state.membership.has_replaceable_replica(fixture.time), is_replaceable);
+    }
 }
 
 #[test]

@@ -1,0 +1,343 @@
+//! Runs real controllers and log nodes in virtual time, and checks the directory under faults.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pagefork_controller::ControllerConfig;
+use pagefork_log::{LogConfig, start_log_node};
+use pagefork_membership::Cluster;
+use pagefork_node::{NodeConfig, check_cluster_readiness, start_controller_node, start_node};
+use pagefork_protocol::{
+    Request,
+    cluster::{NodeDescriptor, NodeRole, NodeState},
+    directory::{CreateTenant, DeleteTenant, ListTenants, ResolveTenant, RestoreTenant},
+    lookup::GetTenant,
+    tenant::{Engine, Principal, TenantSettings},
+};
+use pagefork_simulated_platform::{Host, SeededRandom, Simulation, run_simulation};
+use pagefork_types::{ErrorCode, Result, TenantId};
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use tokio::time;
+
+const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+struct TestNode {
+    host: Host,
+    config: NodeConfig,
+}
+
+impl TestNode {
+    fn new(simulation: &Simulation, role: NodeRole, index: usize) -> Self {
+        let name = format!("{role:?}{index}");
+        let descriptor = NodeDescriptor {
+            role,
+            address: format!("{name}:1"),
+            failure_domain: name.clone(),
+            public_url: None,
+        };
+        let config = NodeConfig {
+            descriptor,
+            join_addresses: (0..3).map(|index| format!("Controller{index}:1")).collect(),
+            cluster_id: 1,
+            data_directory: "/data".into(),
+            memory_budget_bytes: 64 << 20,
+        };
+        Self { host: simulation.add_host(&name), config }
+    }
+
+    /// Storage and query nodes only join the cluster.
+    fn start_process(&self) -> tokio::task::JoinHandle<Cluster> {
+        let (environment, config) = (self.host.start_process(), self.config.clone());
+        self.host.spawn_task(async move {
+            let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
+            let role = config.descriptor.role;
+            let cluster = if role == NodeRole::Controller {
+                start_controller_node(environment, listener, config, ControllerConfig::default())
+                    .await
+            } else {
+                start_node(environment, listener, config, async move |context, router| {
+                    if role == NodeRole::Log {
+                        start_log_node(context.clone(), LogConfig::default(), router).await?;
+                    }
+                    Ok(context.cluster)
+                })
+                .await
+            };
+            cluster.unwrap()
+        })
+    }
+
+    fn erase_and_restart(&self) {
+        self.host.get_disk().wipe_content();
+        self.start_process();
+    }
+}
+
+#[derive(Clone)]
+struct TestCluster {
+    /// The handle of the query node, which no test crashes.
+    cluster: Cluster,
+    controllers: Vec<TestNode>,
+    log_nodes: Vec<TestNode>,
+}
+
+impl TestCluster {
+    async fn start(simulation: &Simulation) -> Self {
+        let [controllers, log_nodes, storage_nodes] =
+            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage].map(|role| {
+                (0..3).map(|index| TestNode::new(simulation, role, index)).collect::<Vec<_>>()
+            });
+        join_all(
+            [&controllers, &log_nodes, &storage_nodes]
+                .into_iter()
+                .flatten()
+                .map(TestNode::start_process),
+        )
+        .await;
+        let cluster = TestNode::new(simulation, NodeRole::Query, 0).start_process().await.unwrap();
+        let test_cluster = Self { cluster, controllers, log_nodes };
+        test_cluster.wait_until_serving().await;
+        test_cluster
+    }
+
+    async fn wait_until_serving(&self) {
+        let nodes = self.controllers.iter().chain(&self.log_nodes);
+        let addresses: Vec<_> = nodes.map(|node| node.config.descriptor.address.clone()).collect();
+        let deadline = time::Instant::now() + RECOVERY_TIMEOUT;
+        while let Err(error) =
+            check_cluster_readiness(self.cluster.get_rpc_client(), &addresses).await
+        {
+            assert!(time::Instant::now() < deadline, "{error}");
+            time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// Repeats `request` until it has a definite outcome.
+    async fn submit_request<R: Request>(&self, request: &R) -> Result<R::Response, ErrorCode> {
+        let deadline = time::Instant::now() + RECOVERY_TIMEOUT;
+        loop {
+            match self.cluster.submit_to_controller(request).await {
+                Err(error)
+                    if matches!(error.code, ErrorCode::Unavailable | ErrorCode::OutcomeUnknown) =>
+                {
+                    assert!(time::Instant::now() < deadline, "{error}")
+                }
+                result => return result.map_err(|error| error.code),
+            }
+        }
+    }
+
+    async fn is_live_in_partition(&self, tenant_id: TenantId) -> bool {
+        let request = GetTenant { tenant_id, principal: Principal::Admin };
+        let result = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
+        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::TenantNotFound)).is_ok()
+    }
+}
+
+fn create_request(request_key: u128, name: &str) -> CreateTenant {
+    let (engine, settings) = (Engine::Sqlite, TenantSettings::default());
+    CreateTenant { request_key, name: name.to_owned(), engine, settings }
+}
+
+/// The expected state of one name.
+#[derive(Default)]
+struct NameModel {
+    live_id: Option<TenantId>,
+    /// In the order of deletion.
+    restorable_ids: Vec<TenantId>,
+    created_ids: Vec<TenantId>,
+}
+
+async fn change_name_randomly(cluster: TestCluster, name: String, seed: u64) -> NameModel {
+    let (mut random, mut model) = (SeededRandom::seed_from_u64(seed), NameModel::default());
+    for _ in 0..100 {
+        let (request_key, name) = (random.random(), name.clone());
+        match random.random_range(0..3) {
+            0 => match cluster.submit_request(&create_request(request_key, &name)).await {
+                Ok(entry) => {
+                    assert_eq!(model.live_id.replace(entry.id), None);
+                    assert!(!model.created_ids.contains(&entry.id));
+                    model.created_ids.push(entry.id);
+                }
+                Err(code) => {
+                    assert_eq!((code, model.live_id.is_some()), (ErrorCode::AlreadyExists, true))
+                }
+            },
+            1 => {
+                let purge = random.random();
+                let result =
+                    cluster.submit_request(&DeleteTenant { request_key, name, purge }).await;
+                assert_eq!(result, model.live_id.map(drop).ok_or(ErrorCode::TenantNotFound));
+                model.restorable_ids.extend(model.live_id.take().filter(|_| !purge));
+            }
+            _ => {
+                let result = cluster
+                    .submit_request(&RestoreTenant { request_key, name, tenant_id: None })
+                    .await;
+                let expected_result = match model.restorable_ids.last() {
+                    None => Err(ErrorCode::TenantNotFound),
+                    Some(_) if model.live_id.is_some() => Err(ErrorCode::AlreadyExists),
+                    Some(&tenant_id) => Ok(tenant_id),
+                };
+                assert_eq!(result.map(|entry| entry.id), expected_result);
+                model.live_id = model.live_id.or_else(|| model.restorable_ids.pop());
+            }
+        }
+        time::sleep(Duration::from_millis(random.random_range(0..200))).await;
+    }
+    model
+}
+
+#[test]
+fn apply_each_change_once_while_nodes_crash() {
+    for seed in 0..8 {
+        run_simulation(seed, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let clients: Vec<_> = (0..16)
+                .map(|index| {
+                    tokio::spawn(change_name_randomly(
+                        cluster.clone(),
+                        format!("tenant-{index:02}"),
+                        seed * 16 + index,
+                    ))
+                })
+                .collect();
+            let mut random = SeededRandom::seed_from_u64(seed);
+            let nodes = [&cluster.controllers[..], &cluster.log_nodes].concat();
+            while !clients.iter().all(|client| client.is_finished()) {
+                let node = nodes.choose(&mut random).unwrap();
+                node.host.get_disk().lose_power();
+                time::sleep(Duration::from_millis(random.random_range(0..1500))).await;
+                node.start_process();
+                time::sleep(Duration::from_millis(random.random_range(0..1500))).await;
+            }
+
+            cluster.wait_until_serving().await;
+            let models: Vec<_> = join_all(clients).await.into_iter().map(Result::unwrap).collect();
+            let entries = cluster
+                .submit_request(&ListTenants { deleted: false, after: None, limit: 100 })
+                .await;
+            let live_ids: Vec<_> = models.iter().filter_map(|model| model.live_id).collect();
+            assert_eq!(entries.unwrap().iter().map(|entry| entry.id).collect::<Vec<_>>(), live_ids);
+            for &tenant_id in models.iter().flat_map(|model| &model.created_ids) {
+                assert_eq!(
+                    cluster.is_live_in_partition(tenant_id).await,
+                    live_ids.contains(&tenant_id)
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn complete_an_interrupted_creation_without_its_client() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        cluster.log_nodes.iter().for_each(|node| node.host.crash_process());
+        let result = cluster.cluster.submit_to_controller(&create_request(1, "acme")).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::OutcomeUnknown);
+
+        for node in cluster.controllers.iter().chain(&cluster.log_nodes) {
+            node.start_process();
+        }
+        let resolve = async {
+            loop {
+                match cluster.submit_request(&ResolveTenant { name: "acme".to_owned() }).await {
+                    Ok(entry) => return entry,
+                    Err(_) => time::sleep(POLL_INTERVAL).await,
+                }
+            }
+        };
+        let entry = time::timeout(RECOVERY_TIMEOUT, resolve).await.unwrap();
+        assert!(cluster.is_live_in_partition(entry.id).await);
+    });
+}
+
+#[test]
+fn remove_a_deleted_tenant_when_its_retention_ends() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut request = create_request(1, "acme");
+        request.settings.retention_seconds = 30;
+        cluster.submit_request(&request).await.unwrap();
+        let name = request.name;
+        cluster.submit_request(&DeleteTenant { request_key: 2, name, purge: false }).await.unwrap();
+        for (wait_seconds, expected_count) in [(25, 1), (10, 0)] {
+            time::sleep(Duration::from_secs(wait_seconds)).await;
+            let request = ListTenants { deleted: true, after: None, limit: 10 };
+            assert_eq!(cluster.submit_request(&request).await.unwrap().len(), expected_count);
+        }
+    });
+}
+
+#[test]
+fn report_only_nodes_that_failed() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let initial_map = cluster.cluster.get_map();
+        cluster.controllers.iter().for_each(|node| node.host.crash_process());
+        time::sleep(RECOVERY_TIMEOUT).await;
+        join_all(cluster.controllers.iter().map(TestNode::start_process)).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(cluster.cluster.get_map(), initial_map);
+
+        for node in cluster.controllers.iter().chain(&cluster.log_nodes) {
+            node.host.pause_process();
+            time::sleep(Duration::from_secs(15)).await;
+            let map = cluster.cluster.get_map();
+            let unreachable_nodes =
+                map.nodes.iter().filter(|node| node.state == NodeState::Unreachable);
+            let descriptors: Vec<_> = unreachable_nodes.map(|node| &node.descriptor).collect();
+            assert_eq!(descriptors, [&node.config.descriptor]);
+            node.host.resume_process();
+            cluster.wait_until_serving().await;
+        }
+        assert_eq!(cluster.cluster.get_map().version, initial_map.version + 12);
+    });
+}
+
+#[test]
+fn move_partitions_from_lost_log_nodes_to_spare_ones() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let entry = cluster.submit_request(&create_request(1, "acme")).await.unwrap();
+        let replacement_timeout = ControllerConfig::default().replacement_timeout;
+        for (index, node) in cluster.log_nodes.iter().enumerate() {
+            node.host.crash_process();
+            TestNode::new(&simulation, NodeRole::Log, 3 + index).start_process();
+            let is_replica = || {
+                let addresses =
+                    cluster.cluster.get_map().list_replica_addresses(entry.id.get_partition_id());
+                addresses.contains(&node.config.descriptor.address)
+            };
+            time::sleep(replacement_timeout).await;
+            assert!(is_replica());
+            time::sleep(RECOVERY_TIMEOUT).await;
+            assert!(!is_replica());
+            assert!(cluster.is_live_in_partition(entry.id).await);
+        }
+    });
+}
+
+#[test]
+fn never_start_a_second_cluster_on_emptied_controllers() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let entry = cluster.submit_request(&create_request(1, "acme")).await.unwrap();
+        let request = ResolveTenant { name: entry.name.clone() };
+        for node in &cluster.controllers {
+            node.erase_and_restart();
+            time::sleep(RECOVERY_TIMEOUT).await;
+            assert_eq!(cluster.submit_request(&request).await.unwrap(), entry);
+        }
+
+        cluster.controllers.iter().for_each(TestNode::erase_and_restart);
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let result = cluster.cluster.query_controller(&request).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
+        assert!(cluster.cluster.submit_to_controller(&create_request(2, "other")).await.is_err());
+        assert!(cluster.is_live_in_partition(entry.id).await);
+    });
+}
