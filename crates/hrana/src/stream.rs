@@ -213,7 +213,7 @@ impl Stream {
     /// neither is a failed COMMIT: the client knows that those end the transaction.
     fn detect_abort(&mut self, sql: &str, was_autocommit: bool, error: &SqlError) {
         let is_caused_by_system = match error {
-            SqlError::Store(error) => error.code != ErrorCode::OutcomeUnknown,
+            SqlError::Store(_) => true,
             SqlError::Sql { code, .. } => {
                 let code = get_primary_code(code);
                 code.starts_with("SQLITE_") && !matches!(code, "SQLITE_CONSTRAINT" | "SQLITE_ERROR")
