@@ -1,7 +1,7 @@
 //! SQLite's allocator: Rust's global allocator, with each block charged to its connection.
 //!
 //! It enforces two limits that SQLite has no setting for: memory per connection, and recursion depth
-//! (a chain of views, for example, has no other bound).
+//! (a chain of generated columns has no other bound).
 //!
 //! Invariant: a context is not freed while a block is charged to it.
 

@@ -16,6 +16,9 @@ use crate::{
     statement::{Statement, StatementHandle, copy_string},
 };
 
+/// Compilation seldom reaches a callback that can yield, so longer SQL is compiled on a thread.
+const MAX_WORKER_SQL_BYTES: usize = 32 << 10;
+
 impl Connection {
     /// Runs one of the engine's own statements, and returns its first value if that is an integer.
     pub async fn query_integer(
@@ -38,6 +41,9 @@ impl Connection {
         sql: &str,
         source: SqlSource,
     ) -> SqlResult<Statement> {
+        if sql.len() > MAX_WORKER_SQL_BYTES {
+            runner.time_slice.leave_worker().await;
+        }
         let text = CString::new(sql).map_err(|cause| {
             let message = format!("the SQL has a NUL character at offset {}", cause.nul_position());
             SqlError::from_result_code(ffi::SQLITE_ERROR, message)

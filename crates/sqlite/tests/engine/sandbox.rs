@@ -104,6 +104,14 @@ async fn survive_deeply_nested_sql() {
     ] {
         assert!(try_query(&mut session, &sql).await.is_err(), "{sql:.50}");
     }
+    // SQLite itself has no limit on this recursion.
+    let columns: String = (0..1000)
+        .map(|index| format!("c{index} AS (c{}{}), ", index + 1, "+1".repeat(500)))
+        .collect();
+    assert_eq!(
+        get_error_code(&mut session, &format!("CREATE TABLE t({columns} c1000)")).await,
+        "SQLITE_NOMEM"
+    );
     let pattern = format!("SELECT '{}' LIKE '{}'", "a".repeat(25_000), "%a".repeat(25_000));
     assert_eq!(query(&mut session, &pattern).await, "1");
     assert_eq!(query(&mut session, &format!("SELECT 0{}", " + 1".repeat(900))).await, "900");
