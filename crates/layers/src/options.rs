@@ -28,7 +28,7 @@ impl Default for StoreOptions {
             max_open_files: 256,
             step_bytes: 512 << 10,
             index_block_entries: 128,
-            max_index_block_entries: 65_536,
+            max_index_block_entries: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
             min_manifest_log_bytes: 1 << 20,
