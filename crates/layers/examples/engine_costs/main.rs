@@ -4,7 +4,6 @@
 //! where `NAME` is `lookup`, `chains`, `files` or `collection`. `TMPDIR` selects the disk.
 
 mod fixture;
-mod prototypes;
 
 use std::time::Instant;
 
@@ -18,7 +17,7 @@ use pagefork_types::{PageNumber, TimelineId};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 
 #[global_allocator]
-static ALLOCATOR: prototypes::CountingAllocator = prototypes::CountingAllocator;
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ROUND_COUNT: usize = 3;
 const PAGE_COUNT: PageNumber = 16_384;
@@ -26,7 +25,7 @@ const PAGE_COUNT: PageNumber = 16_384;
 fn main() {
     match std::env::args().nth(1).as_deref() {
         Some("lookup") => measure_lookup(),
-        Some("prototypes") => prototypes::measure_prototypes(),
+
         Some("chains") => measure_chains(),
         Some("files") => measure_files(),
         Some("collection") => measure_collection(),
@@ -103,22 +102,15 @@ fn create_branch_jobs() -> (TenantModel, Vec<usize>, Vec<(Position, PageNumber)>
 fn measure_chains() {
     let (model, record_counts, reads) = create_branch_jobs();
     let records = model.records.values().next().unwrap();
-    for max_chain_runs in [0, 1, 2, 4, 8, 254].repeat(ROUND_COUNT) {
-        let fixture = Fixture::new(StoreOptions {
-            max_chain_runs: max_chain_runs.max(4 * u8::from(max_chain_runs == 0)),
-            ..StoreOptions::default()
-        });
+    for max_chain_runs in [1, 2, 4, 8, 254].repeat(ROUND_COUNT) {
+        let fixture = Fixture::new(StoreOptions { max_chain_runs, ..StoreOptions::default() });
         fixture.ingest_record(&records[0]);
         fixture.rewrite_segments(&[&model], None);
         let start_bytes = fixture.store.get_statistics().written_bytes;
         let (mut ingest_seconds, mut flush_seconds, mut memory_bytes) = (0.0, 0.0, 0);
         for &[start, end] in record_counts.array_windows() {
             fixture.store.drop_cache();
-            let mut written = std::collections::BTreeSet::new();
-            let ingest_record = |record| match max_chain_runs {
-                0 => prototypes::ingest_with_images(&fixture, record, &mut written),
-                _ => fixture.ingest_record(record),
-            };
+            let ingest_record = |record| fixture.ingest_record(record);
             ingest_seconds += measure_time(|| records[start..end].iter().for_each(ingest_record));
             memory_bytes = memory_bytes.max(fixture.store.get_unflushed_bytes());
             flush_seconds += measure_time(|| fixture.rewrite_segments(&[&model], None));
