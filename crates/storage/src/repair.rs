@@ -11,7 +11,7 @@ use std::{
 
 use pagefork_layers::{SegmentImport, SegmentManifest};
 use pagefork_platform::Environment;
-use pagefork_protocol::{lookup::GetTenant, storage::RepairSegment, tenant::Principal};
+use pagefork_protocol::{retention::ListReplicas, storage::RepairSegment};
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, ensure, error};
 use parking_lot::Mutex;
@@ -118,13 +118,10 @@ impl Node {
         if self.repairs.pacer.run_job(&self.environment, segment.create_scrub()).await.is_ok() {
             return Ok(());
         }
-        let tenant_id = key.tenant_id;
-        let request = GetTenant { tenant_id, principal: Principal::Admin };
-        let (_, segments) =
-            self.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
-        let placement = segments.iter().find(|segment| segment.index == key.index);
-        let sources = placement.map_or(&[][..], |placement| &placement.replicas);
-        self.copy_from_any_source(key, segment.get_applied_lsn(), sources).await
+        let (partition_id, request) =
+            (key.tenant_id.get_partition_id(), ListReplicas { segment: key });
+        let sources = self.cluster.query_partition(partition_id, &request).await?;
+        self.copy_from_any_source(key, segment.get_applied_lsn(), &sources).await
     }
 
     async fn copy_from_any_source(

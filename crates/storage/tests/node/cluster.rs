@@ -14,12 +14,10 @@ use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
     Request,
     cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo},
-    lookup::{GetTenant, SegmentInfo},
-    retention::{GetAncestry, GetRetention, ListReplacedSegments, Retention},
+    retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     storage::{
         GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus, SegmentStatusResponse,
     },
-    tenant::TenantInfo,
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Host, SeededRandom, Simulation};
@@ -29,8 +27,7 @@ use pagefork_storage::{
     start_storage_node,
 };
 use pagefork_types::{
-    Lsn, NodeId, PageNumber, PartitionId, Result, SegmentKey, TenantId, TenantLayout, Timestamp,
-    error,
+    Lsn, NodeId, PageNumber, PartitionId, Result, SegmentKey, TenantId, TenantLayout, error,
 };
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
@@ -116,16 +113,7 @@ fn create_log_router(log: &SharedLog) -> Router {
         time::sleep(delay).await;
         Ok(segments)
     });
-    router.add_route(log.clone(), async |log, GetTenant { tenant_id: id, .. }| {
-        let (engine, settings, last_lsn, usage) = Default::default();
-        let (layout, created_at) = (LAYOUT, Timestamp(0));
-        let replicas = STORAGE_NODE_IDS[..].into();
-        let segment = SegmentInfo { index: Default::default(), last_write_lsn: last_lsn, replicas };
-        let indexes: Vec<_> = log.lock().tenants[&id].records.keys().copied().collect();
-        let segments = indexes.into_iter().map(|index| SegmentInfo { index, ..segment.clone() });
-        let tenant = TenantInfo { id, engine, layout, settings, created_at, last_lsn, usage };
-        Ok((tenant, segments.collect()))
-    });
+    router.add_route((), async |(), ListReplicas { .. }| Ok(STORAGE_NODE_IDS.into()));
     router
 }
 
