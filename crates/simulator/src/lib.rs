@@ -11,7 +11,9 @@ mod model;
 mod node_configs;
 mod runner;
 mod scenario;
+mod seed_range;
 mod workload;
 
-pub use runner::{RunReport, run_seed, run_seeds};
+pub use runner::{RunReport, SeedResult, run_seed};
 pub use scenario::Mode;
+pub use seed_range::{run_seed_in_process, run_seeds};

@@ -1,15 +1,17 @@
-//! Runs the phases of one seed, and many seeds in parallel.
+//! Runs the phases of one seed.
 
-use std::{collections::BTreeMap, ops::Range, panic, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, panic, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_membership::Cluster;
 use pagefork_node::check_cluster_readiness;
-use pagefork_protocol::cluster::NodeRole;
+use pagefork_protocol::cluster::{ClusterMap, NodeRole};
 use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::{SeededRandom, Simulation, run_simulation};
 use pagefork_types::ensure;
-use parking_lot::Mutex;
 use rand::{SeedableRng, seq::IteratorRandom};
+use serde::{Deserialize, Serialize};
+use tokio::{sync::watch, time};
 
 use crate::{
     cluster::{Node, create_nodes},
@@ -33,45 +35,27 @@ const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
 /// Ends a run in which an operation never completes.
 const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
 
-#[derive(Debug, PartialEq, Eq)]
+/// The error describes a violation.
+pub type SeedResult = Result<RunReport, String>;
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunReport {
     /// A hash of every byte sent, and of its time.
     pub trace_hash: u64,
     pub virtual_duration: Duration,
     /// How often each kind of event happened.
-    pub counters: BTreeMap<&'static str, u64>,
+    pub counters: BTreeMap<String, u64>,
 }
 
-/// Returns the violation if the seed fails.
-pub fn run_seed(mode: Mode, seed: u64) -> Result<RunReport, String> {
+pub fn run_seed(mode: Mode, seed: u64) -> SeedResult {
     let run = async |simulation: Simulation| {
-        let run = tokio::time::timeout(RUN_TIMEOUT, run_scenario(simulation, mode, seed));
+        let run = time::timeout(RUN_TIMEOUT, run_scenario(simulation, mode, seed));
         run.await.unwrap_or_else(|_| panic!("the run did not end within {RUN_TIMEOUT:?}"))
     };
     panic::catch_unwind(|| run_simulation(seed, run)).map_err(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
         message.or(payload.downcast_ref().copied()).unwrap_or("unknown panic").to_owned()
     })
-}
-
-/// Runs `seeds` on `thread_count` threads, and passes each result to `report_result` as it arrives.
-pub fn run_seeds(
-    mode: Mode,
-    seeds: Range<u64>,
-    thread_count: usize,
-    report_result: impl FnMut(u64, Result<RunReport, String>) + Send,
-) {
-    let (seeds, report_result) = (Mutex::new(seeds), Mutex::new(report_result));
-    thread::scope(|scope| {
-        for _ in 0..thread_count {
-            scope.spawn(|| {
-                for seed in std::iter::from_fn(|| seeds.lock().next()) {
-                    let result = run_seed(mode, seed);
-                    report_result.lock()(seed, result);
-                }
-            });
-        }
-    });
 }
 
 async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunReport {
@@ -93,7 +77,8 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
         () = injector.restart_exited_processes() => unreachable!("the loop never ends"),
         () = run_phases(&workload, &nodes, &injector, random) => {}
     }
-    let counters = workload.counters.lock().clone();
+    let counters =
+        workload.counters.lock().iter().map(|(&name, &count)| (name.into(), count)).collect();
     let (trace_hash, virtual_duration) =
         (simulation.get_trace_hash(), simulation.get_elapsed_time());
     RunReport { trace_hash, virtual_duration, counters }
@@ -112,11 +97,7 @@ async fn run_phases<'a>(
     let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
     let clients = join_all(client_nodes.clone().map(Node::start_client)).await;
     let map = wait_for_readiness(&rpc, nodes).await;
-    let cluster = pagefork_membership::Cluster::new(
-        rpc.clone(),
-        Vec::new(),
-        tokio::sync::watch::channel(map).1,
-    );
+    let cluster = Cluster::new(rpc.clone(), Vec::new(), watch::channel(map).1);
     let client = create_client(&environment, &cluster, scenario.client_cache_bytes);
     let mut driver = Worker::new(workload.clone(), environment, cluster.clone(), client);
     for index in 0..scenario.tenant_count {
@@ -147,8 +128,7 @@ async fn run_phases<'a>(
     });
     let faults = async {
         if has_faults {
-            tokio::time::sleep(fault_interval.start.get_duration_since(simulation.get_time()))
-                .await;
+            time::sleep(fault_interval.start.get_duration_since(simulation.get_time())).await;
             injector.inject_faults(fault_interval.end - RECOVERY_TIMEOUT, random).await;
         }
     };
@@ -189,10 +169,7 @@ fn check_histories(workload: &Workload) {
     }
 }
 
-async fn wait_for_readiness(
-    rpc: &RpcClient,
-    nodes: &[Node],
-) -> Arc<pagefork_protocol::cluster::ClusterMap> {
+async fn wait_for_readiness(rpc: &RpcClient, nodes: &[Node]) -> Arc<ClusterMap> {
     let addresses: Vec<_> = nodes.iter().map(|node| node.get_address().to_owned()).collect();
     wait_until("the cluster is ready", async || {
         for node in nodes {
