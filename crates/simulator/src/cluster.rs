@@ -30,7 +30,7 @@ pub struct Node {
     scenario: Scenario,
 }
 
-/// Returns the hosts of all nodes and clients, without processes.
+/// Returns the hosts of all nodes and clients, without processes. The last is an additional client.
 pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
     let get_host_name = |role, index| format!("{}{index}", get_role_name(role));
     let join_addresses: Vec<_> = (0..scenario.controller_count)
@@ -40,7 +40,7 @@ pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
         (NodeRole::Controller, scenario.controller_count),
         (NodeRole::Log, scenario.log_node_count),
         (NodeRole::Storage, scenario.storage_node_count),
-        (NodeRole::Query, scenario.client_count),
+        (NodeRole::Query, scenario.client_count + 1),
     ];
     let create_node = |role, index| {
         let name = get_host_name(role, index);

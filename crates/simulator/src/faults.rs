@@ -8,7 +8,7 @@ use std::{cell::RefCell, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::cluster::NodeRole;
-use pagefork_simulated_platform::{DiskOperation, Host, SeededRandom};
+use pagefork_simulated_platform::{DiskCopy, DiskOperation, Host, SeededRandom};
 use pagefork_types::Timestamp;
 use rand::{
     RngExt, SeedableRng,
@@ -48,9 +48,11 @@ pub enum Fault {
     Wipe,
     Rollback,
     BitFlip,
+    /// See [`FaultInjector::lose_acknowledged_entries`].
+    LostAcknowledgements,
 }
 
-pub const FAULT_WEIGHTS: [(Fault, u32); 19] = [
+pub const FAULT_WEIGHTS: [(Fault, u32); 20] = [
     (Fault::Crash, 4),
     (Fault::PowerLoss, 4),
     (Fault::PowerLossDuringWrite, 8),
@@ -70,13 +72,14 @@ pub const FAULT_WEIGHTS: [(Fault, u32); 19] = [
     (Fault::Wipe, 2),
     (Fault::Rollback, 2),
     (Fault::BitFlip, 2),
+    (Fault::LostAcknowledgements, 2),
 ];
 
 pub struct FaultInjector<'a> {
     workload: &'a Workload,
     nodes: &'a [Node],
     /// The only nodes that may lose synced data or have a wrong clock.
-    pub unreliable_nodes: Vec<&'a Node>,
+    unreliable_nodes: Vec<&'a Node>,
     /// The names of the hosts that a fault keeps down, once for each such fault.
     stopped_hosts: RefCell<Vec<&'a str>>,
 }
@@ -162,6 +165,39 @@ impl<'a> FaultInjector<'a> {
         let index = stopped_hosts.iter().position(|stopped| *stopped == name);
         stopped_hosts.remove(index.expect("the name was added"));
         output
+    }
+
+    /// Lets a bare majority commit, makes all but one of its members forget that, and replaces the last
+    /// one with the members that were cut off. The new majority must not elect a leader.
+    async fn lose_acknowledged_entries(&self, random: &mut SeededRandom) {
+        let role = choose_value(&[NodeRole::Log, NodeRole::Log, NodeRole::Controller], random);
+        let (forgetful_nodes, mut other_nodes): (Vec<_>, Vec<_>) = (self.nodes.iter())
+            .filter(|node| node.role == role)
+            .partition(|node| self.is_unreliable(node));
+        let witness = other_nodes.swap_remove(random.random_range(0..other_nodes.len()));
+        let list_hosts =
+            |nodes: &[&Node]| nodes.iter().map(|it| it.host.clone()).collect::<Vec<_>>();
+        let majority = list_hosts(&[&forgetful_nodes[..], &[witness]].concat());
+        let copies: Vec<_> =
+            forgetful_nodes.iter().map(|node| node.host.get_disk().create_copy()).collect();
+        self.workload.simulation.partition_network(&majority, &list_hosts(&other_nodes));
+        sleep(Duration::from_millis(random.random_range(500..3000))).await;
+
+        for (node, copy) in forgetful_nodes.iter().zip(copies) {
+            let (disk, is_wiped) = (node.host.get_disk(), random.random_bool(0.3));
+            tracing::info!(host = node.host.get_name(), is_wiped, "losing acknowledged entries");
+            disk.restore_copy(&if is_wiped { DiskCopy::default() } else { copy });
+            if random.random_bool(0.5) {
+                disk.lose_power();
+            }
+        }
+        self.workload.simulation.heal_network();
+        self.stop_node(witness, sleep(Duration::from_millis(random.random_range(1000..5000))))
+            .await;
+    }
+
+    pub fn is_unreliable(&self, node: &Node) -> bool {
+        self.unreliable_nodes.iter().any(|other| other.get_address() == node.get_address())
     }
 
     async fn inject_fault(&self, fault: Fault, mut random: SeededRandom) {
@@ -296,6 +332,7 @@ impl<'a> FaultInjector<'a> {
                     disk.lose_power();
                 }
             }
+            Fault::LostAcknowledgements => self.lose_acknowledged_entries(random).await,
             Fault::BitFlip => {
                 for (path, _) in disk.list_files().sample(random, 2) {
                     let is_flipped = disk.flip_random_bit(path);

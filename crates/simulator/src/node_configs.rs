@@ -39,6 +39,8 @@ pub fn create_controller_config(
         log_replica_count: scenario.log_replica_count,
         partition_count: Some(scenario.partition_count),
         tenant_layout: scenario.layout,
+        failure_timeout: choose_duration(&[2000, 5000], random),
+        replacement_timeout: choose_duration(&[5000, 10_000, 600_000], random),
         adjust_replication: create_replication_adjustment(scenario.size_unit_bytes, random),
         ..ControllerConfig::default()
     }

@@ -3,15 +3,14 @@
 use std::{collections::BTreeMap, panic, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
-use pagefork_membership::Cluster;
 use pagefork_node::check_cluster_readiness;
-use pagefork_protocol::cluster::{ClusterMap, NodeRole};
+use pagefork_protocol::cluster::NodeRole;
 use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::{SeededRandom, Simulation, run_simulation};
 use pagefork_types::ensure;
 use rand::{SeedableRng, seq::IteratorRandom};
 use serde::{Deserialize, Serialize};
-use tokio::{sync::watch, time};
+use tokio::time;
 
 use crate::{
     cluster::{Node, create_nodes},
@@ -62,7 +61,8 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     let random = &mut SeededRandom::seed_from_u64(!seed);
     let scenario = Scenario::generate(mode, random);
     tracing::info!(?scenario);
-    let nodes = create_nodes(&simulation, &scenario);
+    let mut nodes = create_nodes(&simulation, &scenario);
+    let checker_node = nodes.pop().expect("there is an additional client");
     let start = simulation.get_time() + SETUP_DURATION;
     let fault_interval = match mode {
         Mode::Model => Interval::default(),
@@ -75,7 +75,7 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     tokio::select! {
         biased;
         () = injector.restart_exited_processes() => unreachable!("the loop never ends"),
-        () = run_phases(&workload, &nodes, &injector, random) => {}
+        () = run_phases(&workload, &nodes, &checker_node, &injector, random) => {}
     }
     let counters =
         workload.counters.lock().iter().map(|(&name, &count)| (name.into(), count)).collect();
@@ -87,21 +87,21 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
 async fn run_phases<'a>(
     workload: &Arc<Workload>,
     nodes: &'a [Node],
+    checker_node: &Node,
     injector: &FaultInjector<'a>,
     random: &mut SeededRandom,
 ) {
     let Workload { scenario, simulation, fault_interval, .. } = &**workload;
-    // The checker is a client that no fault reaches. Its tasks run in the driver's process.
-    let environment = simulation.add_host("checker").start_process();
+    // No fault reaches the checker.
+    let (environment, cluster) = checker_node.start_client().await;
     let rpc = RpcClient::new(environment.network.clone());
     let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
     let clients = join_all(client_nodes.clone().map(Node::start_client)).await;
-    let map = wait_for_readiness(&rpc, nodes).await;
-    let cluster = Cluster::new(rpc.clone(), Vec::new(), watch::channel(map).1);
+    wait_for_readiness(&rpc, nodes).await;
     let client = create_client(&environment, &cluster, scenario.client_cache_bytes);
-    let mut driver = Worker::new(workload.clone(), environment, cluster.clone(), client);
+    let mut checker = Worker::new(workload.clone(), environment, cluster.clone(), client);
     for index in 0..scenario.tenant_count {
-        driver.create_tenant(&format!("tenant{index}")).await;
+        checker.create_tenant(&format!("tenant{index}")).await;
     }
 
     let has_faults = !scenario.fault_weights.is_empty();
@@ -137,17 +137,12 @@ async fn run_phases<'a>(
 
     tracing::info!("checking the replicas");
     wait_for_readiness(&rpc, nodes).await;
-    final_checks::check_replicas(&mut driver).await;
+    final_checks::check_replicas(&mut checker).await;
     wait_until("the backlogs are empty", || check_backlogs_are_empty(&cluster)).await;
     if has_faults {
         for role in [NodeRole::Controller, NodeRole::Log] {
-            let is_reliable = |node: &Node| {
-                injector
-                    .unreliable_nodes
-                    .iter()
-                    .all(|other| other.get_address() != node.get_address())
-            };
-            let candidates = nodes.iter().filter(|node| node.role == role && is_reliable(node));
+            let candidates =
+                nodes.iter().filter(|node| node.role == role && !injector.is_unreliable(node));
             let node = candidates.choose(random).expect("a majority is reliable");
             let goal = format!("quorums form without {}", node.get_address());
             tracing::info!("waiting until {goal}");
@@ -157,7 +152,7 @@ async fn run_phases<'a>(
     }
 
     tracing::info!("deleting all data");
-    final_checks::delete_all_data(&mut driver).await;
+    final_checks::delete_all_data(&mut checker).await;
     check_histories(workload);
     wait_until("the storage disks are empty", async || check_storage_is_empty(nodes)).await;
 }
@@ -169,14 +164,14 @@ fn check_histories(workload: &Workload) {
     }
 }
 
-async fn wait_for_readiness(rpc: &RpcClient, nodes: &[Node]) -> Arc<ClusterMap> {
+async fn wait_for_readiness(rpc: &RpcClient, nodes: &[Node]) {
     let addresses: Vec<_> = nodes.iter().map(|node| node.get_address().to_owned()).collect();
     wait_until("the cluster is ready", async || {
         for node in nodes {
             let start_error = node.start_error.lock().clone();
             start_error.map_or(Ok(()), |error| Err(error.add_context(node.get_address())))?;
         }
-        check_cluster_readiness(rpc, &addresses).await
+        check_cluster_readiness(rpc, &addresses).await.map(drop)
     })
     .await
 }
