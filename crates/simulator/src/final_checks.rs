@@ -6,12 +6,14 @@ use std::{sync::Arc, time::Duration};
 use pagefork_log::GetPartitionStatistics;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
+    cluster::NodeRole,
     directory::ListTenants,
     lookup::{GetTenant, ListBranches, SegmentInfo},
     record::Record,
     storage::{GetSegmentStatus, ReadPages},
     tenant::{BranchInfo, Position, Principal},
 };
+use pagefork_storage::admin::GetStorageStatistics;
 use pagefork_types::{NodeId, Result, SegmentKey, ensure};
 use tokio::time::{self, Instant};
 
@@ -164,6 +166,24 @@ async fn wait_for_empty_segments(cluster: &Cluster, tenant: &Tenant) {
             };
             wait_until(&format!("node_id={node_id} empties segment {segment}"), check_size).await;
         }
+    }
+}
+
+/// Waits until no storage node has a damaged segment, and counts the work of each current process.
+pub async fn check_storage_statistics(worker: &Worker) {
+    let Worker { cluster, workload, .. } = worker;
+    for node_id in cluster.get_map().list_nodes(NodeRole::Storage).map(|node| node.id) {
+        let get_statistics = async || {
+            let statistics = cluster.send_to_node(node_id, &GetStorageStatistics).await?;
+            ensure!(statistics.damaged_segment_count == 0, Internal, "{statistics:?}");
+            Ok(statistics)
+        };
+        let statistics =
+            wait_until(&format!("node_id={node_id} is repaired"), get_statistics).await;
+        workload.count_events("storage_flushes", statistics.flush_count);
+        workload.count_events("storage_compactions", statistics.compaction_count);
+        workload.count_events("storage_collections", statistics.collection_count);
+        workload.count_events("storage_repairs", statistics.repair_count);
     }
 }
 

@@ -138,6 +138,7 @@ async fn run_phases<'a>(
     tracing::info!("checking the replicas");
     wait_for_readiness(&rpc, nodes).await;
     final_checks::check_replicas(&mut checker).await;
+    final_checks::check_storage_statistics(&checker).await;
     wait_until("the backlogs are empty", || check_backlogs_are_empty(&cluster)).await;
     if has_faults {
         for role in [NodeRole::Controller, NodeRole::Log] {

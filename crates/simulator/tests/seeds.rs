@@ -11,7 +11,7 @@ fn check_seeds(mode: Mode, seeds: Range<u64>, expected_events: &[&str]) {
     let job_count = std::thread::available_parallelism().map_or(1, usize::from).min(4);
     let (mut failures, mut counters) = (BTreeMap::new(), BTreeMap::new());
     run_seeds(Path::new(EXECUTABLE), mode, seeds, job_count, |seed, result| match result {
-        Ok(report) => counters.extend(report.counters),
+        Ok(report) => counters.extend(report.counters.into_iter().filter(|(_, count)| *count > 0)),
         Err(message) => drop(failures.insert(seed, message)),
     });
     assert!(failures.is_empty(), "seeds failed in mode={mode:?}: {failures:#?}");
@@ -32,6 +32,8 @@ fn match_the_model_without_faults() {
         "reads",
         "resets",
         "staged_commits",
+        "storage_collections",
+        "storage_compactions",
         "tenant_restorations",
     ];
     check_seeds(Mode::Model, 0..16, &expected_events);
@@ -39,7 +41,8 @@ fn match_the_model_without_faults() {
 
 #[test]
 fn keep_the_guarantees_under_faults() {
-    let expected_events = ["commits", "faults", "forks", "reads", "repeated_requests"];
+    let expected_events =
+        ["commits", "faults", "forks", "reads", "repeated_requests", "storage_repairs"];
     check_seeds(Mode::Faults, 0..16, &expected_events);
 }
 

@@ -19,6 +19,8 @@ const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
 /// A leader with a wrong clock knows the time only from its followers' delayed reports, and so can
 /// date a commit this much too early.
 const MAX_CLOCK_REPORT_DELAY: Duration = Duration::from_secs(1);
+/// The grace period, and the granularity of the cutoff for a short retention period.
+const MAX_CUTOFF_DELAY: Duration = Duration::from_secs(13);
 
 #[derive(Clone, Copy, Debug)]
 struct KnownCommit {
@@ -168,6 +170,15 @@ impl<'a> History<'a> {
                 && time < self.get_superseded_time(timeline_id, lsn) + self.model.retention
     }
 
+    /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
+    fn must_be_collected(&self, timeline_id: TimelineId, lsn: Lsn, interval: Interval) -> bool {
+        let Some(next_commit) = self.find_next_commit(timeline_id, lsn) else { return false };
+        let since_commit = Interval { start: next_commit.interval.start, ..interval };
+        lsn != self.model.timelines[&timeline_id].link.fork_lsn
+            && next_commit.interval.end + self.model.retention + MAX_CUTOFF_DELAY < interval.start
+            && !self.model.fault_interval.overlaps(since_commit)
+    }
+
     fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
         let has_ended = match binding.removal {
             Some(removal) => removal.end < interval.start,
@@ -258,7 +269,10 @@ impl<'a> History<'a> {
         let (state_lsn, commit) = self.find_state(link.id, lsn);
         let (must_precede, must_follow) = match position {
             Position::Lsn(expected_lsn) => {
-                return require(lsn == expected_lsn, || "another LSN was requested".to_owned());
+                require(lsn == expected_lsn, || "another LSN was requested".to_owned())?;
+                return require(!self.must_be_collected(link.id, lsn, interval), || {
+                    "the retention cutoff has not advanced".to_owned()
+                });
             }
             Position::Head => {
                 let is_commit =

@@ -122,7 +122,11 @@ impl Workload {
     }
 
     pub fn count_event(&self, name: &'static str) {
-        *self.counters.lock().entry(name).or_default() += 1;
+        self.count_events(name, 1);
+    }
+
+    pub fn count_events(&self, name: &'static str, count: u64) {
+        *self.counters.lock().entry(name).or_default() += count;
     }
 
     pub fn list_live_tenants(&self) -> Vec<Arc<Tenant>> {
