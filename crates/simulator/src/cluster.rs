@@ -51,7 +51,7 @@ pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
             join_addresses: join_addresses.clone(),
             cluster_id: 1,
             data_directory: "/data".into(),
-            memory_budget_bytes: scenario.size_unit_bytes * 256,
+            memory_budget_bytes: scenario.size_unit_bytes * scenario.memory_budget_units,
         };
         Node { host, role, start_error: Arc::default(), config, scenario: scenario.clone() }
     };
@@ -112,7 +112,7 @@ impl Node {
             let listener = environment.network.listen(&config.descriptor.address).await?;
             start_node(environment, listener, config, async |context, _| Ok(context)).await
         };
-        let context = self.host.run_task(join).await.expect("the client joins before any fault");
+        let context = self.host.run_task(join).await.expect("no fault reaches a client's disk");
         (context.environment, context.cluster)
     }
 }

@@ -4,7 +4,7 @@
 //! destroy synced data or falsify a clock reach only a fixed minority of each role, which is the bound
 //! that the guarantees state.
 
-use std::{cell::RefCell, time::Duration};
+use std::{cell::RefCell, slice, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::cluster::NodeRole;
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{cluster::Node, model::Interval, scenario::choose_value, workload::Workload};
 
-pub const SERVER_ROLES: [NodeRole; 3] = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage];
+const SERVER_ROLES: [NodeRole; 3] = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage];
 const RESTART_INTERVAL: Duration = Duration::from_millis(300);
 const MAX_WRITE_WAIT: Duration = Duration::from_secs(1);
 const LONGER_THAN_CLIENT_TIMEOUT: Duration = Duration::from_secs(13);
@@ -128,7 +128,30 @@ impl<'a> FaultInjector<'a> {
                 .await;
         }
         drop(active_faults);
+        self.end_faults();
+    }
 
+    /// Makes one node of each role unavailable until [`Self::end_faults`]. No request may fail.
+    pub fn fail_one_node_per_role(&self, random: &mut SeededRandom) {
+        let hosts: Vec<_> = self.nodes.iter().map(|node| node.host.clone()).collect();
+        for role in SERVER_ROLES {
+            let node = self.nodes.iter().filter(|node| node.role == role).choose(random);
+            let host = &node.expect("every role has a node").host;
+            let fault = choose_value(&[Fault::Crash, Fault::Pause, Fault::Isolation], random);
+            tracing::info!(?fault, host = host.get_name(), "injecting a lasting fault");
+            match fault {
+                Fault::Crash => {
+                    host.crash_process();
+                    self.stopped_hosts.borrow_mut().push(host.get_name());
+                }
+                Fault::Pause => host.pause_process(),
+                _ => self.workload.simulation.partition_network(slice::from_ref(host), &hosts),
+            }
+        }
+    }
+
+    pub fn end_faults(&self) {
+        let simulation = &self.workload.simulation;
         tracing::info!("ending all faults");
         self.stopped_hosts.borrow_mut().clear();
         simulation.heal_network();
@@ -141,7 +164,7 @@ impl<'a> FaultInjector<'a> {
         }
     }
 
-    fn list_servers(&self) -> impl Iterator<Item = &'a Node> + use<'a> {
+    pub fn list_servers(&self) -> impl Iterator<Item = &'a Node> + use<'a> {
         self.nodes.iter().filter(|node| node.role != NodeRole::Query)
     }
 
@@ -156,7 +179,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Keeps the node from restarting until `condition` completes.
-    pub async fn stop_node<T>(&self, node: &'a Node, condition: impl Future<Output = T>) -> T {
+    async fn stop_node<T>(&self, node: &'a Node, condition: impl Future<Output = T>) -> T {
         let name = node.host.get_name();
         node.host.crash_process();
         self.stopped_hosts.borrow_mut().push(name);
@@ -196,7 +219,7 @@ impl<'a> FaultInjector<'a> {
             .await;
     }
 
-    pub fn is_unreliable(&self, node: &Node) -> bool {
+    fn is_unreliable(&self, node: &Node) -> bool {
         self.unreliable_nodes.iter().any(|other| other.get_address() == node.get_address())
     }
 
@@ -312,7 +335,7 @@ impl<'a> FaultInjector<'a> {
                 host.set_clock_offset(offset_micros);
                 if node.role == NodeRole::Log {
                     let interval =
-                        Interval { start: simulation.get_time(), ..self.workload.fault_interval };
+                        Interval { start: simulation.get_time(), ..self.workload.outage_interval };
                     self.workload.wrong_clock_interval.get_or_init(|| interval);
                 }
                 sleep(duration).await;

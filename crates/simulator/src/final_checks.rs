@@ -1,5 +1,4 @@
-//! The checks after the workload: all replicas are exact and count in quorums again, and deleting
-//! data frees its space.
+//! The checks after the workload: all replicas are exact, and deleting data frees its space.
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,7 +6,6 @@ use pagefork_log::GetPartitionStatistics;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     cluster::NodeRole,
-    directory::ListTenants,
     lookup::{GetTenant, ListBranches, SegmentInfo},
     record::Record,
     storage::{GetSegmentStatus, ReadPages},
@@ -37,15 +35,6 @@ pub async fn wait_until<T, F: Future<Output = Result<T>>>(goal: &str, check: imp
         }
         time::sleep(POLL_INTERVAL).await;
     }
-}
-
-/// Succeeds if the controller and every partition have a leader with a quorum.
-pub async fn check_quorums(cluster: &Cluster) -> Result<()> {
-    cluster.query_controller(&ListTenants { deleted: false, after: None, limit: 1 }).await?;
-    for partition_id in cluster.get_map().partitions.iter().map(|partition| partition.id) {
-        cluster.query_partition(partition_id, &GetPartitionStatistics { partition_id }).await?;
-    }
-    Ok(())
 }
 
 async fn list_branches(cluster: &Cluster, tenant: &Tenant) -> Vec<BranchInfo> {

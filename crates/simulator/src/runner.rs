@@ -7,26 +7,24 @@ use pagefork_node::check_cluster_readiness;
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::{SeededRandom, Simulation, run_simulation};
-use pagefork_types::ensure;
-use rand::{SeedableRng, seq::IteratorRandom};
+use pagefork_types::{Timestamp, ensure};
+use rand::{RngExt, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tokio::time;
 
 use crate::{
     cluster::{Node, create_nodes},
     faults::FaultInjector,
-    final_checks::{self, check_backlogs_are_empty, check_quorums, wait_until},
+    final_checks::{self, check_backlogs_are_empty, wait_until},
     model::{Interval, check_history},
     scenario::{Mode, Scenario},
-    workload::{Worker, Workload, create_client},
+    workload::{Worker, Workload},
 };
 
-/// The cluster starts and the tenants are created before this time.
-const SETUP_DURATION: Duration = Duration::from_secs(10);
 /// No request may fail because of a fault that ended this long ago.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
-/// How long the workload continues after the recovery timeout.
-const RECOVERED_DURATION: Duration = Duration::from_secs(3);
+/// After the recovery timeout, the workload continues for this long without one node of each role.
+const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 /// The only files that a storage node without segments may keep. A name ends with one of these.
 const STORAGE_METADATA_SUFFIXES: [&str; 5] =
     ["identity", "cluster-map", "manifest", ".log", ".tmp"];
@@ -63,14 +61,14 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     tracing::info!(?scenario);
     let mut nodes = create_nodes(&simulation, &scenario);
     let checker_node = nodes.pop().expect("there is an additional client");
-    let start = simulation.get_time() + SETUP_DURATION;
-    let fault_interval = match mode {
+    let start = simulation.get_time() + scenario.first_fault_time;
+    let outage_interval = match mode {
         Mode::Model => Interval::default(),
         Mode::Faults => {
             Interval { start, end: start + scenario.workload_duration + RECOVERY_TIMEOUT }
         }
     };
-    let workload = Arc::new(Workload::new(scenario, simulation.clone(), fault_interval));
+    let workload = Arc::new(Workload::new(scenario, simulation.clone(), outage_interval));
     let injector = FaultInjector::new(&workload, &nodes, random);
     tokio::select! {
         biased;
@@ -84,78 +82,81 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     RunReport { trace_hash, virtual_duration, counters }
 }
 
-async fn run_phases<'a>(
+async fn run_phases(
     workload: &Arc<Workload>,
-    nodes: &'a [Node],
+    nodes: &[Node],
     checker_node: &Node,
-    injector: &FaultInjector<'a>,
+    injector: &FaultInjector<'_>,
     random: &mut SeededRandom,
 ) {
-    let Workload { scenario, simulation, fault_interval, .. } = &**workload;
-    // No fault reaches the checker.
-    let (environment, cluster) = checker_node.start_client().await;
-    let rpc = RpcClient::new(environment.network.clone());
-    let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
-    let clients = join_all(client_nodes.clone().map(Node::start_client)).await;
-    wait_for_readiness(&rpc, nodes).await;
-    let client = create_client(&environment, &cluster, scenario.client_cache_bytes);
-    let mut checker = Worker::new(workload.clone(), environment, cluster.clone(), client);
-    for index in 0..scenario.tenant_count {
-        checker.create_tenant(&format!("tenant{index}")).await;
-    }
-
+    let Workload { scenario, simulation, outage_interval, .. } = &**workload;
     let has_faults = !scenario.fault_weights.is_empty();
-    let end_time = match has_faults {
-        true => fault_interval.end + RECOVERED_DURATION,
-        false => simulation.get_time() + scenario.workload_duration,
-    };
-    let workers = client_nodes.zip(clients).map(|(node, (environment, cluster))| {
-        let workload = workload.clone();
-        node.host.run_task(async move {
-            let client =
-                create_client(&environment, &cluster, workload.scenario.client_cache_bytes);
-            let workers = (0..workload.scenario.workers_per_client).map(|_| {
-                let mut worker = Worker::new(
-                    workload.clone(),
-                    environment.clone(),
-                    cluster.clone(),
-                    client.clone(),
-                );
-                async move { worker.run_operations(end_time).await }
-            });
-            join_all(workers).await;
-        })
-    });
-    let faults = async {
+    let inject_faults = async {
         if has_faults {
-            time::sleep(fault_interval.start.get_duration_since(simulation.get_time())).await;
-            injector.inject_faults(fault_interval.end - RECOVERY_TIMEOUT, random).await;
+            let sleep_until =
+                |time: Timestamp| time::sleep(time.get_duration_since(simulation.get_time()));
+            sleep_until(outage_interval.start).await;
+            injector.inject_faults(outage_interval.end - RECOVERY_TIMEOUT, random).await;
+            sleep_until(outage_interval.end).await;
+            injector.fail_one_node_per_role(random);
         }
     };
-    tokio::join!(biased; join_all(workers), faults);
+    let end_time = match has_faults {
+        true => outage_interval.end + DEGRADED_DURATION,
+        false => simulation.get_time() + scenario.workload_duration,
+    };
+    let (mut checker, ()) =
+        tokio::join!(biased; run_workload(workload, nodes, checker_node, end_time), inject_faults);
+    injector.end_faults();
     check_histories(workload);
 
     tracing::info!("checking the replicas");
-    wait_for_readiness(&rpc, nodes).await;
+    if has_faults && random.random_bool(0.5) {
+        tracing::info!("cutting the power of all nodes");
+        injector.list_servers().for_each(|node| node.host.get_disk().lose_power());
+    }
+    wait_for_readiness(checker.cluster.get_rpc_client(), nodes).await;
     final_checks::check_replicas(&mut checker).await;
     final_checks::check_storage_statistics(&checker).await;
-    wait_until("the backlogs are empty", || check_backlogs_are_empty(&cluster)).await;
-    if has_faults {
-        for role in [NodeRole::Controller, NodeRole::Log] {
-            let candidates =
-                nodes.iter().filter(|node| node.role == role && !injector.is_unreliable(node));
-            let node = candidates.choose(random).expect("a majority is reliable");
-            let goal = format!("quorums form without {}", node.get_address());
-            tracing::info!("waiting until {goal}");
-            injector.stop_node(node, wait_until(&goal, || check_quorums(&cluster))).await;
-        }
-        wait_for_readiness(&rpc, nodes).await;
-    }
+    wait_until("the backlogs are empty", || check_backlogs_are_empty(&checker.cluster)).await;
 
     tracing::info!("deleting all data");
     final_checks::delete_all_data(&mut checker).await;
     check_histories(workload);
     wait_until("the storage disks are empty", async || check_storage_is_empty(nodes)).await;
+}
+
+/// Creates the tenants, and runs the workers until `end_time`. Returns a worker that no fault reaches.
+async fn run_workload(
+    workload: &Arc<Workload>,
+    nodes: &[Node],
+    checker_node: &Node,
+    end_time: Timestamp,
+) -> Worker {
+    let scenario = &workload.scenario;
+    let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
+    let ((environment, cluster), clients) = tokio::join!(
+        biased;
+        checker_node.start_client(),
+        join_all(client_nodes.clone().map(Node::start_client)),
+    );
+    if scenario.fault_weights.is_empty() || !scenario.first_fault_time.is_zero() {
+        wait_for_readiness(cluster.get_rpc_client(), nodes).await;
+    }
+    let mut checker = Worker::create_workers(workload, &environment, &cluster, 1).remove(0);
+    for index in 0..scenario.tenant_count {
+        checker.create_tenant(&format!("tenant{index}")).await;
+    }
+
+    join_all(client_nodes.zip(clients).map(|(node, (environment, cluster))| {
+        let (workload, count) = (workload.clone(), scenario.workers_per_client);
+        node.host.run_task(async move {
+            let mut workers = Worker::create_workers(&workload, &environment, &cluster, count);
+            join_all(workers.iter_mut().map(|worker| worker.run_operations(end_time))).await;
+        })
+    }))
+    .await;
+    checker
 }
 
 fn check_histories(workload: &Workload) {

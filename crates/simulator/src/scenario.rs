@@ -38,10 +38,14 @@ pub struct Scenario {
     pub client_cache_bytes: u64,
     /// Scales the buffers, files and budgets of the nodes.
     pub size_unit_bytes: u64,
+    /// The smallest budgets cause backpressure.
+    pub memory_budget_units: u64,
 
     pub workload_duration: Duration,
     pub max_think_time: Duration,
     pub operation_weights: Vec<(Operation, u32)>,
+    /// Zero lets faults meet the founding of the cluster.
+    pub first_fault_time: Duration,
     pub max_fault_gap: Duration,
     /// Empty in a run without faults.
     pub fault_weights: Vec<(Fault, u32)>,
@@ -89,9 +93,11 @@ impl Scenario {
             max_page_count,
             client_cache_bytes: u64::from(page_size) * choose_value(&[4, 64, 4096], random),
             size_unit_bytes: u64::from(page_size.max(256)) * choose_value(&[4, 16, 128], random),
+            memory_budget_units: choose_value(&[16, 256, 256], random),
             workload_duration: Duration::from_secs(random.random_range(20..50)),
             max_think_time: Duration::from_millis(think_millis),
             operation_weights: scale_weights(&OPERATION_WEIGHTS, &[0, 1, 1, 1, 1, 1, 2, 5], random),
+            first_fault_time: Duration::from_secs(choose_value(&[0, 4, 4], random)),
             max_fault_gap: Duration::from_millis(choose_value(&[1000, 3000, 8000], random)),
             fault_weights: match mode {
                 Mode::Model => Vec::new(),

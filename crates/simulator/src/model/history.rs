@@ -173,10 +173,9 @@ impl<'a> History<'a> {
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
     fn must_be_collected(&self, timeline_id: TimelineId, lsn: Lsn, interval: Interval) -> bool {
         let Some(next_commit) = self.find_next_commit(timeline_id, lsn) else { return false };
-        let since_commit = Interval { start: next_commit.interval.start, ..interval };
         lsn != self.model.timelines[&timeline_id].link.fork_lsn
             && next_commit.interval.end + self.model.retention + MAX_CUTOFF_DELAY < interval.start
-            && !self.model.fault_interval.overlaps(since_commit)
+            && !self.model.has_faults_by(interval.end)
     }
 
     fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
@@ -184,7 +183,7 @@ impl<'a> History<'a> {
             Some(removal) => removal.end < interval.start,
             // Expiry needs a log entry, which an outage can delay for any time.
             None => {
-                !self.model.fault_interval.overlaps(interval)
+                !self.model.has_faults_by(interval.end)
                     && self.model.has_passed(binding.get_end(), interval) == Certainty::Yes
             }
         };
@@ -305,7 +304,7 @@ impl<'a> History<'a> {
         // A fault or a deleted tenant can keep a client from renewing the snapshot's lease.
         let lease_interval = Interval { start: opened_at, end: interval.end };
         let has_lease = self.is_retained(timeline_id, lsn, opened_at)
-            && !self.model.fault_interval.overlaps(lease_interval)
+            && !self.model.outage_interval.overlaps(lease_interval)
             && self.is_tenant_deleted(lease_interval) == Certainty::No;
         may_be_purged
             || self.model.is_caused_by_faults(&read.error, interval)

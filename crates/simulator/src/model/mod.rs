@@ -40,8 +40,8 @@ impl Interval {
 pub struct TenantModel {
     pub id: TenantId,
     pub retention: Duration,
-    /// From the first fault until the cluster must have recovered. Empty in a run without faults.
-    pub fault_interval: Interval,
+    /// From the first fault until the cluster must serve again. Empty in a run without faults.
+    pub outage_interval: Interval,
     pub deletions: Vec<TenantDeletion>,
     pub timelines: BTreeMap<TimelineId, TimelineModel>,
     pub bindings: Vec<Binding>,
@@ -104,11 +104,11 @@ pub struct FailedRead {
 }
 
 impl TenantModel {
-    pub fn new(id: TenantId, retention: Duration, fault_interval: Interval) -> Self {
+    pub fn new(id: TenantId, retention: Duration, outage_interval: Interval) -> Self {
         Self {
             id,
             retention,
-            fault_interval,
+            outage_interval,
             deletions: Vec::new(),
             timelines: BTreeMap::new(),
             bindings: Vec::new(),
@@ -131,7 +131,12 @@ impl TenantModel {
 
     /// Returns whether `error` reports an outage that the injected faults explain.
     pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
-        is_transient(error) && self.fault_interval.overlaps(interval)
+        is_transient(error) && self.outage_interval.overlaps(interval)
+    }
+
+    /// Returns whether faults have begun by `time`. Those after the outage only delay operations.
+    pub fn has_faults_by(&self, time: Timestamp) -> bool {
+        self.outage_interval.overlaps(Interval { start: Timestamp(0), end: time })
     }
 
     /// Returns whether the retention period outlasts a run.
@@ -151,7 +156,7 @@ impl TenantModel {
 
     /// Bounds how far the catalog's time trails the true time. It must never be ahead.
     pub fn get_max_clock_lag(&self, interval: Interval) -> Duration {
-        Duration::from_secs(if self.fault_interval.overlaps(interval) { 10 } else { 1 })
+        Duration::from_secs(if self.has_faults_by(interval.end) { 10 } else { 1 })
     }
 
     /// Returns whether `deadline` has passed for an operation in `interval`.

@@ -75,8 +75,8 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
 pub struct Workload {
     pub scenario: Scenario,
     pub simulation: Simulation,
-    pub fault_interval: Interval,
-    /// From the first clock jump of a log node until the end of `fault_interval`.
+    pub outage_interval: Interval,
+    /// From the first clock jump of a log node until the end of `outage_interval`.
     pub wrong_clock_interval: OnceLock<Interval>,
     /// Every tenant that was ever created, oldest first.
     pub tenants: Mutex<Vec<Arc<Tenant>>>,
@@ -99,11 +99,11 @@ pub struct Tenant {
 }
 
 impl Workload {
-    pub fn new(scenario: Scenario, simulation: Simulation, fault_interval: Interval) -> Self {
+    pub fn new(scenario: Scenario, simulation: Simulation, outage_interval: Interval) -> Self {
         Self {
             scenario,
             simulation,
-            fault_interval,
+            outage_interval,
             wrong_clock_interval: OnceLock::new(),
             tenants: Mutex::default(),
             counters: Mutex::default(),
@@ -149,7 +149,7 @@ impl Workload {
             loop {
                 match self.measure_interval(send_request()).await {
                     (interval, Err(error)) if is_transient(&error) => assert!(
-                        self.fault_interval.overlaps(interval),
+                        self.outage_interval.overlaps(interval),
                         "a request in {interval:?} failed without a fault: {error:?}"
                     ),
                     (_, result) => return result,
@@ -173,22 +173,33 @@ pub struct Worker {
     held_snapshots: Vec<OpenedSnapshot>,
 }
 
-pub fn create_client(environment: &Environment, cluster: &Cluster, cache_bytes: u64) -> Client {
+fn create_client(environment: &Environment, cluster: &Cluster, cache_bytes: u64) -> Client {
     Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut Registry::default())
 }
 
 impl Worker {
-    pub fn new(
-        workload: Arc<Workload>,
-        environment: Environment,
-        cluster: Cluster,
-        client: Client,
-    ) -> Self {
-        let mut random = SeededRandom::seed_from_u64(environment.random.generate_u64());
-        let last_request_id =
-            RequestId { client_id: random.random(), sequence_number: 0, acknowledged_below: 0 };
-        let held_snapshots = Vec::new();
-        Self { workload, cluster, environment, client, random, last_request_id, held_snapshots }
+    /// Creates `count` workers that share one client.
+    pub fn create_workers(
+        workload: &Arc<Workload>,
+        environment: &Environment,
+        cluster: &Cluster,
+        count: u32,
+    ) -> Vec<Self> {
+        let client = create_client(environment, cluster, workload.scenario.client_cache_bytes);
+        let create_worker = |_| {
+            let mut random = SeededRandom::seed_from_u64(environment.random.generate_u64());
+            let client_id = random.random();
+            Self {
+                workload: workload.clone(),
+                cluster: cluster.clone(),
+                environment: environment.clone(),
+                client: client.clone(),
+                random,
+                last_request_id: RequestId { client_id, sequence_number: 0, acknowledged_below: 0 },
+                held_snapshots: Vec::new(),
+            }
+        };
+        (0..count).map(create_worker).collect()
     }
 
     /// Runs random operations until `end_time`, then reads and closes the held snapshots.
