@@ -89,7 +89,8 @@ async fn run_phases(
     injector: &FaultInjector<'_>,
     random: &mut SeededRandom,
 ) {
-    let Workload { scenario, simulation, outage_interval, .. } = &**workload;
+    let Workload { scenario, simulation, faults, .. } = &**workload;
+    let outage_interval = faults.outage_interval;
     let has_faults = !scenario.fault_weights.is_empty();
     let inject_faults = async {
         if has_faults {
@@ -160,9 +161,8 @@ async fn run_workload(
 }
 
 fn check_histories(workload: &Workload) {
-    let wrong_clock_interval = workload.wrong_clock_interval.get().copied().unwrap_or_default();
     for tenant in workload.tenants.lock().iter() {
-        check_history(&tenant.model.lock(), wrong_clock_interval);
+        check_history(&tenant.model.lock());
     }
 }
 

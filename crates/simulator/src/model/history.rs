@@ -16,9 +16,6 @@ use super::{
 
 /// A timestamp resolves to a position at most this long before it.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
-/// A leader with a wrong clock knows the time only from its followers' delayed reports, and so can
-/// date a commit this much too early.
-const MAX_CLOCK_REPORT_DELAY: Duration = Duration::from_secs(1);
 /// The grace period, and the granularity of the cutoff for a short retention period.
 const MAX_CUTOFF_DELAY: Duration = Duration::from_secs(13);
 
@@ -31,15 +28,14 @@ struct KnownCommit {
 
 struct History<'a> {
     model: &'a TenantModel,
-    wrong_clock_interval: Interval,
     commits: BTreeMap<(TimelineId, Lsn), KnownCommit>,
     /// The tags of the attempts with an unknown outcome, by timeline and base LSN.
     unknown_attempts: BTreeMap<(TimelineId, Lsn), Vec<Tag>>,
 }
 
 /// Panics with a description of the first violation.
-pub fn check_history(model: &TenantModel, wrong_clock_interval: Interval) {
-    let history = History::new(model, wrong_clock_interval);
+pub fn check_history(model: &TenantModel) {
+    let history = History::new(model);
     let tenant_id = model.id;
     history.check_commit_chains();
     for (tag, attempt) in &model.attempts {
@@ -73,7 +69,7 @@ fn require(condition: bool, reason: impl FnOnce() -> String) -> Result<(), Strin
 }
 
 impl<'a> History<'a> {
-    fn new(model: &'a TenantModel, wrong_clock_interval: Interval) -> Self {
+    fn new(model: &'a TenantModel) -> Self {
         let acknowledgements = model.attempts.iter().filter_map(|(&tag, attempt)| {
             Some((tag, *attempt.result.as_ref()?.as_ref().ok()?, attempt.interval.end))
         });
@@ -101,7 +97,7 @@ impl<'a> History<'a> {
         for (&tag, attempt) in model.attempts.iter().filter(|entry| entry.1.result.is_none()) {
             unknown_attempts.entry((attempt.timeline_id, attempt.base_lsn)).or_default().push(tag);
         }
-        Self { model, wrong_clock_interval, commits, unknown_attempts }
+        Self { model, commits, unknown_attempts }
     }
 
     /// A lost or repeated commit, or two commits on one base, break a chain.
@@ -165,9 +161,11 @@ impl<'a> History<'a> {
     /// Returns whether the position of a live branch must be readable at `time`.
     fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
         let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
+        let superseded_at = self.get_superseded_time(timeline_id, lsn);
+        let may_be_backdated =
+            self.model.faults.may_time_stall(Interval { start: superseded_at, end: time });
         lsn == fork_lsn
-            || lsn > fork_lsn
-                && time < self.get_superseded_time(timeline_id, lsn) + self.model.retention
+            || lsn > fork_lsn && time < superseded_at + self.model.retention && !may_be_backdated
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
@@ -175,7 +173,7 @@ impl<'a> History<'a> {
         let Some(next_commit) = self.find_next_commit(timeline_id, lsn) else { return false };
         lsn != self.model.timelines[&timeline_id].link.fork_lsn
             && next_commit.interval.end + self.model.retention + MAX_CUTOFF_DELAY < interval.start
-            && !self.model.has_faults_by(interval.end)
+            && !self.model.faults.has_faults_by(interval.end)
     }
 
     fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
@@ -183,7 +181,7 @@ impl<'a> History<'a> {
             Some(removal) => removal.end < interval.start,
             // Expiry needs a log entry, which an outage can delay for any time.
             None => {
-                !self.model.has_faults_by(interval.end)
+                !self.model.faults.has_faults_by(interval.end)
                     && self.model.has_passed(binding.get_end(), interval) == Certainty::Yes
             }
         };
@@ -211,7 +209,7 @@ impl<'a> History<'a> {
                     binding.creation.end < interval.start && interval.end < binding.get_end().start
                 }),
                 ErrorCode::TenantNotFound => self.is_tenant_deleted(interval) != Certainty::No,
-                _ => self.model.is_caused_by_faults(error, interval),
+                _ => self.model.faults.is_caused_by_faults(error, interval),
             },
         }
     }
@@ -235,6 +233,9 @@ impl<'a> History<'a> {
             (ErrorCode::BranchNotFound, _) => !bindings.clone().any(|binding| {
                 binding.name_created_at < interval.start && interval.end < binding.get_end().start
             }),
+            (ErrorCode::InvalidArgument, Position::Timestamp(_)) => {
+                self.model.faults.may_time_stall(interval)
+            }
             (ErrorCode::InvalidArgument, Position::Lsn(lsn)) => lsn == Lsn::MAX,
             (ErrorCode::PositionNotRetained, Position::Lsn(lsn)) => {
                 lsn != Lsn::MAX && candidate_ids.any(|id| !self.is_retained(id, lsn, interval.end))
@@ -243,10 +244,15 @@ impl<'a> History<'a> {
                 candidate_ids.any(|id| {
                     time < self.model.timelines[&id].creation.end
                         || time + self.model.retention < interval.end
+                        || !self.model.has_long_retention()
+                            && self
+                                .model
+                                .faults
+                                .may_time_stall(Interval { start: time, ..interval })
                 })
             }
             (ErrorCode::TenantNotFound, _) => self.is_tenant_deleted(interval) != Certainty::No,
-            _ => self.model.is_caused_by_faults(error, interval),
+            _ => self.model.faults.is_caused_by_faults(error, interval),
         };
         require(is_valid, || "the error has no cause".to_owned())
     }
@@ -280,10 +286,9 @@ impl<'a> History<'a> {
                 (interval.start, interval.end)
             }
             Position::Timestamp(time) => {
-                let had_wrong_clock =
-                    commit.is_some_and(|it| it.interval.overlaps(self.wrong_clock_interval));
-                let tolerance = MAX_CLOCK_REPORT_DELAY * u32::from(had_wrong_clock);
-                (time - TIMESTAMP_RESOLUTION, time + tolerance)
+                let backdating =
+                    commit.map(|it| self.model.faults.get_max_commit_backdating(it.interval));
+                (time - TIMESTAMP_RESOLUTION, time + backdating.unwrap_or_default())
             }
         };
         let next_commit = self.find_next_commit(link.id, lsn);
@@ -304,10 +309,10 @@ impl<'a> History<'a> {
         // A fault or a deleted tenant can keep a client from renewing the snapshot's lease.
         let lease_interval = Interval { start: opened_at, end: interval.end };
         let has_lease = self.is_retained(timeline_id, lsn, opened_at)
-            && !self.model.outage_interval.overlaps(lease_interval)
+            && !self.model.faults.outage_interval.overlaps(lease_interval)
             && self.is_tenant_deleted(lease_interval) == Certainty::No;
         may_be_purged
-            || self.model.is_caused_by_faults(&read.error, interval)
+            || self.model.faults.is_caused_by_faults(&read.error, interval)
             || read.error.code == ErrorCode::PositionNotRetained
                 && !has_lease
                 && !self.is_retained(timeline_id, lsn, interval.end)

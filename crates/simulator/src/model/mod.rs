@@ -6,15 +6,17 @@
 //! on concurrent operations, and [`check_history`] decides it when all have ended.
 
 mod branches;
+mod fault_record;
 mod history;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use branches::{Binding, Certainty};
 use bytes::Bytes;
+pub use fault_record::{FaultRecord, is_transient};
 pub use history::check_history;
 use pagefork_protocol::{retention::TimelineLink, tenant::Position};
-use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp};
+use pagefork_types::{Error, Lsn, TenantId, TimelineId, Timestamp};
 
 /// Identifies a commit attempt within a simulation. 0 is the empty database.
 pub type Tag = u64;
@@ -40,8 +42,7 @@ impl Interval {
 pub struct TenantModel {
     pub id: TenantId,
     pub retention: Duration,
-    /// From the first fault until the cluster must serve again. Empty in a run without faults.
-    pub outage_interval: Interval,
+    pub faults: Arc<FaultRecord>,
     pub deletions: Vec<TenantDeletion>,
     pub timelines: BTreeMap<TimelineId, TimelineModel>,
     pub bindings: Vec<Binding>,
@@ -104,11 +105,11 @@ pub struct FailedRead {
 }
 
 impl TenantModel {
-    pub fn new(id: TenantId, retention: Duration, outage_interval: Interval) -> Self {
+    pub fn new(id: TenantId, retention: Duration, faults: Arc<FaultRecord>) -> Self {
         Self {
             id,
             retention,
-            outage_interval,
+            faults,
             deletions: Vec::new(),
             timelines: BTreeMap::new(),
             bindings: Vec::new(),
@@ -129,16 +130,6 @@ impl TenantModel {
         }
     }
 
-    /// Returns whether `error` reports an outage that the injected faults explain.
-    pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
-        is_transient(error) && self.outage_interval.overlaps(interval)
-    }
-
-    /// Returns whether faults have begun by `time`. Those after the outage only delay operations.
-    pub fn has_faults_by(&self, time: Timestamp) -> bool {
-        self.outage_interval.overlaps(Interval { start: Timestamp(0), end: time })
-    }
-
     /// Returns whether the retention period outlasts a run.
     pub fn has_long_retention(&self) -> bool {
         self.retention > Duration::from_secs(60)
@@ -150,28 +141,18 @@ impl TenantModel {
 
     /// Returns when a period of `duration` ends that an operation in `interval` started.
     pub fn get_deadline(&self, interval: Interval, duration: Duration) -> Interval {
-        let lag = self.get_max_clock_lag(interval);
+        let lag = self.faults.get_max_clock_lag(interval);
         Interval { start: interval.start + duration - lag, end: interval.end + duration }
-    }
-
-    /// Bounds how far the catalog's time trails the true time. It must never be ahead.
-    pub fn get_max_clock_lag(&self, interval: Interval) -> Duration {
-        Duration::from_secs(if self.has_faults_by(interval.end) { 10 } else { 1 })
     }
 
     /// Returns whether `deadline` has passed for an operation in `interval`.
     pub fn has_passed(&self, deadline: Interval, interval: Interval) -> Certainty {
         if interval.end < deadline.start {
             Certainty::No
-        } else if interval.start > deadline.end + self.get_max_clock_lag(interval) {
+        } else if interval.start > deadline.end + self.faults.get_max_clock_lag(interval) {
             Certainty::Yes
         } else {
             Certainty::Maybe
         }
     }
-}
-
-pub fn is_transient(error: &Error) -> bool {
-    use ErrorCode::*;
-    matches!(error.code, Unavailable | OutcomeUnknown | QuotaExceeded | StorageFull)
 }

@@ -202,7 +202,7 @@ impl Worker {
             }
             Err(error) if error.code == ErrorCode::OutcomeUnknown => {
                 self.workload.count_event("commits_with_unknown_outcome");
-                assert!(model.is_caused_by_faults(error, interval), "tag={tag}: {error:?}");
+                assert!(model.faults.is_caused_by_faults(error, interval), "tag={tag}: {error:?}");
                 return interval;
             }
             Err(error) if is_transient(error) => self.workload.count_event("refused_commits"),

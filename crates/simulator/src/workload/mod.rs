@@ -5,11 +5,7 @@ mod commits;
 mod reads;
 mod tenants;
 
-use std::{
-    collections::BTreeMap,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagefork_client::Client;
 use pagefork_membership::Cluster;
@@ -27,7 +23,7 @@ pub use reads::{OpenedSnapshot, assert_page_equals};
 use tokio::{sync::Notify, time};
 
 use crate::{
-    model::{Interval, Tag, TenantModel, is_transient},
+    model::{FaultRecord, Interval, Tag, TenantModel, is_transient},
     scenario::Scenario,
 };
 
@@ -75,9 +71,7 @@ pub const OPERATION_WEIGHTS: [(Operation, u32); 14] = [
 pub struct Workload {
     pub scenario: Scenario,
     pub simulation: Simulation,
-    pub outage_interval: Interval,
-    /// From the first clock jump of a log node until the end of `outage_interval`.
-    pub wrong_clock_interval: OnceLock<Interval>,
+    pub faults: Arc<FaultRecord>,
     /// Every tenant that was ever created, oldest first.
     pub tenants: Mutex<Vec<Arc<Tenant>>>,
     /// How often each kind of event happened.
@@ -103,8 +97,7 @@ impl Workload {
         Self {
             scenario,
             simulation,
-            outage_interval,
-            wrong_clock_interval: OnceLock::new(),
+            faults: Arc::new(FaultRecord { outage_interval, ..FaultRecord::default() }),
             tenants: Mutex::default(),
             counters: Mutex::default(),
             write_started: Notify::new(),
@@ -149,7 +142,7 @@ impl Workload {
             loop {
                 match self.measure_interval(send_request()).await {
                     (interval, Err(error)) if is_transient(&error) => assert!(
-                        self.outage_interval.overlaps(interval),
+                        self.faults.outage_interval.overlaps(interval),
                         "a request in {interval:?} failed without a fault: {error:?}"
                     ),
                     (_, result) => return result,

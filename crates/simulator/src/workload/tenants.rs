@@ -45,7 +45,7 @@ impl Worker {
         assert!(main.protected && main.logical_bytes == 0, "a new tenant has {main:?}");
 
         let retention = Duration::from_secs(retention_seconds);
-        let mut model = TenantModel::new(id, retention, self.workload.outage_interval);
+        let mut model = TenantModel::new(id, retention, self.workload.faults.clone());
         model.add_timeline(&main, None, interval);
         model.add_binding(MAIN_BRANCH, &main, interval);
         let mut tenants = self.workload.tenants.lock();

@@ -4,11 +4,13 @@
 //! destroy synced data or falsify a clock reach only a fixed minority of each role, which is the bound
 //! that the guarantees state.
 
+mod sequences;
+
 use std::{cell::RefCell, slice, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_protocol::cluster::NodeRole;
-use pagefork_simulated_platform::{DiskCopy, DiskOperation, Host, SeededRandom};
+use pagefork_simulated_platform::{DiskOperation, Host, SeededRandom};
 use pagefork_types::Timestamp;
 use rand::{
     RngExt, SeedableRng,
@@ -16,7 +18,7 @@ use rand::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{cluster::Node, model::Interval, scenario::choose_value, workload::Workload};
+use crate::{cluster::Node, scenario::choose_value, workload::Workload};
 
 const SERVER_ROLES: [NodeRole; 3] = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage];
 const RESTART_INTERVAL: Duration = Duration::from_millis(300);
@@ -50,9 +52,11 @@ pub enum Fault {
     BitFlip,
     /// See [`FaultInjector::lose_acknowledged_entries`].
     LostAcknowledgements,
+    /// See [`FaultInjector::isolate_stale_leader`].
+    StaleLeader,
 }
 
-pub const FAULT_WEIGHTS: [(Fault, u32); 20] = [
+pub const FAULT_WEIGHTS: [(Fault, u32); 21] = [
     (Fault::Crash, 4),
     (Fault::PowerLoss, 4),
     (Fault::PowerLossDuringWrite, 8),
@@ -73,6 +77,7 @@ pub const FAULT_WEIGHTS: [(Fault, u32); 20] = [
     (Fault::Rollback, 2),
     (Fault::BitFlip, 2),
     (Fault::LostAcknowledgements, 2),
+    (Fault::StaleLeader, 3),
 ];
 
 pub struct FaultInjector<'a> {
@@ -131,13 +136,16 @@ impl<'a> FaultInjector<'a> {
         self.end_faults();
     }
 
-    /// Makes one node of each role unavailable until [`Self::end_faults`]. No request may fail.
+    /// Makes one node of each role fail until [`Self::end_faults`]. No request may fail.
     pub fn fail_one_node_per_role(&self, random: &mut SeededRandom) {
         let hosts: Vec<_> = self.nodes.iter().map(|node| node.host.clone()).collect();
         for role in SERVER_ROLES {
-            let node = self.nodes.iter().filter(|node| node.role == role).choose(random);
-            let host = &node.expect("every role has a node").host;
-            let fault = choose_value(&[Fault::Crash, Fault::Pause, Fault::Isolation], random);
+            let node = self.choose_role_node(role, random);
+            let host = &node.host;
+            let fault = choose_value(
+                &[Fault::Crash, Fault::Pause, Fault::Isolation, Fault::ClockJump],
+                random,
+            );
             tracing::info!(?fault, host = host.get_name(), "injecting a lasting fault");
             match fault {
                 Fault::Crash => {
@@ -145,6 +153,7 @@ impl<'a> FaultInjector<'a> {
                     self.stopped_hosts.borrow_mut().push(host.get_name());
                 }
                 Fault::Pause => host.pause_process(),
+                Fault::ClockJump => _ = self.move_clock(node, random),
                 _ => self.workload.simulation.partition_network(slice::from_ref(host), &hosts),
             }
         }
@@ -190,37 +199,24 @@ impl<'a> FaultInjector<'a> {
         output
     }
 
-    /// Lets a bare majority commit, makes all but one of its members forget that, and replaces the last
-    /// one with the members that were cut off. The new majority must not elect a leader.
-    async fn lose_acknowledged_entries(&self, random: &mut SeededRandom) {
-        let role = choose_value(&[NodeRole::Log, NodeRole::Log, NodeRole::Controller], random);
-        let (forgetful_nodes, mut other_nodes): (Vec<_>, Vec<_>) = (self.nodes.iter())
-            .filter(|node| node.role == role)
-            .partition(|node| self.is_unreliable(node));
-        let witness = other_nodes.swap_remove(random.random_range(0..other_nodes.len()));
-        let list_hosts =
-            |nodes: &[&Node]| nodes.iter().map(|it| it.host.clone()).collect::<Vec<_>>();
-        let majority = list_hosts(&[&forgetful_nodes[..], &[witness]].concat());
-        let copies: Vec<_> =
-            forgetful_nodes.iter().map(|node| node.host.get_disk().create_copy()).collect();
-        self.workload.simulation.partition_network(&majority, &list_hosts(&other_nodes));
-        sleep(Duration::from_millis(random.random_range(500..3000))).await;
-
-        for (node, copy) in forgetful_nodes.iter().zip(copies) {
-            let (disk, is_wiped) = (node.host.get_disk(), random.random_bool(0.3));
-            tracing::info!(host = node.host.get_name(), is_wiped, "losing acknowledged entries");
-            disk.restore_copy(&if is_wiped { DiskCopy::default() } else { copy });
-            if random.random_bool(0.5) {
-                disk.lose_power();
-            }
+    /// Returns the offset in microseconds.
+    fn move_clock(&self, node: &Node, random: &mut SeededRandom) -> i64 {
+        let magnitude = choose_value(&[2 * SECOND_MICROS, 60 * SECOND_MICROS, YEAR_MICROS], random);
+        let offset_micros = magnitude * choose_value(&[-1, 1], random);
+        tracing::info!(offset_micros, host = node.host.get_name());
+        node.host.set_clock_offset(offset_micros);
+        if node.role == NodeRole::Log {
+            self.workload
+                .faults
+                .first_clock_jump
+                .get_or_init(|| self.workload.simulation.get_time());
         }
-        self.workload.simulation.heal_network();
-        self.stop_node(witness, sleep(Duration::from_millis(random.random_range(1000..5000))))
-            .await;
+        offset_micros
     }
 
-    fn is_unreliable(&self, node: &Node) -> bool {
-        self.unreliable_nodes.iter().any(|other| other.get_address() == node.get_address())
+    fn choose_role_node(&self, role: NodeRole, random: &mut SeededRandom) -> &'a Node {
+        let node = self.nodes.iter().filter(|node| node.role == role).choose(random);
+        node.expect("every role has a node")
     }
 
     async fn inject_fault(&self, fault: Fault, mut random: SeededRandom) {
@@ -328,15 +324,8 @@ impl<'a> FaultInjector<'a> {
                 disk.clear_faults();
             }
             Fault::ClockJump => {
-                let magnitude =
-                    choose_value(&[2 * SECOND_MICROS, 60 * SECOND_MICROS, YEAR_MICROS], random);
-                let offset_micros = magnitude * choose_value(&[-1, 1], random);
-                tracing::info!(offset_micros, host = host.get_name());
-                host.set_clock_offset(offset_micros);
-                if node.role == NodeRole::Log {
-                    let interval =
-                        Interval { start: simulation.get_time(), ..self.workload.outage_interval };
-                    self.workload.wrong_clock_interval.get_or_init(|| interval);
+                if self.move_clock(node, random) < 0 && node.role == NodeRole::Log {
+                    self.workload.faults.first_time_stall.get_or_init(|| simulation.get_time());
                 }
                 sleep(duration).await;
                 host.set_clock_offset(0);
@@ -356,6 +345,7 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             Fault::LostAcknowledgements => self.lose_acknowledged_entries(random).await,
+            Fault::StaleLeader => self.isolate_stale_leader(random).await,
             Fault::BitFlip => {
                 for (path, _) in disk.list_files().sample(random, 2) {
                     let is_flipped = disk.flip_random_bit(path);
