@@ -66,7 +66,7 @@ pub(crate) struct BlockWeighter;
 
 /// A file and an offset in it.
 type BlockKey = (FileId, u64);
-pub(crate) type BlockCache = Cache<BlockKey, CachedBlock, BlockWeighter, FxBuildHasher>;
+pub(crate) type WeightedCache = Cache<BlockKey, CachedBlock, BlockWeighter, FxBuildHasher>;
 
 impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
     fn weight(&self, _key: &BlockKey, block: &CachedBlock) -> u64 {
@@ -79,7 +79,31 @@ impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
     }
 }
 
-pub(crate) fn create_block_cache(capacity_bytes: u64) -> BlockCache {
+/// Index and root blocks have a cache of their own, so that runs cannot evict them and a read from
+/// the disk usually costs only its data block. Runs get the space that they leave.
+pub(crate) struct BlockCache {
+    pub indexes: WeightedCache,
+    pub runs: WeightedCache,
+}
+
+impl BlockCache {
+    pub fn new(capacity_bytes: u64) -> Self {
+        Self { indexes: create_cache(capacity_bytes / 2), runs: create_cache(capacity_bytes / 2) }
+    }
+
+    pub fn get_size_bytes(&self) -> u64 {
+        self.indexes.weight() + self.runs.weight()
+    }
+
+    /// Must be called periodically. It leaves the indexes room to grow until the next call.
+    pub fn divide_capacity(&self, capacity_bytes: u64) {
+        let index_bytes = (2 * self.indexes.weight()).clamp(capacity_bytes / 4, capacity_bytes / 2);
+        self.indexes.set_capacity(index_bytes);
+        self.runs.set_capacity(capacity_bytes - index_bytes);
+    }
+}
+
+fn create_cache(capacity_bytes: u64) -> WeightedCache {
     let options = OptionsBuilder::new()
         .shards(CACHE_SHARD_COUNT)
         .estimated_items_capacity((capacity_bytes / TYPICAL_BLOCK_BYTES).max(1) as usize)
@@ -131,17 +155,18 @@ impl BlockReader {
         files: &DataFiles,
         object: &Object,
         handle: BlockHandle,
+        cache: &WeightedCache,
         decode: impl FnOnce(&[u8]) -> Result<CachedBlock>,
     ) -> ReadResult<CachedBlock> {
         if self.purpose == ReadPurpose::Scan {
             return Ok(decode(self.read_block(files, object, handle)?)?);
         }
         let key = (object.location.file_id, object.location.offset.wrapping_add(handle.offset));
-        if let Some(block) = files.cache.get(&key) {
+        if let Some(block) = cache.get(&key) {
             return Ok(block);
         }
         let block = decode(self.read_block(files, object, handle)?)?;
-        files.cache.insert(key, block.clone());
+        cache.insert(key, block.clone());
         Ok(block)
     }
 

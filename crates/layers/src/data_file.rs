@@ -22,11 +22,7 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    StoreOptions,
-    block_reader::{BlockCache, create_block_cache},
-    memory::MemoryAccount,
-};
+use crate::{StoreOptions, block_reader::BlockCache, memory::MemoryAccount};
 
 const FILE_SUFFIX: &str = ".layers";
 
@@ -111,7 +107,7 @@ impl DataFiles {
         Self {
             environment,
             directory,
-            cache: create_block_cache(options.cache_bytes),
+            cache: BlockCache::new(options.cache_bytes),
             options,
             counters: IoCounters::default(),
             is_walk_naive: AtomicBool::new(false),

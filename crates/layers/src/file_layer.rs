@@ -101,7 +101,13 @@ impl FileLayer {
         reader: &mut BlockReader,
     ) -> ReadResult<Arc<LayerRoot>> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Root(Arc::new(codec::decode(bytes)?)));
-        match reader.load_block(files, &self.object, self.object.location.root, decode)? {
+        match reader.load_block(
+            files,
+            &self.object,
+            self.object.location.root,
+            &files.cache.indexes,
+            decode,
+        )? {
             CachedBlock::Root(root) => Ok(root),
             _ => Err(self.create_format_error().into()),
         }
@@ -114,7 +120,7 @@ impl FileLayer {
         handle: BlockHandle,
     ) -> ReadResult<Arc<[IndexEntry]>> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Index(codec::decode(bytes)?));
-        match reader.load_block(files, &self.object, handle, decode)? {
+        match reader.load_block(files, &self.object, handle, &files.cache.indexes, decode)? {
             CachedBlock::Index(entries) => Ok(entries),
             _ => Err(self.create_format_error().into()),
         }
@@ -142,7 +148,8 @@ impl FileLayer {
         versions: &mut Vec<Version>,
     ) -> ReadResult<()> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Run(Bytes::copy_from_slice(bytes)));
-        let CachedBlock::Run(run) = reader.load_block(files, &self.object, entry.block, decode)?
+        let CachedBlock::Run(run) =
+            reader.load_block(files, &self.object, entry.block, &files.cache.runs, decode)?
         else {
             return Err(self.create_format_error().into());
         };

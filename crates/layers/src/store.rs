@@ -145,7 +145,7 @@ impl Store {
         self.manifest.lock().remove_unused_files();
         let (cache_bytes, cache) = (self.files.options.cache_bytes, &self.files.cache);
         let capacity = cache_bytes.saturating_sub(self.files.metadata_memory.get_bytes());
-        cache.set_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
+        cache.divide_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
     }
 
     /// Chooses the files to empty, those with the largest dead share first, so that dead space is at
@@ -194,7 +194,8 @@ impl Store {
     }
 
     pub fn drop_cache(&self) {
-        self.files.cache.clear();
+        self.files.cache.indexes.clear();
+        self.files.cache.runs.clear();
     }
 
     /// Returns the bytes of all in-memory layers and staged chunks.
@@ -209,7 +210,7 @@ impl Store {
             disk_read_count: counters.foreground_read_count.load(Ordering::Relaxed),
             disk_read_bytes: counters.read_bytes.load(Ordering::Relaxed),
             written_bytes: counters.written_bytes.load(Ordering::Relaxed),
-            cache_bytes: self.files.cache.weight(),
+            cache_bytes: self.files.cache.get_size_bytes(),
             unflushed_bytes: self.get_unflushed_bytes(),
             metadata_bytes: self.files.metadata_memory.get_bytes(),
             ..StoreStatistics::default()

@@ -16,6 +16,7 @@ mod node;
 mod pacer;
 mod policy;
 mod read;
+mod read_queue;
 mod repair;
 mod replaced;
 mod retention;

@@ -17,7 +17,7 @@ use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey};
 use rustc_hash::FxBuildHasher;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::Notify,
     time::{self, Instant},
 };
 
@@ -31,6 +31,7 @@ use crate::{
     export::{EndExport, Exports},
     flush::FlushQueue,
     pacer::Pacer,
+    read_queue::ReadQueue,
     repair::Repairs,
     replaced::RemovalCandidates,
     retention::RetentionCache,
@@ -39,7 +40,7 @@ use crate::{
 const DIRECTORY_NAME: &str = "layers";
 /// Segments share this many signals, so that waiting needs no state per segment.
 const PROGRESS_SIGNAL_COUNT: usize = 1024;
-const MAX_CONCURRENT_DISK_READS: usize = 64;
+
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -62,7 +63,7 @@ pub(crate) struct Node {
     pub max_unflushed_bytes: u64,
     pub store: Arc<Store>,
     pub counters: Counters,
-    pub disk_read_permits: Semaphore,
+    pub read_queue: ReadQueue,
     pub flush_queue: FlushQueue,
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,
@@ -108,7 +109,7 @@ pub async fn start_storage_node(
         store: Arc::new(environment.run_blocking(open_store).await?),
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
         counters: Counters::default(),
-        disk_read_permits: Semaphore::new(MAX_CONCURRENT_DISK_READS),
+        read_queue: ReadQueue::new(environment.clone(), config.disk_read_threads),
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::default(),

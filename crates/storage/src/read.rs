@@ -47,10 +47,9 @@ impl Node {
                     return Ok(pages);
                 }
                 Err(ReadError::CacheMiss) => {
-                    let _permit = self.disk_read_permits.acquire().await;
                     let segment = segment.clone();
                     let read = move || (segment.read_pages(&request, DiskAccess::Allowed), request);
-                    (result, request) = self.environment.run_blocking(read).await;
+                    (result, request) = self.read_queue.run_read(key.tenant_id, read).await?;
                 }
                 Err(ReadError::UnknownAncestor(id)) if fetch_count < MAX_ANCESTRY_FETCHES => {
                     fetch_count += 1;

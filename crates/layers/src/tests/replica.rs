@@ -12,6 +12,7 @@ use rand::{RngExt, SeedableRng};
 use crate::{
     DiskAccess, IngestOutcome, Job, ReadError, RetentionRules, Rewrite, RewriteRequest, Store,
     StoreOptions,
+    block_reader::CachedBlock,
     tenant_model::{Position, TenantModel},
 };
 
@@ -176,7 +177,8 @@ impl Replica {
         let request = model.create_read(position, vec![page_number]).unwrap();
         self.read_pages(model, &request).unwrap();
         let cache = &self.store.files.cache;
-        cache.retain(|_, block| matches!(block, crate::block_reader::CachedBlock::Root(_)));
+        cache.runs.clear();
+        cache.indexes.retain(|_, block| matches!(block, CachedBlock::Root(_)));
         let start_count = self.store.get_statistics().disk_read_count;
         assert!(model.is_exact(&request, &self.read_pages(model, &request).unwrap()));
         self.store.get_statistics().disk_read_count - start_count

@@ -108,7 +108,7 @@ fn collect_a_chain_of_deleted_parents() {
 }
 
 #[test]
-fn read_one_index_and_one_data_block_at_any_depth_width_and_history() {
+fn bound_disk_reads_at_any_depth_width_and_history() {
     let (mut model, replica) = create_tenant(4);
     let mut positions = vec![(model.get_head(ROOT_ID), 0)];
     let mut id = ROOT_ID;
@@ -118,7 +118,7 @@ fn read_one_index_and_one_data_block_at_any_depth_width_and_history() {
     }
     positions.push((model.get_head(id), 0));
     positions.extend((0..5000).map(|_| (model.edit_pages(ROOT_ID, [2]), 2)));
-    let sibling_ids: Vec<_> = (0..5000).map(|_| fork_at_head(&mut model, ROOT_ID)).collect();
+    let sibling_ids: Vec<_> = (0..20_000).map(|_| fork_at_head(&mut model, ROOT_ID)).collect();
     let sibling_positions: Vec<_> =
         sibling_ids.iter().map(|&id| model.edit_pages(id, [3])).collect();
     replica.collect_all(&model).unwrap();
@@ -126,9 +126,9 @@ fn read_one_index_and_one_data_block_at_any_depth_width_and_history() {
         let read_count = replica.count_cold_reads(&model, position, page_number);
         assert!(read_count <= 2, "read_count={read_count} at {position:?}");
     }
-    // A sibling's delta and its parent's image lie apart.
+    // Among this many writers, a sibling and its parent each have an index block and a data block.
     for &position in sibling_positions.iter().step_by(100) {
-        assert!(replica.count_cold_reads(&model, position, 3) <= 3);
+        assert!(replica.count_cold_reads(&model, position, 3) <= 4);
     }
 }
 
