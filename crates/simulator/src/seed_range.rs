@@ -1,7 +1,7 @@
 //! Runs many seeds in parallel, each in its own process.
 //!
-//! Nodes are crash-only and never break their reference cycles, so a process that ran many seeds would
-//! keep the memory of all of them.
+//! Nodes are crash-only and do not free all their memory when they stop, so a process that ran many
+//! seeds would keep growing.
 
 use std::{ops::Range, path::Path, process::Command, thread};
 

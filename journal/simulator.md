@@ -1,0 +1,81 @@
+# The cluster simulator
+
+## Problem
+
+The guarantees concern rare interleavings: a power loss between a write and its fsync, a replica that returns with an old disk
+while another is cut off, garbage collection racing a fork. Tests on real processes reach few of them and cannot repeat one.
+Leases, stage timeouts and the retention grace period also need minutes of time per test.
+
+## Scheduler: turmoil or our own
+
+The first plan was turmoil 0.7.2. We read its source and ran two experiments.
+
+| | turmoil | Our own |
+|---|---|---|
+| 14 hosts with a 100 ms timer each, 100 s of virtual time, three runs | 3.23, 3.29, 3.11 s (its default 1 ms tick) | 0.216, 0.206, 0.192 s (1 ms, doubling to 8 ms while the network is idle) |
+| A byte written during a 1 s partition (run) | Dropped, and the stream delivered nothing in the 60 s after the repair | Held and then delivered, as TCP retransmission does |
+| Pausing a host (read) | No API | The process is not stepped; its clock jumps on resume |
+| Crashing a host from the async test body (read) | Only between steps, through `&mut Sim` | Any time, also between two disk operations of one job |
+
+A longer tick would make turmoil as fast when idle, but it is fixed, so it would also stretch every message. Its file system
+shims `std::fs`, while our nodes use an injected trait, and rollback, bit flips and a tmpfs were needed anyway. What remained of
+it was the idea that we kept: one tokio runtime with a paused clock per process, which is what lets a crash drop every task that
+`tokio::spawn` made. The scheduler is about 200 lines.
+
+Replay needs `--cfg tokio_unstable`. Making every `select!` biased is not enough, because tokio's `watch` picks one of eight
+wait lists at random (read in its source), and only the unstable `Builder::rng_seed` seeds that generator.
+
+## Oracle
+
+| Option | Verdict |
+|---|---|
+| A sequential model that predicts each response (reasoned) | Cannot run concurrent clients or handle an unknown outcome |
+| A generic linearizability search (reasoned) | Ignores the LSNs that already give the order, and does not know retention or deadlines |
+| Tag each commit attempt; check pages at once, and the tags offline | Chosen |
+
+Each attempt stores a unique tag as the timeline's `engine_tag`, and its resulting pages are known before it is sent. A page read
+is therefore checked exactly whatever became of any commit. The history check only has to decide which tag belongs at which
+position. Branch records are serialized per tenant and retried under one request ID until the outcome is known, which keeps names
+exact and tests the deduplication of retries.
+
+## Do the checks detect bugs?
+
+Each bug was planted temporarily in the product. The counts are failing seeds of 40 in mode `faults`, unless stated, measured
+while the fault mix was still growing.
+
+| Planted bug | Failing seeds |
+|---|---|
+| The WAL acknowledges without an fsync | 20 |
+| A wiped replica keeps its Raft ID and votes | 20 |
+| A rolled-back replica is trusted | 3 (0 before the scripted "majority forgets" sequence) |
+| The log trims at the applied LSN, not the durable one | 4 |
+| A read does not wait for its LSN | 10 (0 when only one of its two guards was removed) |
+| A commit ignores its base LSN | 32 |
+| Retries are not deduplicated | 9 |
+| The storage manifest is not synced | 10 |
+| The leader uses only its own clock | 1 |
+| Lookups skip the quorum round | 4 of 60 (0 of 40 before the scripted "stale leader" sequence) |
+| Garbage collection ignores leases | 5 in mode `model`; 0 in mode `faults`, where an outage excuses a lapsed lease |
+
+Wrong guess: that independent random faults would be enough. The first 30 seeds injected 1,047 faults and not one commit ended
+with an unknown outcome, because a write is in flight for a few percent of the time. Most faults now start within 10 ms of a
+write, and two planted bugs needed scripted sequences.
+
+## Bugs found
+
+| Bug | Evidence | Fix |
+|---|---|---|
+| A fork at timestamp t contained a commit sent after t. The quorum time aged each follower's report from its arrival, so it trailed by the network delay. | 26 of the first 30 seeds, without faults | Bound each report by its request and its arrival, and use the leader's clock if it lies within the bounds |
+| That fix clamped to the upper bound, so one fast clock advanced the time by a round trip and ended TTLs early | 1 of 600 seeds | Fall back to the lower bound when the reports contradict the leader's clock |
+| A retained timestamp in a tenant's first second was refused after 128 more commits, because the time index thinned away the creation entry | 2 of the first 200 seeds | Keep that entry |
+
+It also showed a limit of the design. With one log replica unreachable and another's clock behind, no majority vouches for the
+time, so the catalog's time stops, and what is committed meanwhile is dated too early. Two of three replicas are faulty then. The
+checks of time excuse a backward jump that can overlap other faults, and the last phase tests a wrong clock alone.
+
+## Cost
+
+A seed covers about 55 s of virtual time without faults and 90 s with them, and takes about 1.7 s and 3 s of one core in the
+development profile, on a busy machine. The profile is flat: openraft's debug validation and tokio's timers lead it. Seeds first ran
+on threads of one process, which reached 5 GB within 600 seeds. The likely cause is that
+crash-only nodes never break their reference cycles. Each seed now has its own process, which also tests replay across processes.
