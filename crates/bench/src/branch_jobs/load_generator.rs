@@ -134,13 +134,15 @@ impl Window {
     fn print_progress(&self) {
         let statistics = self.statistics.lock();
         eprintln!(
-            "{:7.1} jobs/s for {:.0?}: p99 first row {:.1} ms, p99 commit {:.1} ms, {} live, {} failed",
+            "{:7.1} jobs/s for {:.0?}: p99 first row {:.1} ms, p99 commit {:.1} ms, {} live, \
+             {} failed, {} refused",
             self.phase.rate,
             self.phase.duration,
             statistics.get_latency(Step::FirstRow).p99_ms,
             statistics.get_latency(Step::Commit).p99_ms,
             self.live_job_count,
             statistics.failure_count + statistics.wrong_answer_count,
+            statistics.refusal_count,
         );
     }
 }
@@ -196,10 +198,7 @@ impl Arrivals {
     ) {
         statistics.lock().arrival_count += 1;
         let Ok(permit) = self.context.active_jobs.clone().try_acquire_owned() else {
-            let mut statistics = statistics.lock();
-            statistics.record_active_end();
-            return statistics
-                .record_error(JobError::Failure("--max-active-jobs is reached".into()));
+            return statistics.lock().record_refusal();
         };
         let context = self.context.clone();
         self.jobs.spawn(async move {

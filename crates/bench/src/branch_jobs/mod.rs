@@ -160,8 +160,11 @@ impl Run<'_> {
     /// Returns the phases of a warm-up, and of `duration` divided into retention windows.
     fn list_phases(&self, warm_up: Phase, rate: f64, duration: Duration) -> Vec<Phase> {
         let window_count = (duration.as_secs() / self.options.retention_seconds).max(1) as u32;
-        let window = Phase { rate, duration: duration / window_count };
-        [warm_up].into_iter().chain((0..window_count).map(|_| window)).collect()
+        let create_window = |index| {
+            let duration = duration * (index + 1) / window_count - duration * index / window_count;
+            Phase { rate, duration }
+        };
+        [warm_up].into_iter().chain((0..window_count).map(create_window)).collect()
     }
 
     /// Returns the windows after the warm-up.

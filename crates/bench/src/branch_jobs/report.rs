@@ -64,6 +64,8 @@ pub struct Measurement {
     pub arrived_jobs: u64,
     pub verified_jobs: u64,
     pub failed_jobs: u64,
+    /// The part of `failed_jobs` that did not start because of `--max-active-jobs`.
+    pub refused_jobs: u64,
     pub checked_deletions: u64,
     pub checked_expiries: u64,
     pub first_row_p99_ms: f64,
@@ -134,7 +136,8 @@ impl Measurement {
             exceeded_limits: Vec::new(),
             arrived_jobs: statistics.arrival_count,
             verified_jobs: statistics.verified_count,
-            failed_jobs: statistics.failure_count,
+            failed_jobs: statistics.failure_count + statistics.refusal_count,
+            refused_jobs: statistics.refusal_count,
             checked_deletions: statistics.checked_deletion_count,
             checked_expiries: statistics.checked_expiry_count,
             first_row_p99_ms: statistics.get_latency(Step::FirstRow).p99_ms,

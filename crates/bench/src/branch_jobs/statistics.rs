@@ -41,8 +41,10 @@ pub struct Statistics {
     pub active_end_count: u64,
     pub last_active_end: Option<Instant>,
     pub verified_count: u64,
-    /// The jobs that ended with an error, a refusal or a timeout.
+    /// The jobs that ended with an error or a timeout.
     pub failure_count: u64,
+    /// The jobs that did not start because too many were active.
+    pub refusal_count: u64,
     pub wrong_answer_count: u64,
     pub checked_deletion_count: u64,
     pub checked_expiry_count: u64,
@@ -58,6 +60,11 @@ impl Statistics {
     pub fn record_active_end(&mut self) {
         self.active_end_count += 1;
         self.last_active_end = Some(Instant::now());
+    }
+
+    pub fn record_refusal(&mut self) {
+        self.refusal_count += 1;
+        self.record_active_end();
     }
 
     pub fn record_outcome(&mut self, outcome: Result<(), JobError>) {
@@ -93,6 +100,7 @@ impl Statistics {
         self.last_active_end = self.last_active_end.max(other.last_active_end);
         self.verified_count += other.verified_count;
         self.failure_count += other.failure_count;
+        self.refusal_count += other.refusal_count;
         self.wrong_answer_count += other.wrong_answer_count;
         self.checked_deletion_count += other.checked_deletion_count;
         self.checked_expiry_count += other.checked_expiry_count;
