@@ -14,9 +14,16 @@ pub struct GeneratorOptions {
     /// Determines the data and every random choice.
     #[arg(long, default_value_t = 1)]
     pub seed: u64,
-    /// The load generator's threads [default: a quarter of the cores, at most 6]
+    /// The load generator's threads [default: a quarter of the cores, at most 8]
     #[arg(long, value_name = "COUNT")]
     pub generator_threads: Option<NonZeroUsize>,
+}
+
+impl GeneratorOptions {
+    pub fn get_thread_count(&self) -> Result<usize> {
+        let default_count = (std::thread::available_parallelism()?.get() / 4).clamp(1, 8);
+        Ok(self.generator_threads.map_or(default_count, NonZeroUsize::get))
+    }
 }
 
 /// Set by SIGINT or SIGTERM.
@@ -43,9 +50,8 @@ where
     setrlimit(Resource::Nofile, Rlimit { current: file_limit.maximum, ..file_limit })?;
     let (mut sigint, mut sigterm) =
         (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let default_thread_count = (std::thread::available_parallelism()?.get() / 4).clamp(1, 6);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(options.generator_threads.map_or(default_thread_count, NonZeroUsize::get))
+        .worker_threads(options.get_thread_count()?)
         .thread_name("load-generator")
         .enable_all()
         .build()?;

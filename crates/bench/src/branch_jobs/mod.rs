@@ -41,6 +41,8 @@ const RATE_BEFORE_PEAK: f64 = 17.0;
 /// A rate that passed its trial can fail the longer run. The next attempt uses this share of it.
 const CONFIRMATION_BACKOFF: f64 = 0.85;
 const MAX_CONFIRMATION_COUNT: usize = 4;
+/// Above this, queueing in the load generator is a large part of the measured latencies.
+const MAX_GENERATOR_UTILIZATION: f64 = 0.8;
 
 pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -> Result<Report> {
     if options.backend == BackendKind::Copy {
@@ -130,6 +132,12 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         }
     }
     unmet_conditions.extend(measurement.list_unmet_conditions());
+    let thread_count = options.generator.get_thread_count()?;
+    if options.backend == BackendKind::Pagefork
+        && measurement.generator_cores > thread_count as f64 * MAX_GENERATOR_UTILIZATION
+    {
+        unmet_conditions.push("the load generator was saturated; raise --generator-threads".into());
+    }
     let totals = run.generator.sum_statistics();
     Ok(Report {
         benchmark: "branch-jobs",

@@ -124,7 +124,7 @@ impl Measurement {
             };
             roles.insert(*role, report);
         }
-        let server_cores: f64 = roles.values().map(|role| role.cores).sum();
+        let server_cores = roles.values().fold(0.0, |sum, role| sum + role.cores);
         let page_reads = usage_at_end.page_reads.subtract_histogram(&usage_at_start.page_reads);
         let generator_cpu_seconds: f64 =
             windows.iter().map(|window| window.generator_cpu_seconds).sum();

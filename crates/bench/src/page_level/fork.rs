@@ -24,6 +24,7 @@ const RETENTION_SECONDS: u64 = 60;
 const TTL_SECONDS: u64 = 24 * 60 * 60;
 /// The number of forks in each batch that a page is read through.
 const VERIFIED_FORK_COUNT: u64 = 100;
+const WARM_UP_FORKS_PER_CONNECTION: u64 = 10;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct ForkOptions {
@@ -201,15 +202,13 @@ async fn measure_idle_branches(
 ) -> Result<BTreeMap<&'static str, IdleBranchBytes>> {
     eprintln!("Creating {} idle branches", options.idle_branches);
     cluster.temporary.compact_everything().await?;
+    // Connections and their buffers are a fixed cost, so they exist before the first sample.
+    let concurrency = usize::from(options.concurrency);
+    let warm_up_count = WARM_UP_FORKS_PER_CONNECTION * concurrency as u64;
+    ForkBatch::new(cluster, tenants, "warm-up").measure_batch(concurrency, warm_up_count).await?;
     let batch = ForkBatch::new(cluster, tenants, "idle");
     let usage_before = cluster.temporary.sample_roles().await?;
-    run_closed_loop(
-        &batch,
-        options.concurrency.into(),
-        options.idle_branches,
-        ForkBatch::create_fork,
-    )
-    .await?;
+    run_closed_loop(&batch, concurrency, options.idle_branches, ForkBatch::create_fork).await?;
     batch.verify_forks(options.idle_branches).await?;
     let usage_after = cluster.temporary.sample_roles().await?;
     let replica_count = options.idle_branches as f64 * cluster.log_replica_count as f64;

@@ -56,6 +56,8 @@ struct ReadFigures {
     pages_per_core_second: f64,
     storage_cpu_seconds: f64,
     disk_reads_per_page: f64,
+    /// Above 1 if the client hedged slow reads. The CPU time includes the duplicates.
+    storage_reads_per_page: f64,
     #[serde(flatten)]
     throughput: Throughput,
 }
@@ -82,16 +84,19 @@ impl ReadPlan {
     ) -> Result<ReadFigures> {
         let sample_storage = async || {
             let cpu_seconds = cluster.sample_roles().await?["storage"].cpu_seconds;
-            anyhow::Ok((cpu_seconds, cluster.count_disk_reads().await?))
+            let reads =
+                cluster.sum_storage_statistic(|statistics| statistics.page_read_count).await?;
+            anyhow::Ok((cpu_seconds, reads, cluster.count_disk_reads().await?))
         };
-        let (cpu_seconds_before, disk_reads_before) = sample_storage().await?;
+        let (cpu_seconds_before, reads_before, disk_reads_before) = sample_storage().await?;
         let throughput = run_closed_loop(self, concurrency.into(), count, Self::read_page).await?;
-        let (cpu_seconds, disk_reads) = sample_storage().await?;
+        let (cpu_seconds, reads, disk_reads) = sample_storage().await?;
         let storage_cpu_seconds = cpu_seconds - cpu_seconds_before;
         Ok(ReadFigures {
             pages_per_core_second: count as f64 / storage_cpu_seconds,
             storage_cpu_seconds,
             disk_reads_per_page: (disk_reads - disk_reads_before) as f64 / count as f64,
+            storage_reads_per_page: (reads - reads_before) as f64 / count as f64,
             throughput,
         })
     }
