@@ -53,3 +53,26 @@ Each takes the reading that is harder for Pagefork.
 Copying under a lock would block the parent's commits for the whole copy, and the backup API copies page by page (both reasoned
 only). The baseline instead copies the database file and a prefix of its WAL with `copy_file_range`, and holds back only
 checkpoints. Its parents have depth 0, because 31 levels would be 31 copies of the data set.
+
+## The generator's own cost
+
+The aim was 5,000 jobs a second on a few cores. It has not been shown. All figures are from a release build on a 32-core virtual
+machine that other builds kept at a load average of 35 to 75, so they are upper bounds.
+
+| Server | Jobs/s | Generator cores | CPU per job |
+|---|---|---|---|
+| Pagefork, everything cached | 806 | 1.4 | 1.7 ms |
+| Canned responses, mismatches ignored, 6 threads | 2,916, saturated | 5.4 | 1.85 ms |
+| The same, 8 threads | 3,431, saturated | 6.5 | 1.9 ms |
+
+I expected the model and its locks to be the cost. A profile at 400 jobs/s gave 37% to the kernel, 14% to the allocator, 12% to JSON,
+12% to Tokio, 8% to hyper and 7% to this crate. So a cheaper generator needs a cheaper HTTP client and a comparison that does not
+decode responses into values; neither was tried. A run whose generator uses more than 80% of its threads says so in
+`unmet_conditions`.
+
+## Two figures that measured something else
+
+- `fork` first showed 217 B of query node memory per idle branch, at 300,000 branches, although query nodes keep no branch. It now
+  opens its 512 connections before the first sample. With that, and 1 million branches, the figure is 54 B.
+- `page-reads` first showed 2.4 disk reads per page, with 256 reads in flight and a 48 MB cache; with 24 in flight and 128 MB it showed
+  1.07. The median latency of the first run was above the client's hedge delay, so it now reports `storage_reads_per_page`.
