@@ -41,6 +41,6 @@ impl PeerClocks {
             });
             majority_times.min().unwrap_or_default()
         });
-        own_time.clamp(min_time, max_time)
+        if (min_time..=max_time).contains(&own_time) { own_time } else { min_time }
     }
 }
