@@ -106,6 +106,7 @@ impl Tenant {
             ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
             page_numbers = SmallVec::new();
         }
+        self.get_timeline_mut(timeline_id).add_written_pages(&page_numbers, &ranges);
         let event =
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
         context.effects.events.push((self.id, lsn, event));

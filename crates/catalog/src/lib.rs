@@ -22,6 +22,7 @@ mod stages;
 mod tenant;
 mod time_index;
 mod timelines;
+mod written_pages;
 
 pub use catalog::Catalog;
 pub use command::{

@@ -104,10 +104,8 @@ impl Tenant {
 
     /// Returns the links from `timeline_id` up to the root.
     pub fn list_ancestry(&self, timeline_id: TimelineId) -> Result<Vec<TimelineLink>> {
-        let get_link = |timeline_id| self.timelines.get(&timeline_id).map(|timeline| timeline.link);
         let links: Vec<_> =
-            std::iter::successors(get_link(timeline_id), |link| get_link(link.parent_id?))
-                .collect();
+            self.list_ancestors(timeline_id).map(|timeline| timeline.link).collect();
         ensure!(
             !links.is_empty(),
             PositionNotRetained,

@@ -9,7 +9,7 @@ use pagefork_protocol::{
     retention::TimelineLink,
     tenant::{BranchInfo, Principal, TimelineAttributes},
 };
-use pagefork_types::{BranchId, Lsn, Result, TimelineId, Timestamp, TokenId, error};
+use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,6 +29,8 @@ pub(crate) struct Timeline {
     pub fork_attributes: TimelineAttributes,
     pub head_attributes: TimelineAttributes,
     pub child_count: u32,
+    /// Ascending. `None` for the root, and once there are too many.
+    pub written_pages: Option<Vec<PageNumber>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
 }
@@ -77,6 +79,16 @@ pub(crate) struct ForkPoint {
 impl Tenant {
     pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
         Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
+    }
+
+    /// Iterates from the timeline, if it exists, up to the root.
+    pub(crate) fn list_ancestors(
+        &self,
+        timeline_id: TimelineId,
+    ) -> impl Iterator<Item = &Arc<Timeline>> {
+        std::iter::successors(self.timelines.get(&timeline_id), |timeline| {
+            self.timelines.get(&timeline.link.parent_id?)
+        })
     }
 
     /// Returns a timeline that is known to have a branch.
@@ -167,6 +179,7 @@ impl Tenant {
             fork_attributes: fork_point.attributes,
             head_attributes: fork_point.attributes,
             child_count: 0,
+            written_pages: link.parent_id.map(|_| Vec::new()),
             branch: None,
         };
         self.timelines.insert(link.id, Arc::new(timeline));

@@ -5,7 +5,10 @@
 
 use std::collections::BTreeSet;
 
-use pagefork_protocol::{lookup::TimelineEvent, retention::TimelineLink};
+use pagefork_protocol::{
+    lookup::{TimelineEvent, WrittenPages},
+    retention::TimelineLink,
+};
 use pagefork_types::{Lsn, PageNumber, PageRange, TimelineId};
 use rustc_hash::FxHashMap;
 
@@ -35,16 +38,46 @@ pub(crate) struct ChangeIndex {
 struct TimelineChanges {
     start_lsn: Lsn,
     end_lsn: Lsn,
-    /// Present if `start_lsn` is the fork point.
-    parent_id: Option<TimelineId>,
+    /// The timeline has no commit between `end_lsn` and this LSN.
+    unchanged_until: Lsn,
+    earlier_changes: EarlierChanges,
     pages: BTreeSet<(PageNumber, Lsn)>,
     /// In LSN order.
     ranges: Vec<(PageRange, Lsn)>,
 }
 
+/// What changed on a timeline between its fork point and `start_lsn`.
+#[derive(Default)]
+enum EarlierChanges {
+    #[default]
+    Unknown,
+    AnyPage,
+    /// At most these pages, ascending. The others are the parent's.
+    Pages {
+        page_numbers: Vec<PageNumber>,
+        parent_id: TimelineId,
+        fork_lsn: Lsn,
+    },
+}
+
+impl EarlierChanges {
+    fn new(link: TimelineLink, page_numbers: Option<Vec<PageNumber>>) -> Self {
+        link.parent_id.zip(page_numbers).map_or(Self::AnyPage, |(parent_id, page_numbers)| {
+            Self::Pages { page_numbers, parent_id, fork_lsn: link.fork_lsn }
+        })
+    }
+}
+
+/// The result of [`ChangeIndex::resolve_position`].
+pub(crate) struct Resolution {
+    pub position: PagePosition,
+    /// The written pages of the position's timeline could lead to an older position.
+    pub needs_written_pages: bool,
+}
+
 impl TimelineChanges {
-    fn new(start_lsn: Lsn, parent_id: Option<TimelineId>) -> Self {
-        Self { start_lsn, end_lsn: start_lsn, parent_id, ..Self::default() }
+    fn new(start_lsn: Lsn, earlier_changes: EarlierChanges) -> Self {
+        Self { start_lsn, end_lsn: start_lsn, earlier_changes, ..Self::default() }
     }
 
     fn find_last_change(&self, page_number: PageNumber, max_lsn: Lsn) -> Option<Lsn> {
@@ -58,7 +91,13 @@ impl TimelineChanges {
     }
 
     fn get_size_bytes(&self) -> usize {
-        TIMELINE_SIZE_BYTES + (self.pages.len() + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
+        let earlier_bytes = match &self.earlier_changes {
+            EarlierChanges::Pages { page_numbers, .. } => size_of_val(&page_numbers[..]),
+            EarlierChanges::Unknown | EarlierChanges::AnyPage => 0,
+        };
+        TIMELINE_SIZE_BYTES
+            + earlier_bytes
+            + (self.pages.len() + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
     }
 }
 
@@ -74,7 +113,12 @@ impl ChangeIndex {
                 let changes = self.remove_timeline(link.id);
                 (
                     link.id,
-                    changes.unwrap_or_else(|| TimelineChanges::new(link.fork_lsn, link.parent_id)),
+                    changes.unwrap_or_else(|| {
+                        TimelineChanges::new(
+                            link.fork_lsn,
+                            EarlierChanges::new(link, Some(Vec::new())),
+                        )
+                    }),
                 )
             }
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages, ranges } => {
@@ -86,7 +130,7 @@ impl ChangeIndex {
                     .filter(|changes| {
                         changes.end_lsn == base_lsn && changes.ranges.len() < MAX_RANGE_CHANGES
                     })
-                    .unwrap_or_else(|| TimelineChanges::new(base_lsn, None));
+                    .unwrap_or_else(|| TimelineChanges::new(base_lsn, EarlierChanges::Unknown));
                 changes.end_lsn = lsn;
                 changes.pages.extend(pages.into_iter().map(|page_number| (page_number, lsn)));
                 changes.ranges.extend(ranges.into_iter().map(|range| (range, lsn)));
@@ -100,6 +144,27 @@ impl ChangeIndex {
                     .for_each(evict_page);
             }
         };
+        self.insert_timeline(timeline_id, changes);
+    }
+
+    /// `written_pages` may be older or newer than the events applied so far.
+    pub fn add_written_pages(&mut self, written_pages: WrittenPages) {
+        let WrittenPages { link, head_lsn, last_lsn, page_numbers } = written_pages;
+        let mut changes = (self.remove_timeline(link.id))
+            .filter(|changes| changes.end_lsn >= head_lsn)
+            .unwrap_or_else(|| TimelineChanges::new(head_lsn, EarlierChanges::Unknown));
+        if matches!(changes.earlier_changes, EarlierChanges::Unknown)
+            && head_lsn >= changes.start_lsn
+        {
+            changes.earlier_changes = EarlierChanges::new(link, page_numbers);
+        }
+        if changes.end_lsn == head_lsn {
+            changes.unchanged_until = changes.unchanged_until.max(last_lsn);
+        }
+        self.insert_timeline(link.id, changes);
+    }
+
+    fn insert_timeline(&mut self, timeline_id: TimelineId, changes: TimelineChanges) {
         self.size_bytes += changes.get_size_bytes();
         self.timelines.insert(timeline_id, changes);
     }
@@ -115,25 +180,36 @@ impl ChangeIndex {
         timeline: &TimelineLink,
         mut lsn: Lsn,
         page_number: PageNumber,
-    ) -> PagePosition {
+    ) -> Resolution {
         let mut timeline_id =
             timeline.parent_id.filter(|_| lsn == timeline.fork_lsn).unwrap_or(timeline.id);
+        let mut needs_written_pages = false;
         for _ in 0..MAX_ANCESTOR_VISITS {
             let changes = self.timelines.get(&timeline_id);
             let Some(changes) =
-                changes.filter(|changes| (changes.start_lsn..=changes.end_lsn).contains(&lsn))
+                changes.filter(|changes| lsn <= changes.end_lsn.max(changes.unchanged_until))
             else {
+                needs_written_pages = true;
                 break;
             };
             if let Some(change_lsn) = changes.find_last_change(page_number, lsn) {
                 lsn = change_lsn;
                 break;
             }
-            lsn = changes.start_lsn;
-            let Some(parent_id) = changes.parent_id else { break };
-            timeline_id = parent_id;
+            lsn = lsn.min(changes.start_lsn);
+            match &changes.earlier_changes {
+                EarlierChanges::Pages { page_numbers, parent_id, fork_lsn }
+                    if page_numbers.binary_search(&page_number).is_err() =>
+                {
+                    (timeline_id, lsn) = (*parent_id, *fork_lsn);
+                }
+                earlier_changes => {
+                    needs_written_pages = matches!(earlier_changes, EarlierChanges::Unknown);
+                    break;
+                }
+            }
         }
-        PagePosition { timeline_id, lsn, page_number }
+        Resolution { position: PagePosition { timeline_id, lsn, page_number }, needs_written_pages }
     }
 }
 
@@ -160,8 +236,32 @@ mod tests {
         }
     }
 
+    #[test]
+    fn share_unchanged_page_between_forks_whose_events_were_missed() {
+        let child = TimelineLink { id: TimelineId(5), parent_id: Some(ROOT.id), fork_lsn: Lsn(4) };
+        let mut index = ChangeIndex::default();
+        assert!(index.resolve_position(&child, Lsn(6), 0).needs_written_pages);
+        index.add_written_pages(WrittenPages {
+            link: child,
+            head_lsn: Lsn(6),
+            last_lsn: Lsn(6),
+            page_numbers: Some(vec![1]),
+        });
+        index.add_written_pages(WrittenPages {
+            link: ROOT,
+            head_lsn: Lsn(4),
+            last_lsn: Lsn(6),
+            page_numbers: None,
+        });
+        for (page_number, timeline_id, lsn) in [(0, ROOT.id, Lsn(4)), (1, child.id, Lsn(6))] {
+            let resolution = index.resolve_position(&child, Lsn(6), page_number);
+            assert_eq!(resolution.position, PagePosition { timeline_id, lsn, page_number });
+            assert!(!resolution.needs_written_pages);
+        }
+    }
+
     proptest! {
-        /// With any events missing or repeated, a resolved position has the content of the requested
+        /// With any events missing or repeated, and written pages of any age, a resolved position has the content of the requested
         /// one. With none missing, it is the write that produced that content.
         #[test]
         fn resolve_to_position_with_equal_content(
@@ -170,7 +270,7 @@ mod tests {
         ) {
             let mut timelines = vec![ModelTimeline { link: ROOT, states: vec![Default::default()] }];
             let mut events = vec![TimelineEvent::Created(ROOT)];
-            let mut index = ChangeIndex::default();
+            let (mut index, mut reports) = (ChangeIndex::default(), Vec::new());
             index.apply_event(events[0].clone(), |_| ());
 
             for (lsn, ((timeline_index, other_index), kind, page_number, delivery)) in (2..).map(Lsn).zip(operations) {
@@ -193,12 +293,19 @@ mod tests {
                     index.apply_event(events.last().unwrap().clone(), |_| ());
                 }
                 index.apply_event(other_index.get(&events).clone(), |_| ());
+                let ModelTimeline { link, states } = timeline_index.get(&timelines);
+                let (head_lsn, head_state) = *states.last().unwrap();
+                let page_numbers = (0..).zip(head_state).filter(|(_, lsn)| *lsn > link.fork_lsn).map(|(number, _)| number);
+                reports.push(WrittenPages { link: *link, head_lsn, last_lsn: lsn, page_numbers: Some(page_numbers.collect()) });
+                if delivery > 4 {
+                    index.add_written_pages(other_index.get(&reports).clone());
+                }
             }
 
             for timeline in &timelines {
                 for (lsn, state) in &timeline.states {
                     for (page_number, expected_lsn) in (0..).zip(*state) {
-                        let position = index.resolve_position(&timeline.link, *lsn, page_number);
+                        let position = index.resolve_position(&timeline.link, *lsn, page_number).position;
                         let owner = timelines.iter().find(|other| other.link.id == position.timeline_id).unwrap();
                         prop_assert_eq!(owner.read_page(position.lsn, page_number), expected_lsn);
                         prop_assert!(has_missing_events || position.lsn == expected_lsn);

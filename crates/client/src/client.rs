@@ -23,7 +23,7 @@ use crate::{
     tenant_view::TenantViews,
 };
 
-/// The share of the cache budget that the change indexes may use.
+/// The change indexes may use this fraction of the page cache's size, in addition to it.
 const CHANGE_INDEX_BUDGET_DIVISOR: u64 = 4;
 
 /// A branch, and the caller that accesses it.
@@ -50,7 +50,7 @@ pub(crate) struct ClientState {
 }
 
 impl Client {
-    /// `cache_bytes` bounds the cached pages and their indexes. Requires a Tokio runtime.
+    /// `cache_bytes` bounds the cached pages. Their indexes take at most a quarter more. Requires a Tokio runtime.
     pub fn new(
         environment: Environment,
         cluster: Cluster,
@@ -65,7 +65,7 @@ impl Client {
             storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),
             cluster,
             runtime: tokio::runtime::Handle::current(),
-            cache: create_page_cache(cache_bytes - index_bytes),
+            cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
             renewals,
             request_ids: Mutex::default(),

@@ -1,16 +1,19 @@
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pagefork_protocol::{
-    lookup::SnapshotInfo,
+    lookup::{GetWrittenPages, SnapshotInfo},
     storage::{MAX_PAGES_PER_READ, ReadPages},
 };
 use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
 
 use crate::{
-    Client, page_cache::PageKey, storage_reader::get_zero_page, tenant_view::SharedTenantView,
+    Client, change_index::Resolution, storage_reader::get_zero_page, tenant_view::SharedTenantView,
 };
+
+/// Written pages only improve the cache's hit rate, so a read waits no longer for them.
+const WRITTEN_PAGES_TIMEOUT: Duration = Duration::from_millis(10);
 
 /// An immutable view of a timeline at one LSN.
 ///
@@ -60,10 +63,22 @@ impl Snapshot {
         let layout = self.0.info.layout;
         let (mut pages, mut missing_indexes, mut missing_keys) =
             (Vec::new(), Vec::new(), Vec::new());
+        let mut has_fetched = false;
         for page_number in page_numbers {
-            let page = self.look_up_page(page_number).unwrap_or_else(|key| {
+            let mut lookup = self.look_up_page(page_number);
+            if lookup.as_ref().is_err_and(|miss| miss.needs_written_pages)
+                && !std::mem::replace(&mut has_fetched, true)
+            {
+                let _ = Box::pin(tokio::time::timeout(
+                    WRITTEN_PAGES_TIMEOUT,
+                    self.fetch_written_pages(page_number),
+                ))
+                .await;
+                lookup = self.look_up_page(page_number);
+            }
+            let page = lookup.unwrap_or_else(|miss| {
                 missing_indexes.push(pages.len());
-                missing_keys.push(key);
+                missing_keys.push((self.0.tenant_id, miss.position));
                 Bytes::new()
             });
             pages.push(page);
@@ -96,17 +111,32 @@ impl Snapshot {
         Ok(self.read_from_storage(vec![page_number], self.0.info.lsn).await?.remove(0))
     }
 
-    /// Returns the page, or on a miss its cache key.
-    fn look_up_page(&self, page_number: PageNumber) -> Result<Bytes, PageKey> {
+    /// Returns the page, or on a miss the position under which to cache it.
+    fn look_up_page(&self, page_number: PageNumber) -> Result<Bytes, Resolution> {
         let SnapshotState { client, tenant_id, view, info } = &*self.0;
         if page_number >= info.attributes.page_count {
             return Ok(get_zero_page(info.layout));
         }
-        let key = (
-            *tenant_id,
-            view.read().changes.resolve_position(&info.timeline, info.lsn, page_number),
-        );
-        client.0.cache.get(&key).ok_or(key)
+        let resolution =
+            view.read().changes.resolve_position(&info.timeline, info.lsn, page_number);
+        client.0.cache.get(&(*tenant_id, resolution.position)).ok_or(resolution)
+    }
+
+    /// Learns which pages the timelines wrote at which the resolution of `page_number` stops.
+    async fn fetch_written_pages(&self, page_number: PageNumber) -> Result<()> {
+        let SnapshotState { client, tenant_id, view, .. } = &*self.0;
+        let lock = view.read().written_pages_lock.clone();
+        let _guard = lock.lock().await;
+        if let Err(Resolution { position, needs_written_pages: true }) =
+            self.look_up_page(page_number)
+        {
+            let request =
+                GetWrittenPages { tenant_id: *tenant_id, timeline_id: position.timeline_id };
+            let timelines =
+                client.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+            client.0.views.add_written_pages(view, timelines);
+        }
+        Ok(())
     }
 
     /// Reads pages of one segment, none of which changed after `last_change_lsn`.

@@ -5,7 +5,7 @@ use std::sync::{
     atomic::{AtomicUsize, Ordering},
 };
 
-use pagefork_protocol::lookup::{SegmentInfo, TenantUpdate, TimelineEvent};
+use pagefork_protocol::lookup::{SegmentInfo, TenantUpdate, TimelineEvent, WrittenPages};
 use pagefork_types::{Lsn, SegmentIndex, TenantId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -20,6 +20,8 @@ pub(crate) struct TenantView {
     pub known_lsn: Lsn,
     pub segments: FxHashMap<SegmentIndex, SegmentInfo>,
     pub changes: ChangeIndex,
+    /// Held while written pages are requested, so that concurrent misses send one request.
+    pub written_pages_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 pub(crate) struct TenantViews {
@@ -81,6 +83,12 @@ impl TenantViews {
         if self.index_bytes.load(Ordering::Relaxed) > self.max_index_bytes {
             self.evict_largest_indexes();
         }
+    }
+
+    pub fn add_written_pages(&self, view: &SharedTenantView, timelines: Vec<WrittenPages>) {
+        self.modify_view(view, |view| {
+            timelines.into_iter().for_each(|pages| view.changes.add_written_pages(pages))
+        });
     }
 
     fn modify_view<T>(

@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     lookup::{
-        GetBranch, GetTenant, ListBranches, ListDeletedBranches, OpenSnapshot, ReleaseLock,
-        RenewLock, SnapshotResponse,
+        GetBranch, GetTenant, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot,
+        ReleaseLock, RenewLock, SnapshotResponse,
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
@@ -31,6 +31,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
+        let partition = find_led_partition(&node, request.tenant_id)?;
+        let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
+        Ok(tenant.map_or_else(Vec::new, |tenant| tenant.list_written_pages(request.timeline_id)))
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListReplicas| {
         let partition = find_led_partition(&node, request.segment.tenant_id)?;
         let catalog = &partition.machine.0.read().catalog;

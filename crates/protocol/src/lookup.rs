@@ -154,3 +154,22 @@ pub struct ListDeletedBranches {
     pub limit: u32,
 }
 define_request!(216, ListDeletedBranches => Vec<DeletedBranchInfo>);
+
+/// Describes a timeline and its nearest ancestors, so that a client that has not seen their events can
+/// still share cached pages between them. Empty if the timeline has been removed. It may be stale.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetWrittenPages {
+    pub tenant_id: TenantId,
+    pub timeline_id: TimelineId,
+}
+define_request!(217, GetWrittenPages => Vec<WrittenPages>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WrittenPages {
+    pub link: TimelineLink,
+    pub head_lsn: Lsn,
+    /// The tenant's last LSN. The timeline has no commit between `head_lsn` and it.
+    pub last_lsn: Lsn,
+    /// Every page that changed on the timeline itself, ascending. `None` if there are too many.
+    pub page_numbers: Option<Vec<PageNumber>>,
+}

@@ -1,0 +1,52 @@
+//! The pages that each fork has changed. A query node uses them to tell which pages a fork still
+//! shares with its parent.
+
+use pagefork_protocol::lookup::WrittenPages;
+use pagefork_types::{PageNumber, PageRange, TimelineId};
+
+use crate::{Tenant, timelines::Timeline};
+
+/// A timeline that has changed more pages is treated as having changed all.
+const MAX_PAGE_COUNT: usize = 65_536;
+const MAX_LISTED_TIMELINE_COUNT: usize = 64;
+const MAX_LISTED_PAGE_COUNT: usize = 16 * MAX_PAGE_COUNT;
+
+impl Timeline {
+    pub(crate) fn add_written_pages(&mut self, page_numbers: &[PageNumber], ranges: &[PageRange]) {
+        let Some(written_pages) = &mut self.written_pages else { return };
+        let range_page_count: usize = ranges.iter().map(PageRange::len).sum();
+        if written_pages.len() + page_numbers.len() + range_page_count > MAX_PAGE_COUNT {
+            self.written_pages = None;
+        } else if ranges.is_empty() {
+            for &page_number in page_numbers {
+                if let Err(index) = written_pages.binary_search(&page_number) {
+                    written_pages.insert(index, page_number);
+                }
+            }
+        } else {
+            written_pages
+                .extend(ranges.iter().cloned().flatten().chain(page_numbers.iter().copied()));
+            written_pages.sort();
+            written_pages.dedup();
+        }
+    }
+}
+
+impl Tenant {
+    pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {
+        let mut page_count = 0;
+        self.list_ancestors(timeline_id)
+            .take(MAX_LISTED_TIMELINE_COUNT)
+            .take_while(|timeline| {
+                page_count += timeline.written_pages.as_ref().map_or(0, Vec::len);
+                page_count <= MAX_LISTED_PAGE_COUNT
+            })
+            .map(|timeline| WrittenPages {
+                link: timeline.link,
+                head_lsn: timeline.head_lsn,
+                last_lsn: self.last_lsn,
+                page_numbers: timeline.written_pages.clone(),
+            })
+            .collect()
+    }
+}
