@@ -1,6 +1,9 @@
 //! Reads pages from whichever replica of a segment answers first.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU32, Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
@@ -19,6 +22,12 @@ const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// An unanswered read is also sent to the next replica after this delay.
 const HEDGE_DELAY: Duration = Duration::from_millis(5);
 const HEDGE_DELAY_PER_PAGE: Duration = Duration::from_micros(100);
+/// Each read earns one credit, and a hedge costs this many. Without this limit, an overload would
+/// make every read slow, and hedging would then triple the load.
+const HEDGE_COST: u32 = 20;
+const MAX_HEDGE_CREDITS: u32 = 200 * HEDGE_COST;
+/// A read that is unanswered for this long is hedged without credits.
+const UNPAID_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// The delay before another round, once every replica has been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A replica that failed, or lost to a hedged read, is tried last for this long.
@@ -34,12 +43,18 @@ pub(crate) fn get_zero_page(layout: TenantLayout) -> Bytes {
 pub(crate) struct StorageReader {
     cluster: Cluster,
     metrics: ClientMetrics,
+    hedge_credits: AtomicU32,
     demoted_until: RwLock<FxHashMap<NodeId, Instant>>,
 }
 
 impl StorageReader {
     pub fn new(cluster: Cluster, metrics: ClientMetrics) -> Self {
-        Self { cluster, metrics, demoted_until: RwLock::default() }
+        Self {
+            cluster,
+            metrics,
+            hedge_credits: MAX_HEDGE_CREDITS.into(),
+            demoted_until: RwLock::default(),
+        }
     }
 
     /// Returns the verified pages in request order. Reorders `replicas`.
@@ -50,6 +65,7 @@ impl StorageReader {
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         let start_time = Instant::now();
+        self.update_hedge_credits(|credits| (credits < MAX_HEDGE_CREDITS).then_some(credits + 1));
         // Each replica is the first choice for a fixed share of the pages, so their caches hold
         // different pages.
         let stripe_index = request.page_numbers[0] as usize / MAX_PAGES_PER_READ;
@@ -95,13 +111,20 @@ impl StorageReader {
                 );
             }
             let is_last_replica = index + 1 == replicas.len();
-            let wake_time =
+            let mut may_hedge = false;
+            let mut wake_time =
                 Instant::now() + if is_last_replica { RETRY_DELAY } else { hedge_delay };
             loop {
                 let (node_id, response) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
-                    () = time::sleep_until(wake_time) => break,
+                    () = time::sleep_until(wake_time) => {
+                        if may_hedge || attempts.is_empty() || self.update_hedge_credits(|credits| credits.checked_sub(HEDGE_COST)) {
+                            break;
+                        }
+                        (may_hedge, wake_time) = (true, wake_time + UNPAID_HEDGE_DELAY);
+                        continue;
+                    }
                 };
                 match response.and_then(|batch| decode_pages(request, layout, &batch)) {
                     Ok(pages) => {
@@ -130,6 +153,11 @@ impl StorageReader {
             Unavailable,
             "cannot read segment {} within {READ_TIMEOUT:?}: {cause}", request.segment
         ))
+    }
+
+    /// Returns whether `update` produced a new value.
+    fn update_hedge_credits(&self, update: impl Fn(u32) -> Option<u32>) -> bool {
+        self.hedge_credits.try_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
     }
 
     fn demote_node(&self, node_id: NodeId) {
