@@ -16,6 +16,9 @@ use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The pause after a batch of small records. Waking a storage node costs more than applying a record,
+/// and a read waits for a record only if it misses the cache on a page that has just changed.
+const BATCH_INTERVAL: Duration = Duration::from_millis(1);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while a tenant's backlog is large, or after the node rejected records.
 const URGENT_STATUS_INTERVAL: Duration = Duration::from_millis(40);
@@ -102,9 +105,11 @@ impl Sender {
             self.next_status_time =
                 self.next_status_time.min(Instant::now() + URGENT_STATUS_INTERVAL);
         }
-        let mut cursors = self.queue.cursors.lock();
         for (key, _) in response.rejected {
-            cursors.suspend_segment(key);
+            self.queue.cursors.lock().suspend_segment(key);
+        }
+        if !is_bulk_batch {
+            time::sleep(BATCH_INTERVAL).await;
         }
         Ok(())
     }
