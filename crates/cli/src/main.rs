@@ -70,6 +70,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     let node_options = if let Command::Node(options) = &command { Some(options) } else { None };
     process::initialize_logging(if node_options.is_some() { "info" } else { "warn" })?;
     process::raise_open_file_limit()?;
+    process::delay_memory_release();
     let runtime = process::create_runtime(
         node_options.and_then(|options| options.get_worker_thread_count()),
     )?;

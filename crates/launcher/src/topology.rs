@@ -135,6 +135,19 @@ impl Topology {
         self.nodes.iter().map(|node| self.describe_node(node, config)).collect()
     }
 
+    /// Divides the cores among the nodes. With a thread per core in every process, most requests
+    /// would wake a sleeping thread, which costs more than serving them.
+    fn compute_worker_thread_count(&self, role: NodeRole) -> Result<usize> {
+        let core_count = std::thread::available_parallelism()?.get();
+        let role_core_count = match role {
+            NodeRole::Controller => 0,
+            NodeRole::Log => core_count / 5,
+            NodeRole::Storage => core_count * 2 / 5,
+            NodeRole::Query => core_count / 2,
+        };
+        Ok((role_core_count / self.nodes.iter().filter(|node| node.role == role).count()).max(1))
+    }
+
     fn describe_node(
         &self,
         node: &TopologyNode,
@@ -155,6 +168,7 @@ impl Topology {
             ("--secret-file", Some(convert_path(&secret_path)?)),
             ("--failure-domain", Some(name.clone())),
             ("--memory-budget", role_config.memory_budget_bytes.map(|bytes| bytes.to_string())),
+            ("--worker-threads", Some(self.compute_worker_thread_count(node.role)?.to_string())),
             ("--http-listen", node.http_address.map(|address| address.to_string())),
             ("--log-replicas", is_controller.then(|| self.log_replica_count.to_string())),
             ("--storage-replicas", is_controller.then(|| self.storage_replica_count.to_string())),
