@@ -103,3 +103,18 @@ node win the race. Tests that give that node a failing disk, so that it answers 
 | The second phase of founding | None failed |
 
 The random-fault test passed 100 seeds (`SEED_COUNT=100`).
+
+## Where the high-water mark lives
+
+The first version wrote `/dev/shm/pagefork-<disk ID>.mark`. That had two faults. Every test cluster left six files, 1,700
+within an hour. And the name was public and survived a reboot, so another user could create the file first: unreadable,
+to stop the node; with a high sequence number, to make it declare its disk stale; or as a symbolic link.
+
+| Option | Verdict (reasoned) |
+|---|---|
+| A directory per user ID | Its name is predictable too, so an ownership check only turns the forgery into a refusal to start |
+| `/run` or `$XDG_RUNTIME_DIR` | Needs root or a login session |
+| Marks of temporary clusters inside their directory | Puts a write to a journaled file system on the commit path of the benchmarks, which production does not have |
+| **A name derived from the join secret, the address and the boot ID** | Nobody else knows it before it exists, and afterwards the sticky bit protects it |
+
+The name starts with a prefix per cluster, by which a temporary cluster removes its marks. `up` and `node` never do.

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, Result};
-use pagefork_launcher::{LocalCluster, LocalClusterConfig, NodeRole, RoleConfig};
+use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, RoleConfig};
 use tempfile::TempDir;
 
 use crate::usage::{RoleUsage, measure_directory_bytes};
@@ -49,6 +49,9 @@ pub struct ClusterOptions {
     /// An option of `pagefork node` for the storage nodes, such as --storage-option=--flush-age-ms=500
     #[arg(long = "storage-option", value_name = "OPTION", allow_hyphen_values = true)]
     pub storage_options: Vec<String>,
+    /// Options of `pagefork node` for the controllers.
+    #[arg(skip)]
+    pub controller_options: Vec<String>,
 }
 
 impl ClusterOptions {
@@ -94,6 +97,7 @@ impl ClusterOptions {
         config.query =
             create_role(self.query_nodes, self.query_memory_megabytes, self.query_cache_megabytes);
         config.storage.extra_arguments.extend_from_slice(&self.storage_options);
+        config.controller.extra_arguments.extend_from_slice(&self.controller_options);
         Ok(config)
     }
 }
@@ -101,14 +105,14 @@ impl ClusterOptions {
 /// Dropping it kills the nodes and then removes the directory.
 pub struct TemporaryCluster {
     pub nodes: LocalCluster,
-    _directory: TempDir,
+    _directory: ClusterDirectory,
 }
 
 impl TemporaryCluster {
     pub async fn start(options: &ClusterOptions) -> Result<Self> {
         eprintln!("Starting a temporary cluster");
-        let directory = options.create_directory()?;
-        let config = options.create_config(&directory)?;
+        let directory = ClusterDirectory(options.create_directory()?);
+        let config = options.create_config(&directory.0)?;
         Ok(Self { nodes: LocalCluster::start(config).await?, _directory: directory })
     }
 

@@ -27,7 +27,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
 
     let join_secret = read_join_secret(&options.secret_file)?;
     let mut config = options.create_node_config(&join_secret)?;
-    let controller_config = options.create_controller_config()?;
+    let mut controller_config = options.create_controller_config()?;
     let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
     let network = Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &join_secret)?);
     let environment = Environment { network, ..Environment::from_os() };
@@ -37,11 +37,14 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
 
     match options.role {
         NodeRole::Controller => {
+            controller_config.adjust_replication =
+                options.create_replication_adjustment(&join_secret)?;
             start_controller_node(environment, listener, config, controller_config).await?;
         }
         NodeRole::Log => {
+            let log_config = options.create_log_config(&join_secret)?;
             start_node(environment, listener, config, async |context, router| {
-                start_log_node(context, options.create_log_config(), router).await
+                start_log_node(context, log_config, router).await
             })
             .await?;
         }

@@ -6,12 +6,15 @@ use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
 use pagefork_controller::ControllerConfig;
+use pagefork_launcher::create_mark_directory;
 use pagefork_log::LogConfig;
 use pagefork_node::{NODE_ROLES, NodeConfig, get_role_name};
 use pagefork_protocol::cluster::{NodeDescriptor, NodeRole};
 use pagefork_replication::ReplicationConfig;
 use pagefork_rpc::JoinSecret;
 use pagefork_storage::{StorageConfig, StorageFlags};
+
+type ReplicationAdjustment = Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>;
 
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(16);
 
@@ -106,9 +109,13 @@ impl NodeOptions {
         self.worker_threads.or((self.role == NodeRole::Controller).then_some(NonZeroUsize::MIN))
     }
 
+    fn get_advertised_address(&self) -> &str {
+        self.advertise.as_ref().unwrap_or(&self.listen)
+    }
+
     /// The descriptor has no `public_url` yet.
     pub fn create_node_config(&self, join_secret: &JoinSecret) -> Result<NodeConfig> {
-        let address = self.advertise.as_ref().unwrap_or(&self.listen).clone();
+        let address = self.get_advertised_address().to_owned();
         ensure!(
             !address.parse::<SocketAddr>().is_ok_and(|address| address.ip().is_unspecified()),
             "other nodes cannot connect to {address}; pass a reachable address in --advertise"
@@ -141,25 +148,31 @@ impl NodeOptions {
         StorageConfig { cache_bytes: self.get_page_cache_bytes().or(config.cache_bytes), ..config }
     }
 
-    pub fn create_log_config(&self) -> LogConfig {
-        LogConfig {
-            adjust_replication: self.create_replication_adjustment(),
-            ..LogConfig::default()
-        }
+    pub fn create_log_config(&self, join_secret: &JoinSecret) -> Result<LogConfig> {
+        let adjust_replication = self.create_replication_adjustment(join_secret)?;
+        Ok(LogConfig { adjust_replication, ..LogConfig::default() })
     }
 
-    fn create_replication_adjustment(&self) -> Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync> {
+    /// Also creates the node's mark directory.
+    pub fn create_replication_adjustment(
+        &self,
+        join_secret: &JoinSecret,
+    ) -> Result<ReplicationAdjustment> {
+        let mark_directory = create_mark_directory(join_secret, self.get_advertised_address())?;
         let force_recovery = self.force_recovery;
-        Arc::new(move |config| config.force_recovery = force_recovery)
+        Ok(Arc::new(move |config| {
+            config.force_recovery = force_recovery;
+            config.high_water_mark_directory.clone_from(&mark_directory);
+        }))
     }
 
+    /// The result has no `adjust_replication` yet.
     pub fn create_controller_config(&self) -> Result<ControllerConfig> {
         let mut config = ControllerConfig {
             log_replica_count: self.controller.log_replicas,
             storage_replica_count: self.controller.storage_replicas,
             partition_count: self.controller.partitions,
             replacement_timeout: Duration::from_secs(self.controller.replacement_timeout_seconds),
-            adjust_replication: self.create_replication_adjustment(),
             ..ControllerConfig::default()
         };
         if let Some(ByteSize(segment_bytes)) = self.controller.segment_size {

@@ -3,7 +3,7 @@ use std::{fmt, fs, io, path::Path, pin::pin, process::ExitStatus, sync::Arc, tim
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_node::{check_cluster_readiness, get_cached_map, get_role_name};
-use pagefork_platform::TcpNetwork;
+use pagefork_platform::{FileSystem, OsFileSystem, TcpNetwork};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_rpc::{RpcClient, TlsNetwork};
 use parking_lot::Mutex;
@@ -62,7 +62,7 @@ impl LocalCluster {
         let mut ports = PortReservations::default();
         let topology = Topology::open(&config, &mut ports).await?;
         let credentials = Credentials::open_or_create(&config.data_directory)?;
-        fs::create_dir_all(config.data_directory.join("logs"))?;
+        OsFileSystem.create_directory(&config.data_directory.join("logs"))?;
 
         let query_urls = topology.list_query_urls();
         let description = ClusterDescription {
@@ -141,7 +141,7 @@ impl LocalCluster {
         self.kill_node(node_id).await;
         let data_directory = self.get_node(node_id).data_dir;
         fs::remove_dir_all(&data_directory)?;
-        Ok(fs::create_dir(&data_directory)?)
+        Ok(OsFileSystem.create_directory(&data_directory)?)
     }
 
     /// Starts the node's process, after killing any that runs. Does not wait until it serves.

@@ -1,13 +1,14 @@
 use std::{
     fs, io,
-    os::unix::fs::{FileExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use crate::{File, FileSystem, IoMode};
 
-/// The operating system's file system. Errors name the path, and files are private to the user.
+/// The operating system's file system. Errors name the path. New files and directories are private to
+/// the user.
 pub struct OsFileSystem;
 
 struct OsFile {
@@ -51,7 +52,8 @@ impl FileSystem for OsFileSystem {
     fn create_directory(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
         let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
-        add_path(fs::create_dir_all(&path), "create directory", &path)?;
+        let result = fs::DirBuilder::new().recursive(true).mode(0o700).create(&path);
+        add_path(result, "create directory", &path)?;
         path.ancestors()
             .skip(1)
             .take(missing_count)

@@ -7,9 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use pagefork_launcher::{LocalCluster, LocalClusterConfig, NodeRole};
+pub use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole};
 use pagefork_sdk::ApiClient;
-use tempfile::TempDir;
 
 /// Long enough for a loaded 2-core machine. Only a failing test waits for this long.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(120);
@@ -24,7 +23,7 @@ pub struct TestCluster {
     /// The administrator's client of the first query node.
     pub client: ApiClient,
     cluster: LocalCluster,
-    _directory: TempDir,
+    _directory: ClusterDirectory,
 }
 
 impl TestCluster {
@@ -37,8 +36,9 @@ impl TestCluster {
         binary_path: impl AsRef<Path>,
         modify_config: impl FnOnce(&mut LocalClusterConfig),
     ) -> Self {
-        let directory = tempfile::tempdir().expect("cannot create a temporary directory");
-        let mut config = LocalClusterConfig::new(binary_path.as_ref(), directory.path());
+        let directory =
+            ClusterDirectory::create_temporary().expect("cannot create a temporary directory");
+        let mut config = LocalClusterConfig::new(binary_path.as_ref(), directory.get_path());
         for role_config in [&mut config.log, &mut config.storage, &mut config.query] {
             role_config.memory_budget_bytes = Some(MEMORY_BUDGET_BYTES);
         }

@@ -1,26 +1,26 @@
 use std::{fs, net::Ipv4Addr};
 
-use pagefork_launcher::PortReservations;
+use pagefork_launcher::{ClusterDirectory, PortReservations};
 use pagefork_sdk::{ApiClient, CreateTenantRequest};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use rustix::process::Signal;
-use tempfile::TempDir;
 
 use crate::support::*;
 
 struct Deployment {
-    directory: TempDir,
+    directory: ClusterDirectory,
     ports: PortReservations,
     controller_addresses: Vec<String>,
 }
 
 impl Deployment {
     async fn new(controller_count: usize) -> Self {
-        let (directory, ports) = (tempfile::tempdir().unwrap(), PortReservations::default());
+        let (directory, ports) =
+            (ClusterDirectory::create_temporary().unwrap(), PortReservations::default());
         let mut deployment = Self { directory, ports, controller_addresses: Vec::new() };
         deployment.controller_addresses =
             (0..controller_count).map(|_| deployment.reserve_address()).collect();
-        deployment.initialize_cluster("credentials").await;
+        deployment.initialize_cluster(".").await;
         deployment
     }
 
@@ -31,7 +31,7 @@ impl Deployment {
     }
 
     fn get_path(&self, name: &str) -> String {
-        format_path(&self.directory.path().join(name)).to_owned()
+        format_path(&self.directory.get_path().join(name)).to_owned()
     }
 
     fn reserve_address(&mut self) -> String {
@@ -46,7 +46,7 @@ impl Deployment {
             format!("--listen={address}"),
             format!("--join={}", self.controller_addresses.join(",")),
             format!("--data-dir={}", self.get_path(address)),
-            format!("--secret-file={}", self.get_path("credentials/join-secret")),
+            format!("--secret-file={}", self.get_path("join-secret")),
             format!("--failure-domain={address}"),
             "--memory-budget=128MiB".to_owned(),
         ];
@@ -72,7 +72,7 @@ impl Deployment {
     }
 
     fn read_admin_token(&self) -> String {
-        fs::read_to_string(self.get_path("credentials/admin-token")).unwrap().trim().to_owned()
+        fs::read_to_string(self.get_path("admin-token")).unwrap().trim().to_owned()
     }
 }
 
@@ -159,9 +159,9 @@ async fn refuse_a_data_directory_of_another_node() {
 #[tokio::test]
 async fn keep_existing_credentials() {
     let deployment = Deployment::new(0).await;
-    let read_secret = || fs::read(deployment.get_path("credentials/join-secret")).unwrap();
+    let read_secret = || fs::read(deployment.get_path("join-secret")).unwrap();
     let secret = read_secret();
-    let arguments = ["cluster", "init", "--output-dir", &deployment.get_path("credentials")];
+    let arguments = ["cluster", "init", "--output-dir", &deployment.get_path(".")];
     assert_failure(&arguments, 1, "already exists").await;
     assert_eq!(read_secret(), secret);
 }

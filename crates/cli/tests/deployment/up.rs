@@ -1,6 +1,6 @@
 use std::{fs, net::TcpListener, os::unix::fs::PermissionsExt, path::Path};
 
-use pagefork_launcher::{ClusterDescription, NodeRole};
+use pagefork_launcher::{ClusterDescription, ClusterDirectory, NodeRole};
 use pagefork_sdk::ApiClient;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use rustix::process::Signal;
@@ -40,13 +40,16 @@ fn create_arguments<'a>(directory: &'a Path, options: &[&'a str]) -> Vec<&'a str
 
 #[tokio::test]
 async fn describe_the_cluster_in_a_private_file() {
-    let directory = tempfile::tempdir().unwrap();
-    let up = Up::start(directory.path(), &["--query-nodes=2"]).await;
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    let up = Up::start(directory.get_path(), &["--query-nodes=2"]).await;
     for name in ["cluster.json", "join-secret", "admin-token"] {
-        let mode = fs::metadata(directory.path().join(name)).unwrap().permissions().mode();
+        let mode = fs::metadata(directory.get_path().join(name)).unwrap().permissions().mode();
         assert_eq!(mode & 0o777, 0o600, "{name}");
     }
-    let text = fs::read_to_string(directory.path().join("cluster.json")).unwrap();
+    for node in &up.description.nodes {
+        assert_eq!(fs::metadata(&node.data_dir).unwrap().permissions().mode() & 0o777, 0o700);
+    }
+    let text = fs::read_to_string(directory.get_path().join("cluster.json")).unwrap();
     let json: serde_json::Value = serde_json::from_str(&text).unwrap();
     assert_eq!(json["url"], json["query_urls"][0]);
     let nodes = json["nodes"].as_array().unwrap();
@@ -66,7 +69,7 @@ async fn describe_the_cluster_in_a_private_file() {
         );
         assert!(Path::new(node["data_dir"].as_str().unwrap()).is_dir());
     }
-    let secret = fs::read_to_string(directory.path().join("join-secret")).unwrap();
+    let secret = fs::read_to_string(directory.get_path().join("join-secret")).unwrap();
     for public_text in [json["nodes"].to_string(), up.process.read_output()] {
         assert!(!public_text.contains(secret.trim()));
         assert!(!public_text.contains(&up.description.admin_token));
@@ -79,8 +82,8 @@ async fn describe_the_cluster_in_a_private_file() {
 
 #[tokio::test]
 async fn stop_every_node_on_a_signal_and_reopen_the_data() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut up = Up::start(directory.path(), &[]).await;
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    let mut up = Up::start(directory.get_path(), &[]).await;
     let first_description = up.description.clone();
     write_marker(&up.client, 1).await;
     for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
@@ -90,7 +93,7 @@ async fn stop_every_node_on_a_signal_and_reopen_the_data() {
         } else {
             assert_eq!((status.code(), up.count_running_nodes()), (Some(0), 0));
         }
-        up = Up::start(directory.path(), &[]).await;
+        up = Up::start(directory.get_path(), &[]).await;
         assert_marker(&up.client.with_token(&first_description.admin_token).unwrap(), 1).await;
         for (node, first_node) in up.description.nodes.iter().zip(&first_description.nodes) {
             assert_eq!((node.id, &node.address), (first_node.id, &first_node.address));
@@ -100,10 +103,10 @@ async fn stop_every_node_on_a_signal_and_reopen_the_data() {
 
 #[tokio::test]
 async fn keep_two_clusters_apart() {
-    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let directories = [(); 2].map(|()| ClusterDirectory::create_temporary().unwrap());
     let (first, second) = tokio::join!(
-        Up::start(directories[0].path(), &SINGLE_NODE_OPTIONS),
-        Up::start(directories[1].path(), &SINGLE_NODE_OPTIONS)
+        Up::start(directories[0].get_path(), &SINGLE_NODE_OPTIONS),
+        Up::start(directories[1].get_path(), &SINGLE_NODE_OPTIONS)
     );
     write_marker(&first.client, 1).await;
     write_marker(&second.client, 2).await;
@@ -112,15 +115,19 @@ async fn keep_two_clusters_apart() {
     let foreign_client = first.client.with_token(&second.description.admin_token).unwrap();
     assert_eq!(foreign_client.get_tenant("acme").await.unwrap_err().get_status(), Some(401));
 
-    assert_failure(&create_arguments(directories[0].path(), &[]), 1, "in use by another process")
-        .await;
-    assert!(ClusterDescription::read_file(directories[0].path()).unwrap() == first.description);
+    assert_failure(
+        &create_arguments(directories[0].get_path(), &[]),
+        1,
+        "in use by another process",
+    )
+    .await;
+    assert!(ClusterDescription::read_file(directories[0].get_path()).unwrap() == first.description);
 }
 
 #[tokio::test]
 async fn report_an_exit_and_let_the_command_restart_the_node() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut up = Up::start(directory.path(), &SINGLE_NODE_OPTIONS).await;
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    let mut up = Up::start(directory.get_path(), &SINGLE_NODE_OPTIONS).await;
     write_marker(&up.client, 1).await;
     let node = up.description.list_nodes(NodeRole::Query).next().unwrap();
     send_signal(node.pid, Signal::KILL);
@@ -137,12 +144,12 @@ async fn report_an_exit_and_let_the_command_restart_the_node() {
 
 #[tokio::test]
 async fn add_nodes_on_reopening_and_refuse_to_drop_any_that_hold_data() {
-    let directory = tempfile::tempdir().unwrap();
-    let mut up = Up::start(directory.path(), &SINGLE_NODE_OPTIONS).await;
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    let mut up = Up::start(directory.get_path(), &SINGLE_NODE_OPTIONS).await;
     write_marker(&up.client, 1).await;
     up.process.stop_with_signal(Signal::TERM).await;
 
-    let mut up = Up::start(directory.path(), &["--log-nodes=2", "--storage-nodes=2"]).await;
+    let mut up = Up::start(directory.get_path(), &["--log-nodes=2", "--storage-nodes=2"]).await;
     assert_marker(&up.client, 1).await;
     let status = up.client.get_cluster_status().await.unwrap();
     assert_eq!(
@@ -151,13 +158,13 @@ async fn add_nodes_on_reopening_and_refuse_to_drop_any_that_hold_data() {
     );
     up.process.stop_with_signal(Signal::TERM).await;
 
-    let arguments = create_arguments(directory.path(), &["--storage-nodes=1"]);
+    let arguments = create_arguments(directory.get_path(), &["--storage-nodes=1"]);
     assert_failure(&arguments, 1, "has 2 storage nodes").await;
 }
 
 #[tokio::test]
 async fn refuse_invalid_options() {
-    let directory = tempfile::tempdir().unwrap();
+    let directory = ClusterDirectory::create_temporary().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let occupied_address = listener.local_addr().unwrap().to_string();
     for (options, exit_code, message) in [
@@ -167,7 +174,7 @@ async fn refuse_invalid_options() {
         (["--memory-budget", "12"], 2, "less than the minimum"),
     ] {
         let arguments =
-            [&["up", "--data-dir", format_path(directory.path())], &options[..]].concat();
+            [&["up", "--data-dir", format_path(directory.get_path())], &options[..]].concat();
         assert_failure(&arguments, exit_code, message).await;
     }
 }
