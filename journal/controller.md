@@ -88,3 +88,12 @@ these are lower bounds on speed. The client was a Python script on the REST API.
 | CPU per tenant: controllers, log nodes, query node | 0.17 ms, 0.26 ms, 0.10 ms |
 | Resident memory of the largest controller and log node afterwards | 64 MiB, 158 MiB |
 | `up` again with 40,200 tenants, three times | 1.3 s, 1.1 s, 0.8 s |
+
+## Replacing a lost controller
+
+A controller that joins later already became a voter, but a lost one stayed in the group for ever, so three founders, one
+loss and one spare left four members of which none more could fail. Keeping spares outside the group until needed would
+have needed a second kind of controller, and would have removed the way to grow a group from one to three. Instead, a
+lost member is removed while the group is larger than it was founded and the rest has a healthy majority. A member that
+returns is appended again. The simulated test replaces all three founders in turn, with the spare joining before or after
+the loss.

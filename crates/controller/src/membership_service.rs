@@ -1,4 +1,5 @@
-//! Serves heartbeats, detects nodes whose heartbeats have stopped, and replaces lost log nodes.
+//! Serves heartbeats, detects nodes whose heartbeats have stopped, and replaces lost log nodes and
+//! controllers.
 
 use std::{sync::Arc, time::Duration};
 

@@ -322,6 +322,40 @@ fn move_partitions_from_lost_log_nodes_to_spare_ones() {
 }
 
 #[test]
+fn replace_every_controller_with_a_spare_one() {
+    for seed in 0..2 {
+        run_simulation(seed, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let entry = cluster.submit_request(&create_request(1, "acme")).await.unwrap();
+            let replacement_timeout = ControllerConfig::default().replacement_timeout;
+            let mut members = cluster.controllers.clone();
+            for index in 0..3 {
+                // The spare joins before the failure with one seed, and after it with the other.
+                let mut spare = TestNode::new(&simulation, NodeRole::Controller, 3 + index);
+                spare.config.join_addresses =
+                    members.iter().map(|node| node.config.descriptor.address.clone()).collect();
+                if seed == 0 {
+                    spare.start_process().await.unwrap();
+                }
+                members[index].host.get_disk().wipe_content();
+                time::sleep(replacement_timeout + RECOVERY_TIMEOUT / 2).await;
+                if seed == 1 {
+                    spare.start_process().await.unwrap();
+                    time::sleep(RECOVERY_TIMEOUT / 2).await;
+                }
+                members[index] = spare;
+            }
+
+            // Only a group without the lost members survives another failure.
+            members[0].host.crash_process();
+            cluster.submit_request(&create_request(2, "other")).await.unwrap();
+            let request = ResolveTenant { name: entry.name.clone() };
+            assert_eq!(cluster.submit_request(&request).await.unwrap(), entry);
+        });
+    }
+}
+
+#[test]
 fn never_start_a_second_cluster_on_emptied_controllers() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;

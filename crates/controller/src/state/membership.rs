@@ -19,7 +19,8 @@ pub(super) const MIN_REPLACEMENT_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ClusterSettings {
-    /// The members of the controller's own group. A controller that joins later is appended.
+    /// The members of the controller's own group. A controller that joins or returns is appended, and
+    /// a lost one is removed once another has taken its place.
     pub controller_addresses: Vec<String>,
     pub log_replica_count: u32,
     pub storage_replica_count: u32,
@@ -47,6 +48,8 @@ impl ClusterSettings {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Membership {
     settings: Option<Arc<ClusterSettings>>,
+    /// The number of founding controllers. The group never has fewer members.
+    min_controller_count: usize,
     map: Arc<ClusterMap>,
     node_ids: OrdMap<String, NodeId>,
     last_node_id: NodeId,
@@ -104,6 +107,7 @@ impl Membership {
     pub(super) fn initialize_cluster(&mut self, settings: ClusterSettings) {
         if self.settings.is_none() {
             self.modify_map().storage_replica_count = settings.storage_replica_count;
+            self.min_controller_count = settings.controller_addresses.len();
             self.settings = Some(settings.into());
         }
     }
@@ -179,11 +183,29 @@ impl Membership {
         replace_lost_replica(&self.map, partition)
     }
 
+    /// Returns the index of a lost controller without which the group keeps its founding size and a
+    /// healthy majority.
+    fn find_replaced_controller(&self) -> Option<usize> {
+        let addresses = &self.settings.as_ref()?.controller_addresses;
+        let states = || addresses.iter().map(|address| Some(self.find_node(address)?.state));
+        let healthy_count = states().filter(|&state| state == Some(NodeState::Healthy)).count();
+        let remaining_count = addresses.len() - 1;
+        let index = states().position(|state| state == Some(NodeState::Lost))?;
+        (remaining_count >= self.min_controller_count && healthy_count * 2 > remaining_count)
+            .then_some(index)
+    }
+
     pub fn has_replaceable_replica(&self, now: Timestamp) -> bool {
-        (0..self.map.partitions.len()).any(|index| self.plan_replacement(index, now).is_some())
+        self.find_replaced_controller().is_some()
+            || (0..self.map.partitions.len())
+                .any(|index| self.plan_replacement(index, now).is_some())
     }
 
     pub(super) fn replace_lost_replicas(&mut self, now: Timestamp) {
+        if let (Some(index), Some(settings)) = (self.find_replaced_controller(), &mut self.settings)
+        {
+            Arc::make_mut(settings).controller_addresses.remove(index);
+        }
         for index in 0..self.map.partitions.len() {
             if let Some(replicas) = self.plan_replacement(index, now) {
                 self.replacement_times.insert(self.map.partitions[index].id, now);

@@ -31,7 +31,7 @@ pub(crate) enum Command {
     MarkUnreachable(Vec<NodeId>),
     /// Applies to unreachable nodes.
     MarkLost(Vec<NodeId>),
-    /// Replaces at most one lost log node in each partition.
+    /// Replaces at most one lost log node in each partition, and one lost controller.
     ReplaceLostReplicas,
     /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
     /// `request_key`.

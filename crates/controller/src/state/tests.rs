@@ -312,3 +312,19 @@ fn list_only_the_last_change_of_each_name() {
     fixture.advance_time(REMOVAL_RETENTION);
     assert_eq!(list_changes(&fixture, 0).unwrap().changes, [live_change]);
 }
+
+#[test]
+fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
+    let mut fixture = Fixture::new(1, None);
+    let list_members = |fixture: &mut Fixture| {
+        fixture.apply_command(Command::ReplaceLostReplicas).unwrap();
+        fixture.state.membership.get_settings().unwrap().controller_addresses.join(",")
+    };
+    fixture.register_node(NodeRole::Controller, "controller:1", "a").unwrap();
+    fixture.lose_nodes(&[1]);
+    assert_eq!(list_members(&mut fixture), "controller:1");
+    fixture.register_node(NodeRole::Controller, "controller:2", "b").unwrap();
+    assert_eq!(list_members(&mut fixture), "controller:2");
+    fixture.register_node(NodeRole::Controller, "controller:1", "a").unwrap();
+    assert_eq!(list_members(&mut fixture), "controller:2,controller:1");
+}
