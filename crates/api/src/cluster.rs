@@ -1,5 +1,5 @@
 use serde::{Deserialize, Serialize};
-use utoipa::ToSchema;
+use utoipa::{IntoParams, ToSchema};
 
 /// The answering query node's copy of the cluster map.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -16,7 +16,7 @@ pub struct Node {
     pub id: u32,
     /// `controller`, `log`, `storage` or `query`.
     pub role: String,
-    /// `healthy` or `unreachable`.
+    /// `healthy`, `unreachable` or `lost`.
     pub state: String,
     pub address: String,
     pub failure_domain: String,
@@ -29,4 +29,63 @@ pub struct Partition {
     pub id: u32,
     /// The IDs of its log nodes. The first is the preferred leader.
     pub replicas: Vec<u32>,
+    /// The segments of its tenants. `null` if the partition's leader did not respond.
+    pub segment_count: Option<u64>,
+    /// The segments that have a replica on a node that is not healthy, or a replica that awaits a copy.
+    pub degraded_segment_count: Option<u64>,
+}
+
+impl ClusterStatus {
+    /// Returns the number of segments without a full set of replicas, if every partition responded.
+    pub fn count_degraded_segments(&self) -> Option<u64> {
+        self.partitions.iter().map(|partition| partition.degraded_segment_count).sum()
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct VerifyOptions {
+    /// The `next_cursor` of the previous response.
+    pub cursor: Option<String>,
+}
+
+/// The result of verifying some segments. All are verified once `next_cursor` is `null`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Verification {
+    pub segment_count: u64,
+    /// The positions, summed over segments, at which at least two replicas were compared.
+    pub compared_position_count: u64,
+    pub problems: Vec<ReplicaProblem>,
+    pub next_cursor: Option<String>,
+}
+
+impl Verification {
+    /// Adds the result of the segments that follow.
+    pub fn append_page(&mut self, page: Self) {
+        self.segment_count += page.segment_count;
+        self.compared_position_count += page.compared_position_count;
+        self.problems.extend(page.problems);
+        self.next_cursor = page.next_cursor;
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct ReplicaProblem {
+    pub kind: ProblemKind,
+    pub tenant_id: u64,
+    pub segment_index: u32,
+    pub node_id: u32,
+    pub message: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    /// The replica's pages differ from the majority's, or there is no majority.
+    Mismatch,
+    /// A block or page does not match its checksum.
+    Corrupt,
+    /// The replica is unreachable, missing or behind the log.
+    Incomplete,
 }

@@ -211,6 +211,16 @@ impl Catalog {
         self.tenants.get(&key.tenant_id)?.segments.by_index.get(&key.index)
     }
 
+    pub fn list_segments_from(
+        &self,
+        start: SegmentKey,
+    ) -> impl Iterator<Item = (SegmentKey, &Segment)> {
+        let tenants = self.tenants.range(start.tenant_id..);
+        tenants
+            .flat_map(|(_, tenant)| tenant.list_segments())
+            .skip_while(move |(key, _)| *key < start)
+    }
+
     pub fn list_segments(&self) -> impl Iterator<Item = (SegmentKey, &Segment)> {
         self.tenants.values().flat_map(|tenant| tenant.list_segments())
     }

@@ -38,6 +38,10 @@ pub struct Segment {
 }
 
 impl Segment {
+    pub fn list_serving_replicas(&self) -> &[NodeId] {
+        &self.replicas[..usize::from(self.serving_count)]
+    }
+
     /// Returns the records of the backlog after `lsn`, in order.
     pub fn list_records_after(&self, lsn: Lsn) -> impl Iterator<Item = &Arc<SegmentRecord>> {
         self.backlog.range((Bound::Excluded(lsn), Bound::Unbounded)).map(|(_, record)| record)
@@ -55,12 +59,11 @@ impl Tenant {
     pub fn list_segments_changed_after(&self, lsn: Lsn) -> Vec<SegmentInfo> {
         let bounds = (Bound::Excluded((lsn, SegmentIndex(u32::MAX))), Bound::Unbounded);
         let describe_segment = |&(_, index): &(Lsn, SegmentIndex)| {
-            let Segment { replicas, serving_count, last_write_lsn, .. } =
-                &self.segments.by_index[&index];
+            let segment = &self.segments.by_index[&index];
             SegmentInfo {
                 index,
-                last_write_lsn: *last_write_lsn,
-                replicas: replicas[..usize::from(*serving_count)].into(),
+                last_write_lsn: segment.last_write_lsn,
+                replicas: segment.list_serving_replicas().into(),
             }
         };
         self.segments.by_changed_lsn.range(bounds).map(describe_segment).collect()

@@ -1,7 +1,7 @@
-//! `pagefork cluster`: creates a cluster's credentials, and shows its nodes.
+//! `pagefork cluster`: creates a cluster's credentials, shows its nodes, and verifies its replicas.
 
 use std::{
-    io::{self, Write},
+    io::{self, IsTerminal, Write},
     path::{Path, PathBuf},
     process::ExitCode,
 };
@@ -19,8 +19,11 @@ pub enum ClusterCommand {
         #[arg(long = "output-dir", value_name = "DIR", default_value = ".")]
         output_directory: PathBuf,
     },
-    /// Show the nodes and log partitions. Requires the admin token.
+    /// Show the nodes, the log partitions and the segments that lack a replica. Requires the admin token.
     Status(ClientOptions),
+    /// Compare the replicas of every segment and check their checksums. Exits with 1 if one differs,
+    /// is corrupt or is incomplete. Requires the admin token.
+    Verify(ClientOptions),
 }
 
 impl ClusterCommand {
@@ -28,6 +31,7 @@ impl ClusterCommand {
         match self {
             Self::Init { output_directory } => initialize_cluster(&output_directory),
             Self::Status(options) => print_status(options).await,
+            Self::Verify(options) => verify_replicas(options).await,
         }
     }
 }
@@ -61,8 +65,40 @@ async fn print_status(options: ClientOptions) -> Result<ExitCode> {
             &["id", "role", "state", "address", "failure_domain", "url"],
         )?;
         writeln!(output.writer, "\nLog partitions, with the preferred leader first:")?;
-        output.print_list(&status.partitions, &["id", "replicas"])?;
-        Ok(writeln!(output.writer, "\nReplicas of each segment: {}", status.storage_replica_count)?)
+        output.print_list(
+            &status.partitions,
+            &["id", "replicas", "segment_count", "degraded_segment_count"],
+        )?;
+        let summary = match status.count_degraded_segments() {
+            Some(0) => "every segment has all of them".to_owned(),
+            Some(count) => format!("{count} segments lack at least one"),
+            None => "a partition's leader did not report its segments".to_owned(),
+        };
+        let replica_count = status.storage_replica_count;
+        Ok(writeln!(output.writer, "\nReplicas of each segment: {replica_count}; {summary}")?)
+    });
+    result.await
+}
+
+async fn verify_replicas(options: ClientOptions) -> Result<ExitCode> {
+    let result = options.run_command(async |client, output| {
+        let result = client.verify_cluster(|total| {
+            if total.next_cursor.is_some() && io::stderr().is_terminal() {
+                let _ = write!(io::stderr(), "{} segments so far\r", total.segment_count);
+            }
+        });
+        let result = result.await?;
+        if !output.is_json && !result.problems.is_empty() {
+            let fields = ["kind", "tenant_id", "segment_index", "node_id", "message"];
+            output.print_list(&result.problems, &fields)?;
+        }
+        let summary = format!(
+            "Checked {} segments, and compared their replicas at {} positions.",
+            result.segment_count, result.compared_position_count
+        );
+        output.print_message(&result, &summary)?;
+        ensure!(result.problems.is_empty(), "{} replicas have a problem", result.problems.len());
+        Ok(())
     });
     result.await
 }

@@ -49,7 +49,7 @@ enum Command {
     Up(UpCommand),
     #[command(flatten)]
     Client(ClientCommand),
-    /// Create a cluster's credentials, or show its nodes.
+    /// Create a cluster's credentials, show its nodes, or verify its replicas.
     #[command(subcommand)]
     Cluster(ClusterCommand),
     /// Run one node of a cluster.

@@ -11,6 +11,7 @@
 //! - A data file is removed only when neither the manifest nor a reader refers to it.
 
 mod block_reader;
+mod change_scan;
 mod data_file;
 mod discard;
 #[cfg(test)]
@@ -41,6 +42,7 @@ mod transfer;
 mod version;
 
 pub use block_reader::{DiskAccess, ReadError};
+pub use change_scan::ChangeScan;
 pub use data_file::FileId;
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use manifest::SegmentManifest;

@@ -12,6 +12,7 @@ mod leader;
 mod locks;
 mod node;
 mod partition;
+mod replica_status;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};
 pub use node::{LogConfig, start_log_node};

@@ -68,6 +68,7 @@ pub async fn start_log_node(
     let mut map_receiver = context.cluster.subscribe_to_map();
     let node = Arc::new(LogNode { context, partitions: RwLock::default() });
     add_routes(&node, router);
+    crate::replica_status::add_routes(&node, router);
 
     let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
     opener.apply_map().await?;

@@ -10,6 +10,7 @@ pub mod record;
 pub mod retention;
 pub mod storage;
 pub mod tenant;
+pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};
 

@@ -1,11 +1,16 @@
 //! Typed calls of the REST API.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use http::Method;
 use pagefork_api::*;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{ApiClient, RawResponse, Result};
+
+/// A response covers at least one whole segment, with all its history.
+const VERIFY_TIMEOUT: Duration = Duration::from_secs(3600);
 
 impl ApiClient {
     pub async fn create_tenant(&self, request: &CreateTenantRequest) -> Result<CreatedTenant> {
@@ -127,6 +132,22 @@ impl ApiClient {
 
     pub async fn get_cluster_status(&self) -> Result<ClusterStatus> {
         self.get_json("/v1/cluster").await
+    }
+
+    /// Verifies every segment's replicas. Calls `report_progress` with the total after each response.
+    pub async fn verify_cluster(
+        &self,
+        mut report_progress: impl FnMut(&Verification),
+    ) -> Result<Verification> {
+        let (client, mut total) = (self.with_timeout(VERIFY_TIMEOUT), Verification::default());
+        loop {
+            let options = VerifyOptions { cursor: total.next_cursor.take() };
+            total.append_page(client.get_json(&add_query("/v1/cluster/verify", &options)).await?);
+            report_progress(&total);
+            if total.next_cursor.is_none() {
+                return Ok(total);
+            }
+        }
     }
 
     /// Returns the query node's metrics in the OpenMetrics text format.

@@ -113,6 +113,9 @@ pub struct StorageFlags {
     /// Time between two garbage collection sweeps [default: 10000]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     pub sweep_interval_ms: Option<u64>,
+    /// Pause before each pass of the scrubber [default: 3600000]
+    #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
+    pub scrub_interval_ms: Option<u64>,
     #[command(flatten)]
     pub baselines: Baselines,
 }
@@ -125,6 +128,8 @@ impl From<StorageFlags> for StorageConfig {
             flush_age: flags.flush_age_ms.map_or(default.flush_age, Duration::from_millis),
             sweep_interval: (flags.sweep_interval_ms)
                 .map_or(default.sweep_interval, Duration::from_millis),
+            scrub_interval: (flags.scrub_interval_ms)
+                .map_or(default.scrub_interval, Duration::from_millis),
             baselines: flags.baselines,
             ..default
         }

@@ -22,6 +22,7 @@ mod replaced;
 mod retention;
 mod rewrite;
 mod sweep;
+mod verification;
 
 pub use config::{Baselines, StorageConfig, StorageFlags};
 pub use node::{StorageNode, start_storage_node};

@@ -141,6 +141,8 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
     router.add_route(node.clone(), async |node, request| node.start_repair(request));
     router.add_route(node.clone(), Node::read_pages);
+    router.add_route(node.clone(), Node::scrub_segment);
+    router.add_route(node.clone(), Node::compute_digests);
     router.add_route(node.clone(), Node::begin_export);
     router.add_route(node.clone(), Node::read_export);
     router.add_route(node.clone(), async |node, EndExport { export_id }| {

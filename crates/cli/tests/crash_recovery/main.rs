@@ -1,5 +1,6 @@
 //! Kills nodes with SIGKILL under load. Every acknowledged commit and branch must be intact afterwards.
 
+mod replicas;
 mod workload;
 
 use futures_util::future::try_join_all;

@@ -27,7 +27,8 @@ const OTHER_ROUTES: [Route; 4] = [
     ("GET", "/branches/work", ""),
     ("GET", "/branches/work/pages/0", ""),
 ];
-const CLUSTER_ROUTES: [Route; 4] = [
+const CLUSTER_ROUTES: [Route; 5] = [
+    ("GET", "/v1/cluster/verify", ""),
     ("GET", "/v1/tenants", ""),
     ("POST", "/v1/tenants", r#"{"name": "other"}"#),
     ("GET", "/v1/cluster", ""),

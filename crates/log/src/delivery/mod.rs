@@ -59,6 +59,13 @@ impl Delivery {
         }
     }
 
+    /// Returns whether the replica is known to lack records that have left the backlog.
+    pub fn is_awaiting_repair(&self, node_id: NodeId, key: SegmentKey, segment: &Segment) -> bool {
+        let queue = self.get_queue(node_id);
+        let cursors = queue.cursors.lock();
+        cursors.by_segment.get(&key).is_some_and(|cursor| cursor.sent_lsn < segment.trimmed_lsn)
+    }
+
     /// Makes the next status reports check every replica of the segment.
     fn track_replicas(&self, key: SegmentKey, segment: &Segment) {
         for &node_id in &segment.replicas {

@@ -11,6 +11,7 @@ mod tenants;
 mod time;
 mod tokens;
 mod usage;
+mod verification;
 
 use std::sync::Arc;
 
@@ -72,6 +73,7 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(branches::read_page))
         .routes(routes!(operations::get_cluster_status))
+        .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
         .routes(routes!(operations::check_health))
         .split_for_parts();

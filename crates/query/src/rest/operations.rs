@@ -1,13 +1,19 @@
 //! Routes for operators. None of them needs the controller.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
+use futures_util::future::join_all;
 use pagefork_api::{ClusterStatus, Node, Partition};
-use pagefork_protocol::cluster::{NodeInfo, NodeRole, NodeState};
+use pagefork_protocol::{
+    cluster::{NodeInfo, NodeRole, NodeState},
+    verification::CountSegments,
+};
 
 use super::{RestState, error::RestResult, request::RestRequest};
 
+/// The status must be available while a partition has no leader.
+const PARTITION_TIMEOUT: Duration = Duration::from_secs(2);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// Get the nodes and log partitions (admin)
@@ -18,15 +24,23 @@ pub(super) async fn get_cluster_status(
 ) -> RestResult<Json<ClusterStatus>> {
     context.require_admin(None)?;
     let map = context.state.cluster.get_map();
-    let partitions = map.partitions.iter().map(|partition| Partition {
-        id: partition.id.0,
-        replicas: partition.replicas.iter().map(|node_id| node_id.0).collect(),
+    let partitions = map.partitions.iter().map(async |partition| {
+        let request = CountSegments { partition_id: partition.id };
+        let response = context.state.cluster.query_partition(partition.id, &request);
+        let counts =
+            tokio::time::timeout(PARTITION_TIMEOUT, response).await.ok().and_then(Result::ok);
+        Partition {
+            id: partition.id.0,
+            replicas: partition.replicas.iter().map(|node_id| node_id.0).collect(),
+            segment_count: counts.map(|counts| counts.total_count),
+            degraded_segment_count: counts.map(|counts| counts.degraded_count),
+        }
     });
     Ok(Json(ClusterStatus {
         version: map.version,
         storage_replica_count: map.storage_replica_count,
         nodes: map.nodes.iter().map(describe_node).collect(),
-        partitions: partitions.collect(),
+        partitions: join_all(partitions).await,
     }))
 }
 

@@ -1,0 +1,70 @@
+//! Requests that check the replicas of segments, for an operator.
+
+use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{define_request, retention::TimelineLink};
+
+/// A linearizable read of a partition's segments from `start` on, in key order. It includes those of
+/// restorable tenants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListSegments {
+    /// Its tenant ID selects the partition.
+    pub start: SegmentKey,
+    pub limit: u16,
+}
+define_request!(231, ListSegments => Vec<SegmentPlacement>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentPlacement {
+    pub key: SegmentKey,
+    pub last_write_lsn: Lsn,
+    /// The replicas that serve reads.
+    pub replicas: Vec<NodeId>,
+}
+
+/// Answered by the partition's leader from its own state, without asking a storage node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountSegments {
+    pub partition_id: PartitionId,
+}
+define_request!(232, CountSegments => SegmentCounts);
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SegmentCounts {
+    pub total_count: u64,
+    /// Segments with a replica that is on a node that is not healthy, or that awaits a copy.
+    pub degraded_count: u64,
+}
+
+/// Verifies the checksum of every block in the segment's layer files. A failure with `Corrupt` also
+/// starts a repair.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ScrubSegment {
+    pub segment: SegmentKey,
+}
+define_request!(304, ScrubSegment => ());
+
+pub const MAX_RANGES_PER_DIGEST_REQUEST: usize = 16_384;
+
+/// Returns the digest of each range, or `None` if the replica no longer retains it. Fails with
+/// `Unavailable` if the replica does not reach `wait_lsn` soon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ComputeDigests {
+    pub segment: SegmentKey,
+    pub wait_lsn: Lsn,
+    /// Sorted by timeline ID and `lsn`, and disjoint. At most [`MAX_RANGES_PER_DIGEST_REQUEST`].
+    pub ranges: Vec<DigestRange>,
+}
+define_request!(305, ComputeDigests => Vec<Option<u64>>);
+
+/// The digest of a position is the wrapping sum of the checksums of its nonzero pages. That of a range
+/// is the digest at `lsn` minus the digest at `base_lsn`, so only the pages that changed are read.
+/// Neither depends on how a replica has flushed, merged or collected its layers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DigestRange {
+    pub timeline: TimelineLink,
+    /// `None` subtracts nothing.
+    pub base_lsn: Option<Lsn>,
+    pub lsn: Lsn,
+}

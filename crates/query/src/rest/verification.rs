@@ -1,0 +1,234 @@
+//! Compares the replicas of segments by what a read returns from them.
+//!
+//! The positions come from one retention snapshot, so they are the same on every replica: each live or
+//! restorable timeline's head, fork point and oldest retained position, and every lease.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use axum::Json;
+use futures_util::{StreamExt, future::join_all, stream};
+use pagefork_api::{ProblemKind, ReplicaProblem, Verification, VerifyOptions};
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    cluster::NodeState,
+    retention::{GetRetention, Retention, RetentionSnapshot},
+    verification::{
+        ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ScrubSegment,
+        SegmentPlacement,
+    },
+};
+use pagefork_types::{
+    ErrorCode, Lsn, NodeId, PartitionId, Result, SegmentIndex, SegmentKey, TenantId, TimelineId,
+    ensure, error,
+};
+use tokio::time::Instant;
+
+use super::{
+    error::RestResult,
+    request::{NoFields, RestRequest},
+};
+
+const MAX_SEGMENTS_PER_RESPONSE: u16 = 1024;
+const MAX_CONCURRENT_SEGMENTS: usize = 8;
+/// After this long, a response starts no more segments.
+const RESPONSE_DURATION: Duration = Duration::from_secs(5);
+
+/// Compare the replicas of the next segments, and check their checksums (admin)
+#[utoipa::path(get, path = "/v1/cluster/verify", params(VerifyOptions),
+    responses((status = 200, description = "The problems found", body = Verification)))]
+pub(super) async fn verify_cluster(
+    RestRequest { context, query, .. }: RestRequest<(), NoFields, VerifyOptions>,
+) -> RestResult<Json<Verification>> {
+    context.require_admin(None)?;
+    let cluster = &context.state.cluster;
+    let start = match query.cursor.as_deref().filter(|cursor| !cursor.is_empty()) {
+        Some(cursor) => Some(parse_cursor(cluster, cursor)?),
+        None => find_partition_after(cluster, None),
+    };
+    let Some(start) = start else { return Ok(Json(Verification::default())) };
+    let segments = list_segments(cluster, start, MAX_SEGMENTS_PER_RESPONSE + 1).await?;
+    let keys: Vec<_> = segments.iter().map(|segment| segment.key).collect();
+
+    let deadline = Instant::now() + RESPONSE_DURATION;
+    let mut results = stream::iter(keys.clone())
+        .take(MAX_SEGMENTS_PER_RESPONSE.into())
+        .take_while(|_| std::future::ready(Instant::now() < deadline))
+        .map(|key| verify_segment(cluster, key))
+        .buffered(MAX_CONCURRENT_SEGMENTS);
+    let (mut total, mut next_index) = (Verification::default(), 0);
+    while let Some(result) = results.next().await {
+        total.append_page(result?);
+        next_index += 1;
+    }
+    let next_key = (keys.get(next_index).copied())
+        .or_else(|| find_partition_after(cluster, Some(start.tenant_id.get_partition_id())));
+    total.next_cursor = next_key.map(|key| format!("{}-{}", key.tenant_id, key.index));
+    Ok(Json(total))
+}
+
+fn parse_cursor(cluster: &Cluster, cursor: &str) -> Result<SegmentKey> {
+    let parse_key = |(tenant_id, index): (&str, &str)| {
+        let (tenant_id, index) =
+            (TenantId(tenant_id.parse().ok()?), SegmentIndex(index.parse().ok()?));
+        cluster.get_map().get_partition(tenant_id.get_partition_id())?;
+        Some(SegmentKey { tenant_id, index })
+    };
+    (cursor.split_once('-').and_then(parse_key))
+        .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
+}
+
+/// Returns the lowest key of the next partition.
+fn find_partition_after(
+    cluster: &Cluster,
+    partition_id: Option<PartitionId>,
+) -> Option<SegmentKey> {
+    let map = cluster.get_map();
+    let partition = map.partitions.iter().find(|partition| Some(partition.id) > partition_id)?;
+    Some(SegmentKey { tenant_id: TenantId::new(partition.id, 0), index: SegmentIndex(0) })
+}
+
+async fn list_segments(
+    cluster: &Cluster,
+    start: SegmentKey,
+    limit: u16,
+) -> Result<Vec<SegmentPlacement>> {
+    let request = ListSegments { start, limit };
+    cluster.query_partition(start.tenant_id.get_partition_id(), &request).await
+}
+
+/// Returns an empty result if the tenant has been purged meanwhile.
+async fn verify_segment(cluster: &Cluster, key: SegmentKey) -> Result<Verification> {
+    let find_placement = async || {
+        Ok::<_, pagefork_types::Error>(
+            list_segments(cluster, key, 1).await?.pop().filter(|segment| segment.key == key),
+        )
+    };
+    let request = GetRetention { tenants: vec![(key.tenant_id, 0)] };
+    let retention =
+        cluster.query_partition(key.tenant_id.get_partition_id(), &request).await?.pop();
+    // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
+    let (Some(Retention::Changed(snapshot)), Some(placement)) =
+        (retention, find_placement().await?)
+    else {
+        return Ok(Verification::default());
+    };
+    let ranges = list_digest_ranges(&snapshot);
+    let requests = placement
+        .replicas
+        .iter()
+        .map(|&node_id| fetch_digests(cluster, node_id, &placement, &ranges));
+    let responses = join_all(requests).await;
+    let mut result = compare_replicas(&placement, &ranges, responses);
+    if !result.problems.is_empty() {
+        // A replica that was replaced or purged during the check may rightly be gone.
+        let replicas = find_placement().await?.map(|segment| segment.replicas).unwrap_or_default();
+        result.problems.retain(|problem| replicas.contains(&NodeId(problem.node_id)));
+    }
+    Ok(result)
+}
+
+/// Divides each timeline at its positions. A fork point is a position of the parent if that is live,
+/// and is otherwise digested whole, through one of the children.
+fn list_digest_ranges(snapshot: &RetentionSnapshot) -> Vec<DigestRange> {
+    let live_timelines = || {
+        (snapshot.timelines.iter())
+            .filter_map(|timeline| Some((timeline.link, timeline.retained_from?)))
+    };
+    let mut positions: BTreeMap<TimelineId, BTreeSet<Lsn>> = live_timelines()
+        .map(|(link, oldest_lsn)| {
+            (link.id, [link.fork_lsn, oldest_lsn.max(link.fork_lsn), snapshot.lsn].into())
+        })
+        .collect();
+    let fork_points =
+        live_timelines().filter_map(|(link, _)| Some((link.parent_id?, link.fork_lsn)));
+    for (timeline_id, lsn) in fork_points.chain(snapshot.leases.iter().copied()) {
+        if let Some(lsns) = positions.get_mut(&timeline_id) {
+            lsns.insert(lsn);
+        }
+    }
+    let (mut ranges, mut whole_fork_points) = (Vec::new(), BTreeSet::new());
+    for (timeline, _) in live_timelines() {
+        if let Some(parent_id) = timeline.parent_id
+            && !positions.contains_key(&parent_id)
+            && whole_fork_points.insert((parent_id, timeline.fork_lsn))
+        {
+            ranges.push(DigestRange { timeline, base_lsn: None, lsn: timeline.fork_lsn });
+        }
+        let lsns = &positions[&timeline.id];
+        let pairs = lsns.iter().zip(lsns.iter().skip(1));
+        ranges.extend(pairs.map(|(&base_lsn, &lsn)| DigestRange {
+            timeline,
+            base_lsn: Some(base_lsn),
+            lsn,
+        }));
+    }
+    ranges
+}
+
+/// Has no timeout: the RPC client fails a request when its peer stops responding.
+async fn fetch_digests(
+    cluster: &Cluster,
+    node_id: NodeId,
+    placement: &SegmentPlacement,
+    ranges: &[DigestRange],
+) -> Result<Vec<Option<u64>>> {
+    let state = cluster.get_map().get_node(node_id).map(|node| node.state);
+    ensure!(state == Some(NodeState::Healthy), Unavailable, "the node is unreachable or lost");
+    let (segment, wait_lsn) = (placement.key, placement.last_write_lsn);
+    cluster.send_to_node(node_id, &ScrubSegment { segment }).await?;
+    let mut digests = Vec::with_capacity(ranges.len());
+    for ranges in ranges.chunks(MAX_RANGES_PER_DIGEST_REQUEST) {
+        let request = ComputeDigests { segment, wait_lsn, ranges: ranges.to_vec() };
+        digests.extend(cluster.send_to_node(node_id, &request).await?);
+    }
+    Ok(digests)
+}
+
+/// Reports at most one problem per replica.
+fn compare_replicas(
+    placement: &SegmentPlacement,
+    ranges: &[DigestRange],
+    responses: Vec<Result<Vec<Option<u64>>>>,
+) -> Verification {
+    let (mut problems, mut replicas) = (BTreeMap::new(), Vec::new());
+    for (&node_id, response) in placement.replicas.iter().zip(responses) {
+        match response {
+            Ok(digests) => replicas.push((node_id, digests)),
+            Err(error) => {
+                let is_corrupt = error.code == ErrorCode::Corrupt;
+                let kind = if is_corrupt { ProblemKind::Corrupt } else { ProblemKind::Incomplete };
+                problems.insert(node_id, (kind, error.message));
+            }
+        }
+    }
+    let mut compared_position_count = 0;
+    for (index, DigestRange { timeline, lsn, .. }) in ranges.iter().enumerate() {
+        let digests: Vec<_> = replicas
+            .iter()
+            .filter_map(|(node_id, digests)| Some((*node_id, (*digests.get(index)?)?)))
+            .collect();
+        compared_position_count += u64::from(digests.len() > 1);
+        for &(node_id, digest) in &digests {
+            if digests.iter().filter(|(_, other)| *other == digest).count() * 2 <= digests.len() {
+                problems.entry(node_id).or_insert_with(|| {
+                    let message =
+                        format!("the replicas differ at lsn={lsn} of timeline_id={}", timeline.id);
+                    (ProblemKind::Mismatch, message)
+                });
+            }
+        }
+    }
+    let SegmentKey { tenant_id, index } = placement.key;
+    let describe_problem = |(node_id, (kind, message)): (NodeId, _)| ReplicaProblem {
+        kind,
+        tenant_id: tenant_id.0,
+        segment_index: index.0,
+        node_id: node_id.0,
+        message,
+    };
+    let problems = problems.into_iter().map(describe_problem).collect();
+    Verification { segment_count: 1, compared_position_count, problems, next_cursor: None }
+}
