@@ -1,7 +1,8 @@
 //! The records that fork, update, reset, delete and restore branches.
 
-use std::{sync::Arc, time::Duration};
+use std::time::Duration;
 
+use arcstr::ArcStr;
 use pagefork_protocol::{
     record::{Fork, RecordOutcome},
     tenant::{Position, Principal},
@@ -63,8 +64,8 @@ impl Tenant {
         )?;
         let (parent_timeline, parent) =
             self.find_branch(principal, &fork.parent, Permission::Fork)?;
-        let name: Arc<str> =
-            fork.name.as_deref().map_or_else(|| self.generate_branch_name().into(), Arc::from);
+        let name: ArcStr =
+            fork.name.as_deref().map_or_else(|| self.generate_branch_name().into(), ArcStr::from);
         if let Some(&timeline_id) = self.live_branches.get(&name) {
             return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
         }
@@ -232,7 +233,7 @@ impl Tenant {
         let (first_id, last_id) =
             timeline_id.map_or((TimelineId(0), TimelineId(u64::MAX)), |id| (id, id));
         let (_, timeline_id, was_replaced) = (self.restorable_branches)
-            .range((Arc::from(name), first_id)..=(Arc::from(name), last_id))
+            .range((ArcStr::from(name), first_id)..=(ArcStr::from(name), last_id))
             .filter_map(|&(_, timeline_id)| match self.get_named_timeline(timeline_id).1.state {
                 BranchState::Restorable { was_replaced, deleted_at, .. } => {
                     Some((deleted_at, timeline_id, was_replaced))

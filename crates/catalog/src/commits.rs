@@ -34,7 +34,7 @@ impl Tenant {
         let Commit { timeline_id, base_lsn, attributes, mut discards, stage_id, pages } = commit;
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
-            (timeline.link, timeline.head_lsn, timeline.head_attributes);
+            (timeline.link, timeline.get_head_lsn(), timeline.get_head_attributes());
         ensure!(
             base_lsn == head_lsn,
             HeadMoved,
@@ -106,7 +106,9 @@ impl Tenant {
             ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
             page_numbers = SmallVec::new();
         }
-        self.get_timeline_mut(timeline_id).add_written_pages(&page_numbers, &ranges);
+        self.get_timeline_mut(timeline_id)
+            .get_commits_mut()
+            .add_written_pages(&page_numbers, &ranges);
         let event =
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
         context.effects.events.push((self.id, lsn, event));

@@ -1,7 +1,8 @@
 //! Reads of one tenant. `Catalog::find_tenant` has checked that the principal is admitted.
 
-use std::{ops::Bound, sync::Arc};
+use std::ops::Bound;
 
+use arcstr::ArcStr;
 use pagefork_protocol::{
     lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo},
     retention::TimelineLink,
@@ -82,7 +83,7 @@ impl Tenant {
     ) -> Result<Vec<DeletedBranchInfo>> {
         require_tenant_scope(principal)?;
         let start = after.map_or(Bound::Unbounded, |(name, timeline_id)| {
-            Bound::Excluded((Arc::from(name), timeline_id))
+            Bound::Excluded((ArcStr::from(name), timeline_id))
         });
         let branches = self.restorable_branches.range((start, Bound::Unbounded)).filter_map(
             |&(_, timeline_id)| {

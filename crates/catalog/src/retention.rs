@@ -80,7 +80,7 @@ impl RetentionState {
 
 impl Timeline {
     fn is_retained(&self, lsn: Lsn) -> bool {
-        self.branch.is_some() && (lsn == self.link.fork_lsn || lsn >= self.retained_from)
+        self.branch.is_some() && (lsn == self.link.fork_lsn || lsn >= self.get_retained_from())
     }
 }
 
@@ -94,8 +94,9 @@ impl Tenant {
         now: Timestamp,
     ) {
         let timeline = self.get_timeline_mut(timeline_id);
-        let base_lsn = std::mem::replace(&mut timeline.head_lsn, lsn);
-        let base_attributes = std::mem::replace(&mut timeline.head_attributes, attributes);
+        let base_lsn = std::mem::replace(&mut timeline.get_commits_mut().head_lsn, lsn);
+        let base_attributes =
+            std::mem::replace(&mut timeline.get_commits_mut().head_attributes, attributes);
         if base_lsn == timeline.link.fork_lsn
             || base_lsn <= self.retention.last_closed_lsn
             || base_attributes != attributes
@@ -147,8 +148,8 @@ impl Tenant {
             self.retention.superseded_heads.remove(&(timeline_id, lsn));
             let next_commit = self.retention.find_next_commit(timeline_id, cutoff_lsn);
             let timeline = self.get_timeline_mut(timeline_id);
-            timeline.retained_from =
-                next_commit.map_or(timeline.head_lsn, |(_, (base_lsn, _))| base_lsn);
+            timeline.get_commits_mut().retained_from =
+                next_commit.map_or(timeline.get_head_lsn(), |(_, (base_lsn, _))| base_lsn);
         }
     }
 
@@ -160,7 +161,7 @@ impl Tenant {
     ) -> Result<ForkPoint> {
         let (timeline_id, fork_lsn) = (timeline.link.id, timeline.link.fork_lsn);
         let lsn = match position {
-            Position::Head => timeline.head_lsn,
+            Position::Head => timeline.get_head_lsn(),
             Position::Lsn(lsn) => lsn,
             Position::Timestamp(time) => self.resolve_timestamp(timeline, time, now)?,
         };
@@ -179,15 +180,15 @@ impl Tenant {
             timeline.is_retained(lsn),
             PositionNotRetained,
             "lsn={lsn} is no longer retained; the branch's history starts at lsn={}",
-            timeline.retained_from
+            timeline.get_retained_from()
         );
-        let attributes = if lsn >= timeline.head_lsn {
-            timeline.head_attributes
+        let attributes = if lsn >= timeline.get_head_lsn() {
+            timeline.get_head_attributes()
         } else if lsn == fork_lsn {
             timeline.fork_attributes
         } else {
             let next_commit = self.retention.find_next_commit(timeline_id, lsn);
-            next_commit.map_or(timeline.head_attributes, |(_, (_, attributes))| attributes)
+            next_commit.map_or(timeline.get_head_attributes(), |(_, (_, attributes))| attributes)
         };
         Ok(ForkPoint { timeline_id: Some(timeline_id), lsn, attributes })
     }
@@ -208,7 +209,7 @@ impl Tenant {
             error!(PositionNotRetained, "the timestamp precedes the tenant's retained history")
         })?;
         let min_lsn = if time >= timeline.created_at { timeline.link.fork_lsn } else { Lsn::ZERO };
-        Ok(lsn.clamp(min_lsn, timeline.head_lsn))
+        Ok(lsn.clamp(min_lsn, timeline.get_head_lsn()))
     }
 
     /// A lease ends with its branch.
@@ -260,7 +261,7 @@ impl Tenant {
     pub fn create_retention_snapshot(&self) -> RetentionSnapshot {
         let timelines = self.timelines.values().map(|timeline| RetainedTimeline {
             link: timeline.link,
-            retained_from: timeline.branch.as_ref().map(|_| timeline.retained_from),
+            retained_from: timeline.branch.as_ref().map(|_| timeline.get_retained_from()),
         });
         let leases = (self.retention.leases.values())
             .filter(|lease| {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     record::{IdempotencyKey, Record, RecordOutcome},
@@ -48,8 +49,8 @@ pub struct Tenant {
     directory_version: u64,
 
     pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
-    pub(crate) live_branches: OrdMap<Arc<str>, TimelineId>,
-    pub(crate) restorable_branches: OrdSet<(Arc<str>, TimelineId)>,
+    pub(crate) live_branches: OrdMap<ArcStr, TimelineId>,
+    pub(crate) restorable_branches: OrdSet<(ArcStr, TimelineId)>,
     pub(crate) stages: OrdMap<StageId, Stage>,
     pub(crate) segments: Segments,
     pub(crate) retention: RetentionState,

@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use arcstr::ArcStr;
 use pagefork_protocol::{
     lookup::TimelineEvent,
     retention::TimelineLink,
@@ -23,23 +24,58 @@ use crate::{
 pub(crate) struct Timeline {
     pub link: TimelineLink,
     pub created_at: Timestamp,
-    pub head_lsn: Lsn,
-    /// Positions from here on can be read, and so can the fork point.
-    pub retained_from: Lsn,
     pub fork_attributes: TimelineAttributes,
-    pub head_attributes: TimelineAttributes,
     pub child_count: u32,
-    /// Ascending. `None` for the root, and once there are too many.
-    pub written_pages: Option<Vec<PageNumber>>,
+    /// `None` until the first commit, which keeps an idle branch small.
+    commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct CommitState {
+    pub head_lsn: Lsn,
+    pub head_attributes: TimelineAttributes,
+    pub retained_from: Lsn,
+    /// Ascending. `None` for the root, and once there are too many.
+    pub written_pages: Option<Vec<PageNumber>>,
+}
+
+impl Timeline {
+    pub fn get_head_lsn(&self) -> Lsn {
+        self.commits.as_ref().map_or(self.link.fork_lsn, |commits| commits.head_lsn)
+    }
+
+    pub fn get_head_attributes(&self) -> TimelineAttributes {
+        self.commits.as_ref().map_or(self.fork_attributes, |commits| commits.head_attributes)
+    }
+
+    /// Positions from this LSN on can be read, and so can the fork point.
+    pub fn get_retained_from(&self) -> Lsn {
+        self.commits.as_ref().map_or(self.link.fork_lsn, |commits| commits.retained_from)
+    }
+
+    pub fn get_written_pages(&self) -> Option<&[PageNumber]> {
+        self.commits.as_ref().map_or(Some(&[]), |commits| commits.written_pages.as_deref())
+    }
+
+    pub fn get_commits_mut(&mut self) -> &mut CommitState {
+        self.commits.get_or_insert_with(|| {
+            Box::new(CommitState {
+                head_lsn: self.link.fork_lsn,
+                head_attributes: self.fork_attributes,
+                retained_from: self.link.fork_lsn,
+                written_pages: self.link.parent_id.map(|_| Vec::new()),
+            })
+        })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Branch {
     pub id: BranchId,
-    pub name: Arc<str>,
-    pub parent_name: Option<Arc<str>>,
+    pub name: ArcStr,
+    pub parent_name: Option<ArcStr>,
     pub creator: Option<TokenId>,
     pub created_at: Timestamp,
     pub state: BranchState,
@@ -148,8 +184,8 @@ impl Tenant {
             timeline_id,
             parent: branch.parent_name.as_deref().map(str::to_owned),
             fork_lsn: timeline.link.fork_lsn,
-            head_lsn: timeline.head_lsn,
-            logical_bytes: self.get_logical_bytes(timeline.head_attributes),
+            head_lsn: timeline.get_head_lsn(),
+            logical_bytes: self.get_logical_bytes(timeline.get_head_attributes()),
             created_at: branch.created_at,
             expires_at: branch.state.get_purge_time().filter(|_| branch.state.is_live()),
             protected: matches!(branch.state, BranchState::Protected),
@@ -174,12 +210,9 @@ impl Tenant {
         let timeline = Timeline {
             link,
             created_at: context.now,
-            head_lsn: link.fork_lsn,
-            retained_from: link.fork_lsn,
             fork_attributes: fork_point.attributes,
-            head_attributes: fork_point.attributes,
             child_count: 0,
-            written_pages: link.parent_id.map(|_| Vec::new()),
+            commits: None,
             branch: None,
         };
         self.timelines.insert(link.id, Arc::new(timeline));
@@ -192,7 +225,7 @@ impl Tenant {
         let (name, state) = (branch.name.clone(), branch.state);
         let timeline = self.get_timeline_mut(timeline_id);
         timeline.branch = Some(branch);
-        let attributes = timeline.head_attributes;
+        let attributes = timeline.get_head_attributes();
         if let Some(time) = state.get_purge_time() {
             self.deadlines.insert((time, Deadline::PurgeBranch(timeline_id)));
         }
@@ -208,8 +241,10 @@ impl Tenant {
     /// The inverse of [`Self::attach_branch`].
     pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
         let timeline = self.get_timeline_mut(timeline_id);
-        let (branch, attributes) =
-            (timeline.branch.take().expect("the timeline has a branch"), timeline.head_attributes);
+        let (branch, attributes) = (
+            timeline.branch.take().expect("the timeline has a branch"),
+            timeline.get_head_attributes(),
+        );
         if let Some(time) = branch.state.get_purge_time() {
             self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
         }
@@ -237,5 +272,14 @@ impl Tenant {
             self.get_timeline_mut(parent_id).child_count -= 1;
             timeline_id = parent_id;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    /// With its reference counts, a timeline fills the allocator's 160-byte size class.
+    #[test]
+    fn keep_idle_timeline_small() {
+        assert!(size_of::<super::Timeline>() <= 144, "{} bytes", size_of::<super::Timeline>());
     }
 }

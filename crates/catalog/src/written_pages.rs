@@ -4,14 +4,14 @@
 use pagefork_protocol::lookup::WrittenPages;
 use pagefork_types::{PageNumber, PageRange, TimelineId};
 
-use crate::{Tenant, timelines::Timeline};
+use crate::{Tenant, timelines::CommitState};
 
 /// A timeline that has changed more pages is treated as having changed all.
 const MAX_PAGE_COUNT: usize = 65_536;
 const MAX_LISTED_TIMELINE_COUNT: usize = 64;
 const MAX_LISTED_PAGE_COUNT: usize = 16 * MAX_PAGE_COUNT;
 
-impl Timeline {
+impl CommitState {
     pub(crate) fn add_written_pages(&mut self, page_numbers: &[PageNumber], ranges: &[PageRange]) {
         let Some(written_pages) = &mut self.written_pages else { return };
         let range_page_count: usize = ranges.iter().map(PageRange::len).sum();
@@ -38,14 +38,14 @@ impl Tenant {
         self.list_ancestors(timeline_id)
             .take(MAX_LISTED_TIMELINE_COUNT)
             .take_while(|timeline| {
-                page_count += timeline.written_pages.as_ref().map_or(0, Vec::len);
+                page_count += timeline.get_written_pages().map_or(0, <[_]>::len);
                 page_count <= MAX_LISTED_PAGE_COUNT
             })
             .map(|timeline| WrittenPages {
                 link: timeline.link,
-                head_lsn: timeline.head_lsn,
+                head_lsn: timeline.get_head_lsn(),
                 last_lsn: self.last_lsn,
-                page_numbers: timeline.written_pages.clone(),
+                page_numbers: timeline.get_written_pages().map(Vec::from),
             })
             .collect()
     }
