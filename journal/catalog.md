@@ -48,3 +48,10 @@ head had moved, by its own commit.
 Remembering every request for a fixed window would hold 2.4 million outcomes at 40,000 records a second for one
 minute. Instead each client tells the catalog below which sequence number it has stopped retrying, so the table
 holds only requests in flight.
+
+## The size of an idle branch
+
+With a million idle branches a log replica grew by 548 B per branch, against a target of 512 B for all roles. By arithmetic, 411 B
+of that was the catalog: a 224 B timeline, a 32 B name, and three B-tree entries in half-full leaves. Allocating the head and the
+written pages only at the first commit, and using thin string pointers, takes the timeline to 160 B and the name index from 55 B
+to about 40 B per entry.

@@ -36,7 +36,19 @@ Two things fell out of it:
 The feed is per tenant, not per branch, because a fresh fork needs its parent's changes, and a second round
 trip to fetch them would cost more than the events do (about 20 bytes each).
 
-## Known cost
+## What the first version missed
 
-A node that starts after a chain of branches was built does not know which pages each level wrote, so it caches
-a shared page once per parent that it is read through.
+A node that had not seen a chain of branches being built did not know which pages each level wrote, so it cached a
+shared page once per parent. The catalog now keeps each fork's changed pages (up to 65,536), and a node fetches them for
+the whole ancestry on its first miss. They are a superset without LSNs, which is enough to say "still the parent's".
+
+We expected this to be most of the branch job's 39 storage reads per job. It was not. With this change and a page cache that
+no longer gives a quarter of its size to the index, the same run (1 GB, 100 tenants, 300 jobs/s, one run each) needed 35.
+The rest follows from the job: Zipf-distributed rows scattered over four times the cache, index inserts at random keys, and
+a last read through a node that has never seen the fork. So the cost of one storage read matters more than their number.
+
+## Hedging made an overload worse
+
+With a fixed 5 ms delay, a saturated cluster hedged every read to all three replicas, and the benchmark stayed collapsed at
+60 to 90 jobs/s of 300 offered. Hedges are now paid for by reads, one in twenty, with a burst of 200. That is enough for a
+paused node, which is demoted after the first few hedges.
