@@ -12,6 +12,7 @@ use std::process::ExitCode;
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use pagefork_bench::{BenchCommand, DemoCommand};
+use pagefork_fault_test::FaultTestCommand;
 
 use crate::{
     client_commands::ClientCommand, cluster_command::ClusterCommand, node_options::NodeOptions,
@@ -57,6 +58,8 @@ enum Command {
     /// Run a benchmark, on a temporary cluster or against --url.
     #[command(subcommand)]
     Bench(BenchCommand),
+    /// Run clients while nodes fail, and check every reply against the guarantees.
+    FaultTest(FaultTestCommand),
 }
 
 fn main() -> ExitCode {
@@ -82,6 +85,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
             Command::Cluster(command) => return command.run().await,
             Command::Node(options) => node_command::run_node(*options).await?,
             Command::Bench(command) => command.run().await?,
+            Command::FaultTest(command) => return command.run().await,
         }
         Ok(ExitCode::SUCCESS)
     });
