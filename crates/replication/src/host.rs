@@ -225,6 +225,14 @@ fn recover_directory(
         })
     })?;
 
+    // A directory without data is as good as an empty one, and a corrupt identity in it would keep the
+    // group from being founded.
+    let holds_data =
+        |name: &String| name.starts_with(SNAPSHOT_PREFIX) || name.starts_with(QUARANTINE_PREFIX);
+    if wal.was_empty && !file_system.list_directory(directory)?.iter().any(holds_data) {
+        identities.retain(|_, identity| identity.format_version.is_some());
+    }
+
     // While a replica is stale, every file may matter to an operator.
     if !identities.values().any(|identity| identity.is_stale) {
         let snapshot_names: Vec<_> =

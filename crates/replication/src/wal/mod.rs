@@ -93,6 +93,8 @@ pub(crate) struct Wal {
     segment_bytes: usize,
     /// A replica that was verified under this token has forgotten nothing since.
     pub boot_token: u64,
+    /// Whether no batch had ever been written when the WAL was opened.
+    pub was_empty: bool,
     queue: Mutex<WriteQueue>,
     write_failed: Notify,
     segments: Mutex<Segments>,
@@ -146,6 +148,7 @@ impl Wal {
             directory: config.directory.clone(),
             segment_bytes,
             boot_token,
+            was_empty: last_sequence == 0,
             queue: Mutex::new(WriteQueue {
                 writes: PendingWrites::default(),
                 idle_writer: Some(Box::new(writer)),

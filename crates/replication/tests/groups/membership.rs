@@ -100,3 +100,16 @@ fn elect_no_leader_until_every_founder_has_recorded_the_group() {
         cluster.start_with_commits(1).await;
     });
 }
+
+#[test]
+fn found_the_group_when_an_unused_identity_is_corrupt() {
+    run_seeds(3, (3, 3), async |cluster, seed| {
+        let index = seed as usize % 3;
+        cluster.start_node(index).await;
+        cluster.assert_no_leader(&[index]).await;
+        let node = &cluster.nodes[index];
+        node.host.crash_process();
+        node.host.get_disk().flip_bit(&node.list_files("group-")[0], 100);
+        cluster.start_with_commits(1).await;
+    });
+}
