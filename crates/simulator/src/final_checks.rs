@@ -44,7 +44,7 @@ async fn list_branches(cluster: &Cluster, tenant: &Tenant) -> Vec<BranchInfo> {
     result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}"))
 }
 
-async fn list_segments(cluster: &Cluster, tenant: &Tenant) -> Vec<SegmentInfo> {
+pub async fn list_segments(cluster: &Cluster, tenant: &Tenant) -> Vec<SegmentInfo> {
     let request = GetTenant { tenant_id: tenant.id, principal: Principal::Admin };
     let result = cluster.query_partition(tenant.id.get_partition_id(), &request).await;
     result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")).1

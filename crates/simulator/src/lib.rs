@@ -9,6 +9,7 @@ mod faults;
 mod final_checks;
 mod model;
 mod node_configs;
+mod replacement_checks;
 mod runner;
 mod scenario;
 mod seed_range;

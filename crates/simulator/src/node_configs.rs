@@ -11,7 +11,10 @@ use pagefork_replication::ReplicationConfig;
 use pagefork_simulated_platform::SeededRandom;
 use pagefork_storage::{StorageConfig, StoreOptions};
 
-use crate::scenario::{Scenario, choose_value};
+use crate::{
+    runner::RUN_TIMEOUT,
+    scenario::{Scenario, choose_value},
+};
 
 fn choose_duration(millis: &[u64], random: &mut SeededRandom) -> Duration {
     Duration::from_millis(choose_value(millis, random))
@@ -40,7 +43,7 @@ pub fn create_controller_config(
         partition_count: Some(scenario.partition_count),
         tenant_layout: scenario.layout,
         failure_timeout: choose_duration(&[2000, 5000], random),
-        replacement_timeout: choose_duration(&[5000, 10_000, 600_000], random),
+        replacement_timeout: scenario.replacement_timeout.unwrap_or(RUN_TIMEOUT),
         adjust_replication: create_replication_adjustment(scenario.size_unit_bytes, random),
         ..ControllerConfig::default()
     }

@@ -17,6 +17,7 @@ use crate::{
     faults::FaultInjector,
     final_checks::{self, check_backlogs_are_empty, wait_until},
     model::{Interval, check_history},
+    replacement_checks::{check_log_replacement, check_storage_replacement},
     scenario::{Mode, Scenario},
     workload::{Worker, Workload},
 };
@@ -30,7 +31,7 @@ const STORAGE_METADATA_SUFFIXES: [&str; 5] =
     ["identity", "cluster-map", "manifest", ".log", ".tmp"];
 const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
 /// Ends a run in which an operation never completes.
-const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
+pub const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
 
 /// The error describes a violation.
 pub type SeedResult = Result<RunReport, String>;
@@ -120,6 +121,16 @@ async fn run_phases(
     final_checks::check_replicas(&mut checker).await;
     final_checks::check_storage_statistics(&checker).await;
     wait_until("the backlogs are empty", || check_backlogs_are_empty(&checker.cluster)).await;
+
+    if has_faults && scenario.replacement_timeout.is_some() {
+        let storage_replica_count = checker.cluster.get_map().storage_replica_count;
+        if scenario.storage_node_count > storage_replica_count && random.random_bool(0.5) {
+            check_storage_replacement(&mut checker, injector, random).await;
+        } else if scenario.log_node_count > scenario.log_replica_count {
+            check_log_replacement(&checker, injector, random).await;
+        }
+        wait_for_readiness(checker.cluster.get_rpc_client(), nodes).await;
+    }
 
     tracing::info!("deleting all data");
     final_checks::delete_all_data(&mut checker).await;

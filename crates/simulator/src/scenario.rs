@@ -32,6 +32,8 @@ pub struct Scenario {
     pub client_count: u32,
     pub workers_per_client: u32,
     pub tenant_count: u32,
+    /// `None` never replaces a node.
+    pub replacement_timeout: Option<Duration>,
 
     pub layout: TenantLayout,
     pub max_page_count: u32,
@@ -89,6 +91,8 @@ impl Scenario {
             client_count: random.random_range(2..=3),
             workers_per_client: random.random_range(1..=2),
             tenant_count: random.random_range(1..=3),
+            replacement_timeout: choose_value(&[Some(3), Some(8), None], random)
+                .map(Duration::from_secs),
             layout: TenantLayout { page_size, pages_per_segment },
             max_page_count,
             client_cache_bytes: u64::from(page_size) * choose_value(&[4, 64, 4096], random),

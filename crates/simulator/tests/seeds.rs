@@ -41,8 +41,15 @@ fn match_the_model_without_faults() {
 
 #[test]
 fn keep_the_guarantees_under_faults() {
-    let expected_events =
-        ["commits", "faults", "forks", "reads", "repeated_requests", "storage_repairs"];
+    let expected_events = [
+        "commits",
+        "faults",
+        "forks",
+        "reads",
+        "repeated_requests",
+        "replaced_segment_replicas",
+        "storage_repairs",
+    ];
     check_seeds(Mode::Faults, 0..16, &expected_events);
 }
 

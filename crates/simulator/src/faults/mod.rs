@@ -188,7 +188,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Keeps the node from restarting until `condition` completes.
-    async fn stop_node<T>(&self, node: &'a Node, condition: impl Future<Output = T>) -> T {
+    pub async fn stop_node<T>(&self, node: &'a Node, condition: impl Future<Output = T>) -> T {
         let name = node.host.get_name();
         node.host.crash_process();
         self.stopped_hosts.borrow_mut().push(name);
@@ -214,7 +214,7 @@ impl<'a> FaultInjector<'a> {
         offset_micros
     }
 
-    fn choose_role_node(&self, role: NodeRole, random: &mut SeededRandom) -> &'a Node {
+    pub fn choose_role_node(&self, role: NodeRole, random: &mut SeededRandom) -> &'a Node {
         let node = self.nodes.iter().filter(|node| node.role == role).choose(random);
         node.expect("every role has a node")
     }
