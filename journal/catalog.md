@@ -55,3 +55,11 @@ With a million idle branches a log replica grew by 548 B per branch, against a t
 of that was the catalog: a 224 B timeline, a 32 B name, and three B-tree entries in half-full leaves. Allocating the head and the
 written pages only at the first commit, and using thin string pointers, takes the timeline to 160 B and the name index from 55 B
 to about 40 B per entry.
+
+## The override could have corrupted data
+
+The operator override continues from the longest surviving log. As first built, that did more than lose the last commits. Storage
+nodes might already hold them; new commits would reuse their LSNs and be ignored as duplicates, so reads would mix two histories with
+valid checksums. On the controller, a reused tenant ID would have handed a lost tenant's data to a new one. We found this by reading
+the code, not from a test. The override now appends a marker entry. On it, every counter jumps, and every branch moves to a new
+timeline at its surviving head, which hides the lost versions with the ordinary fork rule and leaves them to garbage collection.

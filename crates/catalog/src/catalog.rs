@@ -74,6 +74,15 @@ impl Catalog {
         Ok(RecordOutcome::Done)
     }
 
+    /// Makes the catalog safe to use after the entries that followed it were lost.
+    pub fn start_new_history(&mut self, time: Timestamp, effects: &mut Effects) {
+        for tenant_id in self.tenants.clone().keys() {
+            self.modify_tenant(*tenant_id, effects, |tenant, context| {
+                tenant.start_new_history(time, context)
+            });
+        }
+    }
+
     fn apply_record_once(
         &mut self,
         command: RecordCommand,

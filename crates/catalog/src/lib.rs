@@ -15,6 +15,7 @@ mod commits;
 mod deadlines;
 mod lookups;
 mod placement;
+mod recovery;
 mod retention;
 mod segments;
 mod sessions;

@@ -56,6 +56,10 @@ impl RetentionState {
         self.version += 1;
     }
 
+    pub fn skip_versions(&mut self, min_version: u64) {
+        self.version = self.version.max(min_version);
+    }
+
     pub fn remove_history(&mut self, timeline_id: TimelineId) {
         while let Some((lsn, _)) = self.find_next_commit(timeline_id, Lsn::ZERO) {
             self.superseded_heads.remove(&(timeline_id, lsn));

@@ -128,6 +128,16 @@ impl Tenant {
         }
     }
 
+    /// Makes every client fetch every segment's description again.
+    pub(crate) fn mark_all_segments_changed(&mut self) {
+        let lsn = self.allocate_lsn();
+        self.segments.by_changed_lsn =
+            self.segments.by_index.keys().map(|&index| (lsn, index)).collect();
+        for (_, index) in &self.segments.by_changed_lsn {
+            self.segments.by_index[index].changed_lsn = lsn;
+        }
+    }
+
     pub(crate) fn trim_backlog(&mut self, index: SegmentIndex, durable_lsn: Lsn) {
         let Some(segment) = self.segments.by_index.get_mut(&index) else { return };
         while let Some(&(lsn, ref record)) = segment.backlog.get_min()

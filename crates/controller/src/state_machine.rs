@@ -84,6 +84,11 @@ impl StateMachine for ControllerStateMachine {
         outputs
     }
 
+    fn handle_forced_recovery(&self, time: Timestamp) {
+        self.state.write().skip_lost_identifiers(time);
+        self.publish_changes();
+    }
+
     fn capture_snapshot(&self) -> ControllerState {
         self.read_state().clone()
     }

@@ -265,7 +265,9 @@ impl Segment {
         if lsn <= state.applied_lsn {
             return Ok(IngestOutcome::Duplicate);
         }
-        if record.previous_lsn != state.applied_lsn {
+        // After a forced recovery of the log, the replica can be past the predecessor. The records in
+        // between are on timelines that no branch reads any more.
+        if record.previous_lsn > state.applied_lsn {
             return Ok(IngestOutcome::Gap);
         }
         match &record.change {

@@ -86,6 +86,11 @@ impl StateMachine for PartitionMachine {
         outputs
     }
 
+    fn handle_forced_recovery(&self, time: Timestamp) {
+        // No leader is serving yet, and the next one checks every segment.
+        self.0.write().catalog.start_new_history(time, &mut Effects::default());
+    }
+
     fn capture_snapshot(&self) -> Catalog {
         self.0.read().catalog.clone()
     }

@@ -86,6 +86,8 @@ impl StateMachine for CommandCounter {
         vec![(); commands.len()]
     }
 
+    fn handle_forced_recovery(&self, _time: Timestamp) {}
+
     fn capture_snapshot(&self) -> (u64, Bytes) {
         (self.0.load(Ordering::Relaxed), self.1.clone())
     }

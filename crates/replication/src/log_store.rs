@@ -3,7 +3,7 @@
 use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc};
 
 use openraft::{
-    EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
+    LogIdOptionExt, LogState, RaftLogReader,
     storage::{IOFlushed, RaftLogStorage},
 };
 use pagefork_types::{Error, Result, ensure};
@@ -12,7 +12,7 @@ use tokio::sync::Notify;
 
 use crate::{
     host::Node,
-    raft_types::{Entry, LogId, Membership, RaftTypes, ReplicaId, Vote, create_log_id},
+    raft_types::{Entry, LogId, Membership, Payload, RaftTypes, ReplicaId, Vote, create_log_id},
     wal::{self, HardState, LogContent, StoredEntry},
 };
 
@@ -115,10 +115,10 @@ impl LogStore {
         self.node.wal.flush().await;
     }
 
-    /// Appends a membership entry without a leader. Raft must not be running.
-    pub async fn write_membership(&self, term: u64, membership: Membership) {
+    /// Appends an entry without a leader. Raft must not be running.
+    pub async fn write_entry(&self, term: u64, payload: Payload) {
         let log_id = create_log_id(term, self.get_last_log_id().next_index());
-        let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
+        let entry = Entry { log_id, payload };
         self.node.wal.append_entries(self.replica_id, &mut self.content.lock(), [entry], || {});
         self.node.wal.flush().await;
     }

@@ -221,6 +221,10 @@ impl<S: StateMachine> Proposer<S> {
 
 impl<S: StateMachine> Application for Proposer<S> {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()> {
+        if batch.commands.is_empty() {
+            self.state_machine.handle_forced_recovery(batch.time);
+            return Ok(());
+        }
         let (commands, responders) = match self.take_batch_in_flight(batch.id) {
             Some(pending_batch) => (pending_batch.commands, pending_batch.responders),
             None => (codec::decode(&batch.commands)?, Vec::new()),

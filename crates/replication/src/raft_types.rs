@@ -18,7 +18,7 @@ pub(crate) struct CommandBatch {
     /// Lets the proposer recognize its entry.
     pub id: u64,
     pub time: Timestamp,
-    /// An encoded `Vec<StateMachine::Command>`.
+    /// An encoded `Vec<StateMachine::Command>`, or empty in the entry that marks a forced recovery.
     pub commands: Bytes,
 }
 
@@ -38,6 +38,7 @@ openraft::declare_raft_types!(
 
 pub(crate) type Raft = openraft::Raft<RaftTypes, StateMachineAdapter>;
 pub(crate) type Entry = alias::EntryOf<RaftTypes>;
+pub(crate) type Payload = openraft::EntryPayload<CommandBatch, Membership>;
 pub(crate) type LogId = alias::LogIdOf<RaftTypes>;
 pub(crate) type Vote = alias::VoteOf<RaftTypes>;
 pub(crate) type Membership = alias::MembershipOf<RaftTypes>;

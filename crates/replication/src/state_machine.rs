@@ -34,6 +34,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// and can be earlier than that of a previous entry.
     fn apply_commands(&self, time: Timestamp, commands: Vec<Self::Command>) -> Vec<Self::Output>;
 
+    /// Applies the entry that the operator override appends. Entries may have been lost before it, and
+    /// other nodes may have seen their effects, so no ID or position that they assigned may be used
+    /// again. `time` is the wall clock of the node that recovered.
+    fn handle_forced_recovery(&self, time: Timestamp);
+
     /// Runs between entries, so it must be cheap. The result is serialized elsewhere.
     fn capture_snapshot(&self) -> Self::Snapshot;
 

@@ -17,7 +17,7 @@ use crate::{
     identity::{Identity, Origin},
     log_store::LogStore,
     messages::{CheckRemoval, Trust},
-    raft_types::{Raft, SnapshotMeta, Vote},
+    raft_types::{CommandBatch, Payload, Raft, SnapshotMeta, Vote},
     replica::{Replica, ReplicaStorage, convert_raft_error},
     snapshot_store::SnapshotStore,
     state_machine::Application,
@@ -213,7 +213,7 @@ impl Supervisor {
             && let Some(membership) = replica.get_founding_membership()
         {
             admission::wait_for_founders(group, &membership).await;
-            replica.log.write_membership(0, membership).await;
+            replica.log.write_entry(0, Payload::Membership(membership)).await;
         }
         if replica.get_trust() == Trust::Unverified {
             let fence = admission::wait_for_fence(group, replica).await;
@@ -298,7 +298,11 @@ impl Supervisor {
         let term = latest_term.max(replica.log.get_term()) + 1;
         let voter = (replica.id, group.node.config.address.as_str());
         replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
-        replica.log.write_membership(term, admission::create_membership([voter].into_iter())).await;
+        let time = group.node.environment.clock.get_time();
+        let marker = CommandBatch { id: 0, time, commands: Default::default() };
+        replica.log.write_entry(term, Payload::Normal(marker)).await;
+        let membership = admission::create_membership([voter].into_iter());
+        replica.log.write_entry(term, Payload::Membership(membership)).await;
         if replica.snapshots.get_current().is_none() {
             replica.snapshots.remove_corrupt_file().await;
         }

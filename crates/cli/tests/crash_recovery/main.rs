@@ -1,5 +1,6 @@
 //! Kills nodes with SIGKILL under load. Every acknowledged commit and branch must be intact afterwards.
 
+mod forced_recovery;
 mod replicas;
 mod workload;
 

@@ -134,6 +134,13 @@ impl Directory {
         self.deadlines.get_min().map(|&(time, _)| time)
     }
 
+    pub(super) fn skip_lost_identifiers(&mut self, time: Timestamp) {
+        // A reused tenant ID would give a new tenant a lost one's data. The step varies with the time.
+        self.last_tenant_number += (1 << 20) + (time.0 % (1 << 24)) as u32;
+        self.last_operation_id = self.last_operation_id.max(time.0);
+        self.name_changes.skip_versions(time.0);
+    }
+
     pub(super) fn apply_deadlines(&mut self, now: Timestamp) {
         for _ in 0..MAX_DEADLINES_PER_ENTRY {
             if self.get_next_deadline().is_none_or(|time| time > now) {

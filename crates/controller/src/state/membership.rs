@@ -214,6 +214,12 @@ impl Membership {
         }
     }
 
+    pub(super) fn skip_lost_identifiers(&mut self, time: Timestamp) {
+        self.last_node_id.0 += 1 << 16;
+        let map = self.modify_map();
+        map.version = map.version.max(time.0);
+    }
+
     fn require_settings(&self) -> Result<&Arc<ClusterSettings>> {
         self.settings.as_ref().ok_or_else(|| error!(Unavailable, "no node has joined the cluster"))
     }

@@ -54,6 +54,13 @@ impl ControllerState {
         commands.into_iter().map(|command| self.apply_command(command)).collect()
     }
 
+    /// Moves every counter past the values that lost entries may have used. Versions continue from the
+    /// time in microseconds, so that two recoveries from the same copy do not share any.
+    pub fn skip_lost_identifiers(&mut self, time: Timestamp) {
+        self.membership.skip_lost_identifiers(time);
+        self.directory.skip_lost_identifiers(time);
+    }
+
     fn apply_command(&mut self, command: Command) -> Result<()> {
         match command {
             Command::AdvanceTime => {}

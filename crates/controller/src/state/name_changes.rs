@@ -25,6 +25,10 @@ impl NameChanges {
         self.last_version
     }
 
+    pub(super) fn skip_versions(&mut self, min_version: u64) {
+        self.last_version = self.last_version.max(min_version);
+    }
+
     pub(super) fn remove_change(&mut self, version: u64) {
         if let Some((name, _)) = self.by_version.remove(&version) {
             self.versions.remove(&name);

@@ -50,6 +50,8 @@ impl StateMachine for NumberList {
         (start..numbers.len()).collect()
     }
 
+    fn handle_forced_recovery(&self, _time: Timestamp) {}
+
     fn capture_snapshot(&self) -> Vec<u64> {
         self.numbers.lock().clone()
     }

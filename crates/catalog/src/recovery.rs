@@ -1,0 +1,41 @@
+//! Continues a tenant after the operator has accepted the loss of the log's last entries.
+//!
+//! Storage nodes and caches may hold what those entries wrote. To keep it invisible, no LSN of theirs
+//! is used again, and no timeline that they could have written is read past its surviving head.
+
+use pagefork_types::{Lsn, Timestamp};
+
+use crate::{
+    Tenant,
+    tenant::ApplyContext,
+    timelines::{BranchState, ForkPoint},
+};
+
+impl Tenant {
+    /// LSNs continue from `time` in microseconds, which exceeds every LSN of a lost entry, also of one
+    /// that followed an earlier recovery from the same copy.
+    pub(crate) fn start_new_history(&mut self, time: Timestamp, context: &mut ApplyContext) {
+        self.last_lsn = self.last_lsn.max(Lsn(time.0));
+        self.retention.skip_versions(time.0);
+        self.mark_all_segments_changed();
+        for &stage_id in self.stages.clone().keys() {
+            self.abort_stage(stage_id, context);
+        }
+        for (&timeline_id, timeline) in &self.timelines.clone() {
+            let Some(branch) = &timeline.branch else { continue };
+            // A lost entry may have deleted a branch with a TTL, whose pages are collected at once.
+            if matches!(branch.state, BranchState::Expiring { .. }) {
+                self.purge_branch(timeline_id, context);
+                continue;
+            }
+            let head = ForkPoint {
+                timeline_id: Some(timeline_id),
+                lsn: timeline.get_head_lsn(),
+                attributes: timeline.get_head_attributes(),
+            };
+            let new_timeline_id = self.create_timeline(head, context);
+            self.purge_branch(timeline_id, context);
+            self.attach_branch(new_timeline_id, branch.clone());
+        }
+    }
+}
