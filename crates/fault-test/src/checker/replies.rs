@@ -89,6 +89,11 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
         };
         let may_be_absent = !branch.is_created()
             || deletion.is_some_and(|deletion| deletion.start_us <= operation.end_us);
+        let is_purged_meanwhile = deletion.is_some_and(|deletion| {
+            deletion.request == Request::Delete { purge: true }
+                && deletion.start_us <= operation.end_us
+                && operation.start_us <= deletion.get_effect_deadline_us()
+        });
         let violation = match (error.code.as_str(), get_requested_lsn(operation)) {
             (code, _) if TRANSIENT_ERROR_CODES.contains(&code) => None,
             ("tenant_not_found", _) if operation.request == Request::ReadWithForeignToken => None,
@@ -97,6 +102,8 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
             ("position_not_retained", Some(lsn)) => (!may_be_absent
                 && branch.is_retained(lsn, operation.end_us, header.retention_seconds))
             .then_some(RetainedPositionRefused),
+            // A purge during a transaction removes the history that its snapshot reads.
+            ("position_not_retained", None) if is_purged_meanwhile => None,
             _ => Some(UnexpectedError),
         };
         if let Some(kind) = violation {

@@ -281,6 +281,20 @@ fn detect_refusal_of_recent_position_and_fork_point() {
 }
 
 #[test]
+fn detect_lost_head_snapshot_unless_purge_is_concurrent() {
+    for (purge, start_seconds, expected_kinds) in
+        [(true, 4, &[][..]), (true, 5, &[UnexpectedError]), (false, 4, &[UnexpectedError])]
+    {
+        let mut history = TestHistory::new();
+        history.add_operation(1, Request::Delete { purge });
+        let read = history.add_operation(1, HEAD_READ);
+        read.start_us = start_seconds * SECOND_US;
+        set_error(read, "position_not_retained");
+        history.assert_violations(expected_kinds);
+    }
+}
+
+#[test]
 fn detect_foreign_marker_and_accepted_foreign_token() {
     for (request, marker) in [(HEAD_READ, "other"), (Request::ReadWithForeignToken, "own")] {
         let mut history = TestHistory::new();
