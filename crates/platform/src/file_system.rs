@@ -1,14 +1,18 @@
-//! The file system interface. Every call blocks; use `Environment::run_blocking`.
+//! The file system interface. Every call blocks, except [`AsyncReader`]'s; use
+//! `Environment::run_blocking`.
 //!
 //! Disk assumptions: a power loss keeps what `sync_data` and `sync_directory` confirmed. Of any other
 //! write it keeps an arbitrary subset of sectors, and it may undo any other create, rename or remove.
 
 use std::{
+    any::Any,
     io,
     ops::{Deref, DerefMut},
     path::Path,
     sync::Arc,
 };
+
+use async_trait::async_trait;
 
 /// The alignment of offsets, lengths and buffers under [`IoMode::Direct`].
 pub const DIRECT_IO_ALIGNMENT: usize = 4096;
@@ -35,9 +39,43 @@ pub trait FileSystem: Send + Sync + 'static {
     fn sync_directory(&self, path: &Path) -> io::Result<()>;
     /// Returns the free space of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
+    /// Returns a reader that keeps up to `queue_depth` reads at the disk. Call it within a runtime.
+    ///
+    /// The default suits only a file system in memory, whose reads never block.
+    fn create_async_reader(&self, _queue_depth: usize) -> io::Result<Box<dyn AsyncReader>> {
+        Ok(Box::new(InlineReader))
+    }
 }
 
-pub trait File: Send + Sync + 'static {
+/// Reads files of its file system that are open in [`IoMode::Direct`], without blocking a thread.
+#[async_trait]
+pub trait AsyncReader: Send + Sync + 'static {
+    /// Fills `buffer` and returns it.
+    async fn read_exact_at(
+        &self,
+        file: Arc<dyn File>,
+        buffer: AlignedBuffer,
+        offset: u64,
+    ) -> io::Result<AlignedBuffer>;
+}
+
+struct InlineReader;
+
+#[async_trait]
+impl AsyncReader for InlineReader {
+    async fn read_exact_at(
+        &self,
+        file: Arc<dyn File>,
+        mut buffer: AlignedBuffer,
+        offset: u64,
+    ) -> io::Result<AlignedBuffer> {
+        // Other tasks run during a real read too.
+        tokio::task::yield_now().await;
+        file.read_exact_at(&mut buffer, offset).map(|()| buffer)
+    }
+}
+
+pub trait File: Any + Send + Sync {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
     fn write_all_at(&self, buffer: &[u8], offset: u64) -> io::Result<()>;
     fn sync_data(&self) -> io::Result<()>;

@@ -7,11 +7,12 @@
 mod file_system;
 mod metadata_file;
 mod network;
+mod os_async_reader;
 mod os_file_system;
 
 use std::{sync::Arc, time::SystemTime};
 
-pub use file_system::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
+pub use file_system::{AlignedBuffer, AsyncReader, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
 pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;

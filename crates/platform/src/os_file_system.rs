@@ -5,18 +5,18 @@ use std::{
     sync::Arc,
 };
 
-use crate::{File, FileSystem, IoMode};
+use crate::{AsyncReader, File, FileSystem, IoMode, os_async_reader::OsAsyncReader};
 
 /// The operating system's file system. Errors name the path. New files and directories are private to
 /// the user.
 pub struct OsFileSystem;
 
-struct OsFile {
-    file: fs::File,
-    path: PathBuf,
+pub(crate) struct OsFile {
+    pub file: fs::File,
+    pub path: PathBuf,
 }
 
-fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
+pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
     result.map_err(|error| {
         io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
     })
@@ -75,6 +75,10 @@ impl FileSystem for OsFileSystem {
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64> {
         let statistics = add_path(rustix::fs::statvfs(path).map_err(Into::into), "stat", path)?;
         Ok(statistics.f_bavail * statistics.f_frsize)
+    }
+
+    fn create_async_reader(&self, queue_depth: usize) -> io::Result<Box<dyn AsyncReader>> {
+        Ok(Box::new(OsAsyncReader::new(queue_depth)?))
     }
 }
 

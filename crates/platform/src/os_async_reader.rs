@@ -1,0 +1,262 @@
+//! Direct reads through Linux native AIO, which unlike io_uring is allowed by Docker's default
+//! seccomp profile.
+//!
+//! One task owns the kernel context. It submits all waiting reads with one system call and learns of
+//! completions through an eventfd, so a read puts no thread to sleep.
+//!
+//! Invariant: a submitted read's buffer stays in `Driver::slots` until its completion is reaped or the
+//! context is destroyed.
+
+use std::{
+    any::Any,
+    io,
+    os::fd::{AsRawFd, OwnedFd},
+    ptr,
+    sync::Arc,
+};
+
+use async_trait::async_trait;
+use libc::{c_long, c_ulong};
+use rustix::event::{EventfdFlags, eventfd};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    sync::{mpsc, oneshot},
+};
+
+use crate::{
+    AlignedBuffer, AsyncReader, File,
+    os_file_system::{OsFile, add_path},
+};
+
+/// From `linux/aio_abi.h`.
+const IOCB_CMD_PREAD: u16 = 0;
+const IOCB_FLAG_RESFD: u32 = 1;
+const MAX_WAITING_READS: usize = 4096;
+
+/// `struct io_event` of `linux/aio_abi.h`.
+#[repr(C)]
+#[derive(Clone, Copy, Default)]
+struct IoEvent {
+    data: u64,
+    control_block: u64,
+    result: i64,
+    second_result: i64,
+}
+
+struct Read {
+    file: Arc<OsFile>,
+    buffer: AlignedBuffer,
+    offset: u64,
+    sender: oneshot::Sender<io::Result<AlignedBuffer>>,
+}
+
+pub(crate) struct OsAsyncReader(mpsc::Sender<Read>);
+
+impl OsAsyncReader {
+    /// Spawns the task that drives the reads. It ends when the reader is dropped.
+    pub fn new(queue_depth: usize) -> io::Result<Self> {
+        let descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // SAFETY: an `OwnedFd` stays open and unchanged while the `AsyncFd` owns it.
+        let completion_signal =
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        let mut context: c_ulong = 0;
+        // SAFETY: `context` is zero, as the call requires, and outlives it.
+        let result = unsafe { libc::syscall(libc::SYS_io_setup, queue_depth, &raw mut context) };
+        check_result(result).map_err(|error| {
+            let message = format!("cannot reserve {queue_depth} of sysctl fs.aio-max-nr: {error}");
+            io::Error::new(error.kind(), message)
+        })?;
+        let driver = Driver {
+            context,
+            completion_signal,
+            slots: (0..queue_depth).map(|_| None).collect(),
+            free_indexes: (0..queue_depth).collect(),
+            events: vec![IoEvent::default(); queue_depth],
+        };
+        let (sender, receiver) = mpsc::channel(MAX_WAITING_READS);
+        tokio::spawn(driver.run_reads(receiver));
+        Ok(Self(sender))
+    }
+}
+
+#[async_trait]
+impl AsyncReader for OsAsyncReader {
+    async fn read_exact_at(
+        &self,
+        file: Arc<dyn File>,
+        buffer: AlignedBuffer,
+        offset: u64,
+    ) -> io::Result<AlignedBuffer> {
+        let file: Arc<dyn Any + Send + Sync> = file;
+        let file = file.downcast().expect("the file is from the reader's file system");
+        let (sender, receiver) = oneshot::channel();
+        let _ = self.0.send(Read { file, buffer, offset, sender }).await;
+        match receiver.await {
+            Ok(result) => result,
+            // The driver ends early only while the runtime shuts down, which cancels this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+}
+
+fn check_result(result: c_long) -> io::Result<usize> {
+    usize::try_from(result).map_err(|_| io::Error::last_os_error())
+}
+
+struct Driver {
+    context: c_ulong,
+    completion_signal: AsyncFd<OwnedFd>,
+    slots: Vec<Option<Read>>,
+    free_indexes: Vec<usize>,
+    events: Vec<IoEvent>,
+}
+
+impl Driver {
+    async fn run_reads(mut self, mut receiver: mpsc::Receiver<Read>) {
+        let mut reads = Vec::new();
+        loop {
+            let free_count = self.free_indexes.len();
+            tokio::select! {
+                biased;
+                readiness = self.completion_signal.readable() => {
+                    // Readiness is edge-triggered, so the eventfd's counter never has to be reset.
+                    let Ok(mut readiness) = readiness else { return };
+                    readiness.clear_ready();
+                    self.reap_completions();
+                }
+                count = receiver.recv_many(&mut reads, free_count), if free_count > 0 => {
+                    if count == 0 {
+                        return;
+                    }
+                    self.submit_reads(&mut reads);
+                }
+            }
+        }
+    }
+
+    fn submit_reads(&mut self, reads: &mut Vec<Read>) {
+        let create_control_block = |read: Read| {
+            let index = self.free_indexes.pop().expect("a slot is free for each received read");
+            let read = self.slots[index].insert(read);
+            // SAFETY: the structure holds only integers, and zero is the default of each.
+            let mut block: libc::iocb = unsafe { std::mem::zeroed() };
+            (block.aio_data, block.aio_lio_opcode) = (index as u64, IOCB_CMD_PREAD);
+            (block.aio_fildes, block.aio_offset) =
+                (read.file.file.as_raw_fd() as u32, read.offset as i64);
+            (block.aio_buf, block.aio_nbytes) =
+                (read.buffer.as_mut_ptr() as u64, read.buffer.len() as u64);
+            (block.aio_flags, block.aio_resfd) =
+                (IOCB_FLAG_RESFD, self.completion_signal.as_raw_fd() as u32);
+            block
+        };
+        let mut blocks: Vec<_> = reads.drain(..).map(create_control_block).collect();
+        let pointers: Vec<_> = blocks.iter_mut().map(ptr::from_mut).collect();
+        let mut submitted_count = 0;
+        while submitted_count < pointers.len() {
+            let remainder = &pointers[submitted_count..];
+            // SAFETY: the kernel copies the control blocks during the call, and their buffers stay
+            // allocated and untouched in `slots` until the reads complete.
+            let result = unsafe {
+                libc::syscall(
+                    libc::SYS_io_submit,
+                    self.context,
+                    remainder.len(),
+                    remainder.as_ptr(),
+                )
+            };
+            // An error concerns the first control block, and none after it was submitted.
+            submitted_count += check_result(result).unwrap_or_else(|error| {
+                self.finish_read(blocks[submitted_count].aio_data as usize, Err(error));
+                1
+            });
+        }
+    }
+
+    fn reap_completions(&mut self) {
+        let (events, capacity) = (self.events.as_mut_ptr(), self.events.len());
+        let (min_count, timeout): (c_long, _) = (0, &libc::timespec::default());
+        // SAFETY: `events` has room for `capacity` entries, and `timeout` outlives the call.
+        let result = unsafe {
+            libc::syscall(
+                libc::SYS_io_getevents,
+                self.context,
+                min_count,
+                capacity,
+                events,
+                timeout,
+            )
+        };
+        for index in 0..check_result(result).expect("io_getevents cannot fail without waiting") {
+            let IoEvent { data, result, .. } = self.events[index];
+            let length =
+                usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32));
+            self.finish_read(data as usize, length);
+        }
+    }
+
+    fn finish_read(&mut self, index: usize, length: io::Result<usize>) {
+        let Read { file, buffer, sender, .. } =
+            self.slots[index].take().expect("the slot is in use");
+        self.free_indexes.push(index);
+        let result = match length {
+            Ok(length) if length == buffer.len() => Ok(buffer),
+            Ok(_) => Err(io::ErrorKind::UnexpectedEof.into()),
+            Err(error) => Err(error),
+        };
+        let _ = sender.send(add_path(result, "read", &file.path));
+    }
+}
+
+impl Drop for Driver {
+    fn drop(&mut self) {
+        // SAFETY: the context is valid and is not used again. The call waits for the reads in
+        // progress, so their buffers can be freed after it.
+        unsafe { libc::syscall(libc::SYS_io_destroy, self.context) };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::task::JoinSet;
+
+    use super::*;
+    use crate::{DIRECT_IO_ALIGNMENT, FileSystem, IoMode, OsFileSystem};
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn complete_more_reads_than_the_queue_depth_and_report_each_error() {
+        const BLOCK_COUNT: usize = 64;
+        let directory = tempfile::tempdir().unwrap();
+        let file =
+            OsFileSystem.create_file(&directory.path().join("file"), IoMode::Direct).unwrap();
+        let mut content = AlignedBuffer::new(BLOCK_COUNT * DIRECT_IO_ALIGNMENT);
+        for (index, block) in content.chunks_mut(DIRECT_IO_ALIGNMENT).enumerate() {
+            block.fill(index as u8);
+        }
+        file.write_all_at(&content, 0).unwrap();
+
+        let reader: Arc<dyn AsyncReader> = OsFileSystem.create_async_reader(4).unwrap().into();
+        let mut tasks = JoinSet::new();
+        for index in (0..BLOCK_COUNT + 2).cycle().take(2000) {
+            let (reader, file) = (reader.clone(), file.clone());
+            tasks.spawn(async move {
+                // The kernel refuses to submit a negative offset.
+                let offset = if index > BLOCK_COUNT {
+                    u64::MAX
+                } else {
+                    (index * DIRECT_IO_ALIGNMENT) as u64
+                };
+                let result = reader.read_exact_at(file, AlignedBuffer::new(1), offset).await;
+                let expected_result = match index {
+                    ..BLOCK_COUNT => Ok(vec![index as u8; DIRECT_IO_ALIGNMENT]),
+                    BLOCK_COUNT => Err(io::ErrorKind::UnexpectedEof),
+                    _ => Err(io::ErrorKind::InvalidInput),
+                };
+                assert_eq!(
+                    result.map(|buffer| buffer.to_vec()).map_err(|error| error.kind()),
+                    expected_result
+                );
+            });
+        }
+        tasks.join_all().await;
+    }
+}
