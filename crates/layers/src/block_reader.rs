@@ -4,12 +4,12 @@ use std::sync::{Arc, atomic::Ordering};
 
 use bytes::Bytes;
 use pagefork_platform::AlignedBuffer;
-use pagefork_types::{Error, Result, TimelineId, ensure, error};
+use pagefork_types::{Error, Result, TimelineId, error};
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rustc_hash::FxBuildHasher;
 
 use crate::{
-    data_file::{BlockHandle, DataFiles, FileId, Object, compute_block_checksum},
+    data_file::{BlockHandle, DataFiles, FileId, FileRange, Object, compute_block_checksum},
     file_layer::{IndexEntry, LayerRoot},
 };
 
@@ -18,20 +18,16 @@ const CACHE_SHARD_COUNT: usize = 8;
 /// The key, the cache's own entry and the buffer's reference count.
 const CACHE_ENTRY_BYTES: usize = 192;
 const TYPICAL_BLOCK_BYTES: u64 = 2048;
+/// The earlier disk reads that a job keeps.
 const MAX_WINDOW_COUNT: usize = 16;
-
-/// Whether an operation may block on the disk.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DiskAccess {
-    Forbidden,
-    Allowed,
-}
+/// Missing ranges that are at most this far apart are read together.
+const MAX_GAP_BYTES: u64 = 8192;
 
 #[derive(Debug)]
 pub enum ReadError {
-    /// Repeat the read with [`DiskAccess::Allowed`].
+    /// Continue the read after adding the content of its missing ranges.
     CacheMiss,
-    /// Repeat the read after adding the links from this timeline up to the root.
+    /// Continue the read after adding the links from this timeline up to the root.
     UnknownAncestor(TimelineId),
     Failed(Error),
 }
@@ -115,8 +111,8 @@ fn create_cache(capacity_bytes: u64) -> WeightedCache {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadPurpose {
-    /// A page read.
-    Foreground(DiskAccess),
+    /// A page read. It never blocks: it lists the ranges that it lacks, and its caller reads them.
+    Foreground,
     /// A random read by a job.
     Lookup,
     /// A sequential read by a job. It reads ahead, and bypasses the cache.
@@ -135,18 +131,27 @@ pub(crate) struct BlockReader {
     /// A disk read extends this far before its block, within the object.
     pub read_behind_bytes: u64,
     /// A disk read extends this far past its block, within the object.
-    pub read_ahead_bytes: u64,
+    read_ahead_bytes: u64,
     /// The bytes read from the disk so far.
     pub read_bytes: u64,
     /// Most recently used last.
     windows: Vec<Window>,
+    missing_ranges: Vec<FileRange>,
 }
 
 impl BlockReader {
     pub fn new(files: &DataFiles, purpose: ReadPurpose) -> Self {
         let read_ahead_bytes =
             if purpose == ReadPurpose::Scan { files.options.step_bytes as u64 / 2 } else { 0 };
-        Self { purpose, read_behind_bytes: 0, read_ahead_bytes, read_bytes: 0, windows: Vec::new() }
+        let (windows, missing_ranges) = Default::default();
+        Self {
+            purpose,
+            read_behind_bytes: 0,
+            read_ahead_bytes,
+            read_bytes: 0,
+            windows,
+            missing_ranges,
+        }
     }
 
     /// Returns the cached form of a block, which `decode` creates from its bytes.
@@ -177,56 +182,68 @@ impl BlockReader {
         object: &Object,
         handle: BlockHandle,
     ) -> ReadResult<&[u8]> {
-        if self.purpose == ReadPurpose::Foreground(DiskAccess::Forbidden) {
-            return Err(ReadError::CacheMiss);
-        }
-        Ok(self.read_from_disk(files, object, handle)?)
-    }
-
-    fn read_from_disk(
-        &mut self,
-        files: &DataFiles,
-        object: &Object,
-        handle: BlockHandle,
-    ) -> Result<&[u8]> {
         let (location, length) = (object.location, u64::from(handle.length));
-        ensure!(
-            length > 0 && handle.offset.saturating_add(length) <= location.length,
-            Corrupt,
-            "{handle:?} lies outside {location:?}"
-        );
+        if length == 0 || handle.offset.saturating_add(length) > location.length {
+            return Err(error!(Corrupt, "{handle:?} lies outside {location:?}").into());
+        }
         let start = location.offset + handle.offset;
         let window_index = self.windows.iter().rposition(|window| {
             window.file_id == location.file_id
                 && window.offset <= start
                 && start + length <= window.offset + window.buffer.len() as u64
         });
+        let range = FileRange::new(
+            location.file_id,
+            start - self.read_behind_bytes.min(handle.offset),
+            (start + length + self.read_ahead_bytes).min(location.offset + location.length),
+        );
         let window = match window_index {
             Some(index) => self.windows.remove(index),
+            None if self.purpose == ReadPurpose::Foreground => {
+                self.missing_ranges.push(range);
+                return Err(ReadError::CacheMiss);
+            }
             None => {
-                let (offset, buffer) = files.read_range(
-                    location.file_id,
-                    start - self.read_behind_bytes.min(handle.offset),
-                    (start + length + self.read_ahead_bytes).min(location.offset + location.length),
-                )?;
-                self.read_bytes += buffer.len() as u64;
-                if matches!(self.purpose, ReadPurpose::Foreground(_)) {
-                    files.counters.foreground_read_count.fetch_add(1, Ordering::Relaxed);
+                self.windows.drain(..self.windows.len().saturating_sub(MAX_WINDOW_COUNT - 1));
+                self.read_bytes += range.length;
+                Window {
+                    file_id: range.file_id,
+                    offset: range.offset,
+                    buffer: files.read_range(range)?,
                 }
-                Window { file_id: location.file_id, offset, buffer }
             }
         };
-        if self.windows.len() == MAX_WINDOW_COUNT {
-            self.windows.remove(0);
-        }
         let window = self.windows.push_mut(window);
         let block = &window.buffer[(start - window.offset) as usize..][..length as usize];
-        ensure!(
-            compute_block_checksum(block) == handle.checksum,
-            Corrupt,
-            "checksum mismatch at offset={start} of data file {:x?}",
-            location.file_id
-        );
+        if compute_block_checksum(block) != handle.checksum {
+            let file_id = location.file_id;
+            return Err(
+                error!(Corrupt, "checksum mismatch at offset={start} of {file_id:x?}").into()
+            );
+        }
         Ok(block)
+    }
+
+    /// Returns the ranges behind the cache misses so far, with neighbours joined.
+    pub fn take_missing_ranges(&mut self, files: &DataFiles) -> Vec<FileRange> {
+        let mut ranges = std::mem::take(&mut self.missing_ranges);
+        ranges.sort_unstable();
+        ranges.dedup_by(|next, range| {
+            let length = range.length.max((next.offset + next.length).saturating_sub(range.offset));
+            let is_joined = next.file_id == range.file_id
+                && next.offset <= range.offset + range.length + MAX_GAP_BYTES
+                && length <= range.length.max(files.options.step_bytes as u64);
+            if is_joined {
+                range.length = length;
+            }
+            is_joined
+        });
+        ranges
+    }
+
+    pub fn add_window(&mut self, files: &DataFiles, range: FileRange, buffer: AlignedBuffer) {
+        files.counters.foreground_read_count.fetch_add(1, Ordering::Relaxed);
+        files.counters.read_bytes.fetch_add(range.length, Ordering::Relaxed);
+        self.windows.push(Window { file_id: range.file_id, offset: range.offset, buffer });
     }
 }

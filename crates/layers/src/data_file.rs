@@ -35,6 +35,22 @@ impl FileId {
     }
 }
 
+/// A part of a data file, aligned for direct I/O.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileRange {
+    pub file_id: FileId,
+    pub offset: u64,
+    pub length: u64,
+}
+
+impl FileRange {
+    /// Returns the smallest range that contains `start..end`.
+    pub(crate) fn new(file_id: FileId, start: u64, end: u64) -> Self {
+        let offset = start - start % DIRECT_IO_ALIGNMENT as u64;
+        Self { file_id, offset, length: end.next_multiple_of(DIRECT_IO_ALIGNMENT as u64) - offset }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct BlockHandle {
     /// From the start of the object.
@@ -91,7 +107,7 @@ pub(crate) struct DataFiles {
     /// Lineage, retained sets and retention rules.
     pub metadata_memory: MemoryAccount,
     pub files: Mutex<BTreeMap<FileId, Arc<DataFile>>>,
-    handles: Cache<FileId, Arc<dyn File>, quick_cache::UnitWeighter, rustc_hash::FxBuildHasher>,
+    pub handles: Cache<FileId, Arc<dyn File>, quick_cache::UnitWeighter, rustc_hash::FxBuildHasher>,
 }
 
 impl DataFiles {
@@ -122,12 +138,16 @@ impl DataFiles {
         self.directory.join(format!("{:016x}{FILE_SUFFIX}", file_id.0))
     }
 
-    fn open_file(&self, file_id: FileId) -> io::Result<Arc<dyn File>> {
+    pub fn open_file(&self, file_id: FileId) -> Result<Arc<dyn File>> {
         if let Some(handle) = self.handles.get(&file_id) {
             return Ok(handle);
         }
         let handle =
-            self.environment.file_system.open_file(&self.get_path(file_id), IoMode::Direct)?;
+            self.environment.file_system.open_file(&self.get_path(file_id), IoMode::Direct);
+        let handle = handle.map_err(|cause| match cause.kind() {
+            io::ErrorKind::NotFound => error!(Corrupt, "{cause}"),
+            _ => Error::from(cause),
+        })?;
         self.handles.insert(file_id, handle.clone());
         Ok(handle)
     }
@@ -154,22 +174,12 @@ impl DataFiles {
         Ok(Object { location, _file: file })
     }
 
-    /// Reads at least `start..end` of a file. Returns the offset of the buffer's first byte too.
-    pub fn read_range(
-        &self,
-        file_id: FileId,
-        start: u64,
-        end: u64,
-    ) -> Result<(u64, AlignedBuffer)> {
-        let handle = self.open_file(file_id).map_err(|cause| match cause.kind() {
-            io::ErrorKind::NotFound => error!(Corrupt, "{cause}"),
-            _ => Error::from(cause),
-        })?;
-        let offset = start - start % DIRECT_IO_ALIGNMENT as u64;
-        let mut buffer = AlignedBuffer::new((end - offset) as usize);
-        handle.read_exact_at(&mut buffer, offset).map_err(|cause| error!(Corrupt, "{cause}"))?;
-        self.counters.read_bytes.fetch_add(buffer.len() as u64, Ordering::Relaxed);
-        Ok((offset, buffer))
+    pub fn read_range(&self, range: FileRange) -> Result<AlignedBuffer> {
+        let mut buffer = AlignedBuffer::new(range.length as usize);
+        let result = self.open_file(range.file_id)?.read_exact_at(&mut buffer, range.offset);
+        result.map_err(|cause| error!(Corrupt, "{cause}"))?;
+        self.counters.read_bytes.fetch_add(range.length, Ordering::Relaxed);
+        Ok(buffer)
     }
 
     /// Calls `visit` with up to `step_bytes` of `object` from `offset`, unverified.
@@ -188,8 +198,8 @@ impl DataFiles {
         );
         let length = (location.length - offset).min(self.options.step_bytes as u64);
         let start = location.offset + offset;
-        let (buffer_offset, buffer) = self.read_range(location.file_id, start, start + length)?;
-        Ok(visit(&buffer[(start - buffer_offset) as usize..][..length as usize]))
+        let range = FileRange::new(location.file_id, start, start + length);
+        Ok(visit(&self.read_range(range)?[(start - range.offset) as usize..][..length as usize]))
     }
 
     /// Removes the files that no object refers to and for which `is_removable` holds.

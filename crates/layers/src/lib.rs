@@ -41,12 +41,13 @@ mod tests;
 mod transfer;
 mod version;
 
-pub use block_reader::{DiskAccess, ReadError};
+pub use block_reader::ReadError;
 pub use change_scan::ChangeScan;
-pub use data_file::FileId;
+pub use data_file::{FileId, FileRange};
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use manifest::SegmentManifest;
 pub use options::StoreOptions;
+pub use read::PageRead;
 pub use retention_rules::RetentionRules;
 pub use rewrite::{Rewrite, RewriteOutcome};
 pub use scan::Scrub;

@@ -53,14 +53,26 @@ pub(crate) struct Chain {
     /// The image of a version, at which the search can stop.
     known_image: Option<Version>,
     is_complete: bool,
+    /// The layers, from the newest, whose search has ended, and `max_lsn` after the last of them.
+    searched_layer_count: usize,
+    layer_start_lsn: Lsn,
 }
 
 impl Chain {
     pub fn new(page_number: PageNumber, lsn: Lsn, known_image: Option<Version>) -> Self {
-        Self { page_number, versions: Vec::new(), max_lsn: lsn, known_image, is_complete: false }
+        Self {
+            page_number,
+            versions: Vec::new(),
+            max_lsn: lsn,
+            known_image,
+            is_complete: false,
+            searched_layer_count: 0,
+            layer_start_lsn: lsn,
+        }
     }
 
-    /// Continues the search in `layers`, which are ordered oldest first.
+    /// Continues the search in `layers`, which are ordered oldest first. After a cache miss, a
+    /// call with the same `layers` resumes it.
     pub fn search_layers(
         &mut self,
         files: &DataFiles,
@@ -68,26 +80,26 @@ impl Chain {
         layers: &[Layer],
         ancestry: &Ancestry,
     ) -> ReadResult<()> {
-        for layer in layers.iter().rev() {
+        for layer in layers.iter().rev().skip(self.searched_layer_count) {
             match layer {
                 _ if self.is_complete => break,
                 Layer::Memory(layer) => self.search_memory_layer(layer, ancestry),
                 Layer::File(layer) if layer.summary.min_lsn > self.max_lsn => {}
                 Layer::File(layer) => self.search_file_layer(files, reader, layer, ancestry)?,
             }
+            self.searched_layer_count += 1;
         }
         Ok(())
     }
 
     pub fn search_memory_layer(&mut self, layer: &MemoryLayer, ancestry: &Ancestry) {
-        let start_lsn = self.max_lsn;
         while !self.is_complete
             && let Some(versions) =
                 layer.list_visible_versions(ancestry, self.page_number, self.max_lsn)
         {
             self.add_versions(versions.cloned());
         }
-        self.apply_discards(&layer.discards, ancestry, start_lsn);
+        self.apply_discards(&layer.discards, ancestry);
     }
 
     fn search_file_layer(
@@ -97,7 +109,6 @@ impl Chain {
         layer: &FileLayer,
         ancestry: &Ancestry,
     ) -> ReadResult<()> {
-        let start_lsn = self.max_lsn;
         let root = layer.load_root(files, reader)?;
         let mut run = Vec::new();
         while !self.is_complete
@@ -112,12 +123,13 @@ impl Chain {
         {
             reader.read_behind_bytes =
                 if entry.chain_runs > 1 { CHAIN_READ_BEHIND_BYTES } else { 0 };
-            layer.load_run(files, reader, &entry, step.max_lsn, &mut run)?;
+            let result = layer.load_run(files, reader, &entry, step.max_lsn, &mut run);
             reader.read_behind_bytes = 0;
+            result?;
             self.add_versions(run.drain(..).rev());
             self.continue_before(entry.key.lsn);
         }
-        self.apply_discards(&root.discards, ancestry, start_lsn);
+        self.apply_discards(&root.discards, ancestry);
         Ok(())
     }
 
@@ -139,11 +151,9 @@ impl Chain {
         self.max_lsn = Lsn(lsn.0.saturating_sub(1));
     }
 
-    /// Ends the chain at a layer's newest visible discard. The search of that layer began at `start_lsn`.
-    fn apply_discards(&mut self, discards: &DiscardSet, ancestry: &Ancestry, start_lsn: Lsn) {
-        if discards.is_empty() {
-            return;
-        }
+    /// Ends the chain at a layer's newest visible discard. This concludes the search of that layer.
+    fn apply_discards(&mut self, discards: &DiscardSet, ancestry: &Ancestry) {
+        let start_lsn = std::mem::replace(&mut self.layer_start_lsn, self.max_lsn);
         let min_lsn = if self.is_complete { self.max_lsn } else { Lsn::ZERO };
         if let Some(lsn) = find_discard(discards, ancestry, self.page_number, min_lsn, start_lsn) {
             self.versions.retain(|version| version.lsn >= lsn);

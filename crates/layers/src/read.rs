@@ -1,70 +1,82 @@
-//! Page reads.
+//! Page reads. They never block: a read that lacks blocks lists them, and resumes once its caller has
+//! read them from the disk.
 
-use std::sync::atomic::Ordering;
+use std::sync::{Arc, atomic::Ordering};
 
-use pagefork_protocol::{retention::TimelineLink, storage::ReadPages};
+use pagefork_platform::AlignedBuffer;
+use pagefork_protocol::storage::ReadPages;
 use pagefork_types::{
-    PageBatch, PageBatchBuilder, PageEncoding, PageWrite, Result, TimelineId, error,
+    PageBatch, PageBatchBuilder, PageEncoding, PageWrite, Result, TimelineId, ensure,
 };
 
 use crate::{
-    DiskAccess, ReadError, RetentionRules, Segment,
+    FileRange, ReadError, RetentionRules, Segment,
     block_reader::{BlockReader, ReadPurpose, ReadResult},
     lineage::{Ancestry, validate_link},
     lookup::{Chain, Layer},
+    segment::LayerStack,
     version::{Version, VersionKey},
 };
 
-impl Segment {
-    /// Fails with `Unavailable`, without waiting, unless the segment is complete up to `wait_lsn`.
-    pub fn read_pages(&self, request: &ReadPages, access: DiskAccess) -> ReadResult<PageBatch> {
-        let ReadPages { timeline, lsn, wait_lsn, ref page_numbers, .. } = *request;
-        validate_link(&timeline)?;
-        if lsn < timeline.fork_lsn {
-            return Err(error!(PositionNotRetained, "lsn={lsn} precedes {timeline:?}").into());
-        }
-        let mut reader = BlockReader::new(&self.files, ReadPurpose::Foreground(access));
-        let mut ancestry = self.resolve_ancestry(timeline, &mut reader)?;
-        ancestry.is_naive = self.files.is_walk_naive.load(Ordering::Relaxed);
+/// The state of the segment that a read answers from, and its progress in it.
+struct Search {
+    ancestry: Ancestry,
+    stack: Arc<LayerStack>,
+    /// Each page's chain, after the number of its versions that are from the active layer.
+    chains: Vec<(usize, Chain)>,
+}
 
-        let state = self.state.read();
-        if state.applied_lsn < wait_lsn {
-            let key = self.key;
-            return Err(
-                error!(Unavailable, "segment {key} has not reached wait_lsn={wait_lsn}").into()
-            );
-        }
-        let search_active_layer = |&page_number| {
-            let mut chain = Chain::new(page_number, lsn, None);
-            chain.search_memory_layer(&state.active_layer, &ancestry);
-            (chain.versions.len(), chain)
+pub struct PageRead<'a> {
+    segment: &'a Segment,
+    request: &'a ReadPages,
+    reader: BlockReader,
+    /// Keeps the files of missing lineage blocks from being removed.
+    lineage_stack: Option<Arc<LayerStack>>,
+    search: Option<Search>,
+}
+
+impl<'a> PageRead<'a> {
+    pub fn new(segment: &'a Segment, request: &'a ReadPages) -> Result<Self> {
+        let ReadPages { timeline, lsn, .. } = request;
+        validate_link(timeline)?;
+        ensure!(*lsn >= timeline.fork_lsn, PositionNotRetained, "lsn={lsn} precedes {timeline:?}");
+        let reader = BlockReader::new(&segment.files, ReadPurpose::Foreground);
+        Ok(Self { segment, request, reader, lineage_stack: None, search: None })
+    }
+
+    /// Advances every page as far as memory allows. Fails with `Unavailable`, without waiting, unless
+    /// the segment is complete up to `wait_lsn`.
+    pub fn continue_read(&mut self) -> Result<PageBatch, ReadError> {
+        let search = match self.search.take() {
+            Some(search) => search,
+            None => {
+                let ancestry = self.resolve_ancestry()?;
+                self.begin_search(ancestry)?
+            }
         };
-        let mut chains: Vec<_> = page_numbers.iter().map(search_active_layer).collect();
-        let stack = state.stack.clone();
-        drop(state);
-
+        let Search { ancestry, stack, chains } = self.search.insert(search);
+        let (files, reader) = (&self.segment.files, &mut self.reader);
         if let Some(stored_set) = &stack.retained_set {
-            stored_set.load_set(&self.files, &mut reader)?.check_read(&ancestry, lsn)?;
+            stored_set.load_set(files, reader)?.check_read(ancestry, self.request.lsn)?;
         }
-        let page_size = u64::from(self.layout.page_size);
-        for (index, (_, chain)) in chains.iter_mut().enumerate() {
-            let following_pages = page_numbers[index..].array_windows();
-            let consecutive_count =
-                following_pages.take_while(|[page, next]| next.wrapping_sub(*page) == 1).count();
-            reader.read_ahead_bytes =
-                (consecutive_count as u64 * page_size).min(self.files.options.step_bytes as u64);
-            chain.search_layers(&self.files, &mut reader, &stack.layers, &ancestry)?;
+        let mut status = Ok(());
+        for (_, chain) in chains.iter_mut() {
+            match chain.search_layers(files, reader, &stack.layers, ancestry) {
+                Err(ReadError::CacheMiss) => status = Err(ReadError::CacheMiss),
+                result => result?,
+            }
         }
+        status?;
 
         let (mut builder, mut page) = (PageBatchBuilder::default(), Vec::new());
-        for (active_count, chain) in &chains {
+        for (active_count, chain) in chains.iter() {
             let Some(newest) = chain.versions.first() else { continue };
             let write = newest.as_write(chain.page_number);
             if newest.is_image() {
                 builder.add_write(write);
             } else {
-                page.resize(page_size as usize, 0);
-                self.reconstruct_page(chain, *active_count, &ancestry, &mut page)?;
+                page.resize(self.segment.layout.page_size as usize, 0);
+                self.segment.reconstruct_page(chain, *active_count, ancestry, &mut page)?;
                 builder.add_write(PageWrite {
                     encoding: PageEncoding::Image,
                     payload: &page,
@@ -75,6 +87,62 @@ impl Segment {
         Ok(builder.take_batch())
     }
 
+    /// Returns what to read after a cache miss. The files exist until the read continues.
+    pub fn take_missing_ranges(&mut self) -> Vec<FileRange> {
+        self.reader.take_missing_ranges(&self.segment.files)
+    }
+
+    pub fn add_content(&mut self, range: FileRange, buffer: AlignedBuffer) {
+        self.reader.add_window(&self.segment.files, range, buffer);
+    }
+
+    /// Like [`Self::continue_read`], and blocks on the disk instead of reporting a cache miss.
+    #[cfg(any(test, feature = "tenant-model"))]
+    pub fn finish_read(&mut self) -> Result<PageBatch, ReadError> {
+        loop {
+            match self.continue_read() {
+                Err(ReadError::CacheMiss) => {}
+                result => return result,
+            }
+            for range in self.take_missing_ranges() {
+                self.add_content(range, self.segment.files.read_range(range)?);
+            }
+        }
+    }
+
+    fn resolve_ancestry(&mut self) -> ReadResult<Ancestry> {
+        let (segment, link) = (self.segment, self.request.timeline);
+        if let Some(ancestry) = segment.lineage.read().get_ancestry(link) {
+            return Ok(ancestry);
+        }
+        let build_ancestry = || segment.lineage.write().build_ancestry(link, None);
+        build_ancestry().or_else(|_| {
+            let stack = self.lineage_stack.insert(segment.state.read().stack.clone());
+            segment.load_lineage(stack, &mut self.reader)?;
+            build_ancestry().map_err(ReadError::UnknownAncestor)
+        })
+    }
+
+    fn begin_search(&self, mut ancestry: Ancestry) -> Result<Search> {
+        let ReadPages { segment: key, lsn, wait_lsn, ref page_numbers, .. } = *self.request;
+        ancestry.is_naive = self.segment.files.is_walk_naive.load(Ordering::Relaxed);
+        let state = self.segment.state.read();
+        ensure!(
+            state.applied_lsn >= wait_lsn,
+            Unavailable,
+            "segment {key} has not reached wait_lsn={wait_lsn}"
+        );
+        let search_active_layer = |&page_number| {
+            let mut chain = Chain::new(page_number, lsn, None);
+            chain.search_memory_layer(&state.active_layer, &ancestry);
+            (chain.versions.len(), chain)
+        };
+        let chains = page_numbers.iter().map(search_active_layer).collect();
+        Ok(Search { ancestry, stack: state.stack.clone(), chains })
+    }
+}
+
+impl Segment {
     /// Reconstructs the page of `chain`, whose first `active_count` versions are from the active
     /// layer. Leaves images there at intervals, so that no later read applies a long chain again.
     fn reconstruct_page(
@@ -104,21 +172,6 @@ impl Segment {
         Ok(())
     }
 
-    fn resolve_ancestry(
-        &self,
-        link: TimelineLink,
-        reader: &mut BlockReader,
-    ) -> ReadResult<Ancestry> {
-        if let Some(ancestry) = self.lineage.read().get_ancestry(link) {
-            return Ok(ancestry);
-        }
-        let build_ancestry = || self.lineage.write().build_ancestry(link, None);
-        build_ancestry().or_else(|_| {
-            self.load_lineage(reader)?;
-            build_ancestry().map_err(ReadError::UnknownAncestor)
-        })
-    }
-
     /// Returns `None` if neither the segment nor `rules` knows the timeline and all its ancestors.
     /// The lineage must be loaded.
     pub(crate) fn find_ancestry(
@@ -134,11 +187,14 @@ impl Segment {
     }
 
     /// Adds the links in the layer files to the lineage, once.
-    pub(crate) fn load_lineage(&self, reader: &mut BlockReader) -> ReadResult<()> {
+    pub(crate) fn load_lineage(
+        &self,
+        stack: &LayerStack,
+        reader: &mut BlockReader,
+    ) -> ReadResult<()> {
         if self.lineage.read().is_loaded {
             return Ok(());
         }
-        let stack = self.state.read().stack.clone();
         for layer in stack.layers.iter().filter_map(Layer::as_file) {
             self.add_links(&layer.read_links(&self.files, reader)?)?;
         }

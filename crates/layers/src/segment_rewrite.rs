@@ -64,11 +64,12 @@ pub(crate) struct SegmentRewrite {
 impl SegmentRewrite {
     pub fn new(mut request: RewriteRequest, sparse_files: &BTreeSet<FileId>) -> Result<Self> {
         let segment = &request.segment;
-        segment.load_lineage(&mut BlockReader::new(&segment.files, ReadPurpose::Lookup))?;
         let mut state = segment.state.write();
         state.freeze_active_layer(&segment.files);
         let (lsn, stack, stages) = (state.applied_lsn, state.stack.clone(), state.stages.clone());
         drop(state);
+
+        segment.load_lineage(&stack, &mut BlockReader::new(&segment.files, ReadPurpose::Lookup))?;
 
         // An older snapshot would admit reads of versions that are already gone.
         let stored_version = stack.retained_set.as_ref().map_or(0, |set| set.version);

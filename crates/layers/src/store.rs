@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment};
+use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, File};
 use pagefork_types::{ErrorCode, Result, SegmentKey, TenantLayout};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
@@ -119,6 +119,16 @@ impl Store {
             Arc::new(Segment::new(self.files.clone(), key, layout, state))
         };
         Ok(self.segments.write().entry(key).or_insert_with(create_segment).clone())
+    }
+
+    /// Returns `None` if the data file is not open.
+    pub fn get_open_file(&self, file_id: FileId) -> Option<Arc<dyn File>> {
+        self.files.handles.get(&file_id)
+    }
+
+    /// Blocks.
+    pub fn open_file(&self, file_id: FileId) -> Result<Arc<dyn File>> {
+        self.files.open_file(file_id)
     }
 
     /// Returns the segments in key order.

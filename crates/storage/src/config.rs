@@ -42,7 +42,8 @@ pub struct StorageConfig {
     /// A flush or sweep continues with older snapshots if the log takes longer to answer.
     pub retention_timeout: Duration,
 
-    pub disk_read_threads: usize,
+    /// The page reads that use the disk at once, and the depth of the kernel's queue.
+    pub disk_queue_depth: usize,
     /// How long a read waits for its `wait_lsn`.
     pub read_wait_timeout: Duration,
     /// The delay after a failed flush or repair, and between two removals of unused files.
@@ -75,7 +76,7 @@ impl Default for StorageConfig {
             idle_duration: Duration::from_secs(60),
             max_dead_ratio: 0.08,
             retention_timeout: Duration::from_secs(2),
-            disk_read_threads: 12,
+            disk_queue_depth: 64,
             read_wait_timeout: Duration::from_secs(1),
             retry_interval: Duration::from_secs(1),
             repair_concurrency: 4,

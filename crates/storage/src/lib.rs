@@ -2,7 +2,7 @@
 //! schedules that store's flushes, compactions, garbage collection and repairs.
 //!
 //! Invariants:
-//! - Ingest and cached reads run on the connection's task, and never wait for the disk.
+//! - Ingest and cached reads run on the connection's task. No read blocks a thread on a data block.
 //! - The number of tasks and timers does not depend on the number of segments or branches.
 //! - Flushes and reads of known timelines do not depend on the log being available.
 

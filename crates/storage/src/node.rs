@@ -11,7 +11,7 @@ use std::{
 
 use pagefork_layers::{Segment, SegmentGuard, Store};
 use pagefork_membership::{Cluster, NodeContext};
-use pagefork_platform::Environment;
+use pagefork_platform::{AsyncReader, Environment};
 use pagefork_protocol::storage::Incarnation;
 use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey};
@@ -64,6 +64,7 @@ pub(crate) struct Node {
     pub store: Arc<Store>,
     pub counters: Counters,
     pub read_queue: ReadQueue,
+    pub disk_reader: Box<dyn AsyncReader>,
     pub flush_queue: FlushQueue,
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,
@@ -109,7 +110,8 @@ pub async fn start_storage_node(
         store: Arc::new(environment.run_blocking(open_store).await?),
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
         counters: Counters::default(),
-        read_queue: ReadQueue::new(environment.clone(), config.disk_read_threads),
+        read_queue: ReadQueue::new(config.disk_queue_depth),
+        disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
         compaction_queue: CompactionQueue::default(),

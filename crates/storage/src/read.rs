@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, atomic::Ordering};
 
-use pagefork_layers::{DiskAccess, ReadError, Segment};
+use futures_util::future::join_all;
+use pagefork_layers::{FileRange, PageRead, ReadError, Segment};
+use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::{
     retention::GetAncestry,
     storage::{MAX_PAGES_PER_READ, ReadPages},
@@ -14,9 +16,11 @@ use crate::node::Node;
 /// A collection can remove fetched links before the read uses them, if they are garbage. The next
 /// fetch then fails, so a few are enough.
 const MAX_ANCESTRY_FETCHES: usize = 3;
+/// The disk reads that one request has in progress, so that a large request delays others little.
+const MAX_CONCURRENT_RANGES: usize = 8;
 
 impl Node {
-    pub async fn read_pages(self: Arc<Self>, mut request: ReadPages) -> Result<PageBatch> {
+    pub async fn read_pages(self: Arc<Self>, request: ReadPages) -> Result<PageBatch> {
         let ReadPages { segment: key, wait_lsn, .. } = request;
         let page_count = request.page_numbers.len();
         ensure!(
@@ -38,31 +42,48 @@ impl Node {
             "page_numbers must be ascending and within {segment_pages:?}"
         );
 
-        let mut result = segment.read_pages(&request, DiskAccess::Forbidden);
-        let mut fetch_count = 0;
+        let pages = self.run_read(&segment, &request).await;
+        let pages = pages.inspect_err(|error| self.report_error(key, error))?;
+        self.counters.page_read_count.fetch_add(page_count as u64, Ordering::Relaxed);
+        Ok(pages)
+    }
+
+    async fn run_read(&self, segment: &Segment, request: &ReadPages) -> Result<PageBatch> {
+        let (mut read, mut permit, mut fetch_count) = (PageRead::new(segment, request)?, None, 0);
         loop {
-            match result {
-                Ok(pages) => {
-                    self.counters.page_read_count.fetch_add(page_count as u64, Ordering::Relaxed);
-                    return Ok(pages);
-                }
+            match read.continue_read() {
                 Err(ReadError::CacheMiss) => {
-                    let segment = segment.clone();
-                    let read = move || (segment.read_pages(&request, DiskAccess::Allowed), request);
-                    (result, request) = self.read_queue.run_read(key.tenant_id, read).await?;
+                    if permit.is_none() {
+                        permit = Some(self.read_queue.acquire_permit(segment.key.tenant_id).await?);
+                    }
+                    for ranges in read.take_missing_ranges().chunks(MAX_CONCURRENT_RANGES) {
+                        let buffers =
+                            join_all(ranges.iter().map(|&range| self.read_range(range))).await;
+                        for (&range, buffer) in ranges.iter().zip(buffers) {
+                            read.add_content(range, buffer?);
+                        }
+                    }
                 }
                 Err(ReadError::UnknownAncestor(id)) if fetch_count < MAX_ANCESTRY_FETCHES => {
-                    fetch_count += 1;
-                    Box::pin(self.fetch_ancestry(&segment, id)).await?;
-                    result = segment.read_pages(&request, DiskAccess::Forbidden);
+                    (permit, fetch_count) = (None, fetch_count + 1);
+                    Box::pin(self.fetch_ancestry(segment, id)).await?;
                 }
-                Err(error) => {
-                    let error = Error::from(error);
-                    self.report_error(key, &error);
-                    return Err(error);
-                }
+                result => return Ok(result?),
             }
         }
+    }
+
+    async fn read_range(&self, range: FileRange) -> Result<AlignedBuffer> {
+        let file = match self.store.get_open_file(range.file_id) {
+            Some(file) => file,
+            None => {
+                let store = self.store.clone();
+                self.environment.run_blocking(move || store.open_file(range.file_id)).await?
+            }
+        };
+        let buffer = AlignedBuffer::new(range.length as usize);
+        let result = self.disk_reader.read_exact_at(file, buffer, range.offset).await;
+        result.map_err(|cause| error!(Corrupt, "{cause}"))
     }
 
     async fn fetch_ancestry(&self, segment: &Segment, timeline_id: TimelineId) -> Result<()> {

@@ -1,95 +1,91 @@
-//! Runs the reads that need the disk on a bounded number of threads, taking tenants in turn.
-//!
-//! A worker keeps taking reads until the queue is empty, so a busy node wakes no thread to start one.
+//! Bounds the page reads that use the disk at once, and admits tenants in turn.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::collections::VecDeque;
 
-use pagefork_platform::Environment;
-use pagefork_types::{Result, TenantId, ensure, error};
+use pagefork_types::{Result, TenantId, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
-const MAX_QUEUED_READS: usize = 16_384;
-
-type QueuedRead = Box<dyn FnOnce() + Send>;
+const MAX_WAITING_READS: usize = 16_384;
 
 #[derive(Default)]
 struct QueueState {
     /// No queue is empty.
-    tenant_queues: FxHashMap<TenantId, VecDeque<QueuedRead>>,
+    tenant_queues: FxHashMap<TenantId, VecDeque<oneshot::Sender<()>>>,
     /// The keys of `tenant_queues`, next first.
     tenant_order: VecDeque<TenantId>,
-    read_count: usize,
-    worker_count: usize,
+    waiting_count: usize,
+    /// Zero while any read waits.
+    free_permit_count: usize,
 }
 
 impl QueueState {
-    /// Returns `None`, and counts the calling worker as ended, if the queue is empty.
-    fn take_read(&mut self) -> Option<QueuedRead> {
-        let Some(tenant_id) = self.tenant_order.pop_front() else {
-            self.worker_count -= 1;
-            return None;
-        };
-        let reads = self.tenant_queues.get_mut(&tenant_id).expect("an ordered tenant has a queue");
-        let read = reads.pop_front();
-        if reads.is_empty() {
+    fn take_waiter(&mut self) -> Option<oneshot::Sender<()>> {
+        let tenant_id = self.tenant_order.pop_front()?;
+        let waiters =
+            self.tenant_queues.get_mut(&tenant_id).expect("an ordered tenant has a queue");
+        let waiter = waiters.pop_front();
+        if waiters.is_empty() {
             self.tenant_queues.remove(&tenant_id);
         } else {
             self.tenant_order.push_back(tenant_id);
         }
-        self.read_count -= 1;
-        read
+        self.waiting_count -= 1;
+        waiter
     }
 }
 
-pub(crate) struct ReadQueue {
-    environment: Environment,
-    max_worker_count: usize,
-    state: Arc<Mutex<QueueState>>,
+pub(crate) struct ReadQueue(Mutex<QueueState>);
+
+pub(crate) struct ReadPermit<'a>(&'a ReadQueue);
+
+impl Drop for ReadPermit<'_> {
+    fn drop(&mut self) {
+        let mut state = self.0.0.lock();
+        if !std::iter::from_fn(|| state.take_waiter()).any(|waiter| waiter.send(()).is_ok()) {
+            state.free_permit_count += 1;
+        }
+    }
 }
 
 impl ReadQueue {
-    pub fn new(environment: Environment, max_worker_count: usize) -> Self {
-        assert!(max_worker_count > 0, "max_worker_count must not be 0");
-        Self { environment, max_worker_count, state: Arc::default() }
+    pub fn new(permit_count: usize) -> Self {
+        assert!(permit_count > 0, "permit_count must not be 0");
+        Self(Mutex::new(QueueState { free_permit_count: permit_count, ..QueueState::default() }))
     }
 
-    /// Fails with `Unavailable` if the tenant already has as many queued reads as there is room left,
+    /// Fails with `Unavailable` if the tenant already has as many waiting reads as there is room left,
     /// so that the tenant with the most reads is refused first.
-    pub async fn run_read<T: Send + 'static>(
-        &self,
-        tenant_id: TenantId,
-        read: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T> {
-        let (sender, receiver) = oneshot::channel();
-        if self.queue_read(tenant_id, Box::new(move || drop(sender.send(read()))))? {
-            let state = self.state.clone();
-            self.environment.blocking_executor.spawn_job(Box::new(move || {
-                let take_read = || state.lock().take_read();
-                std::iter::from_fn(take_read).for_each(|read| read());
-            }));
+    ///
+    /// Dropping the future can lose a permit. Request handlers always run to completion.
+    pub async fn acquire_permit(&self, tenant_id: TenantId) -> Result<ReadPermit<'_>> {
+        if let Some(receiver) = self.join_queue(tenant_id)? {
+            receiver.await.expect("the queue outlives its waiters");
         }
-        receiver.await.map_err(|_| error!(Internal, "a disk read ended without a result"))
+        Ok(ReadPermit(self))
     }
 
-    /// Returns whether the caller must start a worker.
-    fn queue_read(&self, tenant_id: TenantId, read: QueuedRead) -> Result<bool> {
-        let mut state = self.state.lock();
-        let queued_count = state.tenant_queues.get(&tenant_id).map_or(0, VecDeque::len);
+    /// Returns `None` if it took a free permit.
+    fn join_queue(&self, tenant_id: TenantId) -> Result<Option<oneshot::Receiver<()>>> {
+        let mut state = self.0.lock();
+        if state.free_permit_count > 0 {
+            state.free_permit_count -= 1;
+            return Ok(None);
+        }
+        let tenant_count = state.tenant_queues.get(&tenant_id).map_or(0, VecDeque::len);
         ensure!(
-            queued_count < MAX_QUEUED_READS - state.read_count,
+            tenant_count < MAX_WAITING_READS - state.waiting_count,
             Unavailable,
-            "tenant_id={tenant_id} has {queued_count} disk reads queued"
+            "tenant_id={tenant_id} has {tenant_count} reads that wait for the disk"
         );
-        if queued_count == 0 {
+        if tenant_count == 0 {
             state.tenant_order.push_back(tenant_id);
         }
-        state.tenant_queues.entry(tenant_id).or_default().push_back(read);
-        state.read_count += 1;
-        let needs_worker = state.worker_count < self.max_worker_count;
-        state.worker_count += usize::from(needs_worker);
-        Ok(needs_worker)
+        let (sender, receiver) = oneshot::channel();
+        state.tenant_queues.entry(tenant_id).or_default().push_back(sender);
+        state.waiting_count += 1;
+        Ok(Some(receiver))
     }
 }
 
@@ -99,17 +95,20 @@ mod tests {
 
     #[test]
     fn alternate_tenants_and_refuse_the_heaviest() {
-        let queue = ReadQueue::new(Environment::from_os(), 1);
-        let order = Arc::new(Mutex::new(Vec::new()));
-        let queue_read = |number| {
-            let order = order.clone();
-            queue.queue_read(TenantId(number), Box::new(move || order.lock().push(number)))
-        };
-        let accepted_count = (0..MAX_QUEUED_READS).filter(|_| queue_read(1).is_ok()).count();
-        assert_eq!(accepted_count, MAX_QUEUED_READS / 2);
-        assert_eq!([queue_read(2), queue_read(2)], [Ok(false), Ok(false)]);
-        std::iter::from_fn(|| queue.state.lock().take_read()).for_each(|read| read());
-        assert_eq!(order.lock()[..6], [1, 2, 1, 2, 1, 1]);
-        assert_eq!(queue_read(1), Ok(true));
+        let queue = ReadQueue::new(1);
+        assert!(queue.join_queue(TenantId(1)).unwrap().is_none());
+        let join_queue = |number| Some((number, queue.join_queue(TenantId(number)).ok()??));
+        let mut waiters: Vec<_> = std::iter::from_fn(|| join_queue(1)).collect();
+        assert_eq!(waiters.len(), MAX_WAITING_READS / 2);
+        waiters.extend([join_queue(2).unwrap(), join_queue(2).unwrap()]);
+        for expected_number in [1, 2, 1, 2, 1, 1] {
+            drop(ReadPermit(&queue));
+            let admitted = waiters
+                .iter_mut()
+                .find_map(|(number, waiter)| waiter.try_recv().ok().and(Some(*number)));
+            assert_eq!(admitted, Some(expected_number));
+        }
+        drop((waiters, ReadPermit(&queue)));
+        assert!(queue.join_queue(TenantId(1)).unwrap().is_none());
     }
 }

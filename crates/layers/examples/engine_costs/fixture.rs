@@ -6,7 +6,7 @@ use std::{
 };
 
 use pagefork_layers::{
-    DiskAccess, Job, RetentionRules, Rewrite, RewriteRequest, Store, StoreOptions,
+    Job, PageRead, RetentionRules, Rewrite, RewriteRequest, Store, StoreOptions,
     tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID, TenantModel},
 };
 use pagefork_platform::Environment;
@@ -116,7 +116,7 @@ impl Fixture {
         let request = model.create_read(position, vec![page_number]).unwrap();
         let start_time = Instant::now();
         let segment = self.store.get_segment(request.segment).unwrap();
-        let response = segment.read_pages(&request, DiskAccess::Allowed).unwrap();
+        let response = PageRead::new(&segment, &request).unwrap().finish_read().unwrap();
         let duration = start_time.elapsed();
         assert!(model.is_exact(&request, &response), "wrong page for {request:?}");
         duration

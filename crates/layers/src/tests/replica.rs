@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, SeedableRng};
 
 use crate::{
-    DiskAccess, IngestOutcome, Job, ReadError, RetentionRules, Rewrite, RewriteRequest, Store,
+    IngestOutcome, Job, PageRead, ReadError, RetentionRules, Rewrite, RewriteRequest, Store,
     StoreOptions,
     block_reader::CachedBlock,
     tenant_model::{Position, TenantModel},
@@ -124,10 +124,9 @@ impl Replica {
     pub fn read_pages(&self, model: &TenantModel, request: &ReadPages) -> Result<PageBatch> {
         let segment = self.store.get_segment(request.segment);
         let segment = segment.ok_or_else(|| error!(Unavailable, "the segment is missing"))?;
-        let mut access = DiskAccess::Forbidden;
+        let mut read = PageRead::new(&segment, request)?;
         loop {
-            match segment.read_pages(request, access) {
-                Err(ReadError::CacheMiss) => access = DiskAccess::Allowed,
+            match read.finish_read() {
                 Err(ReadError::UnknownAncestor(id)) => {
                     let links = model.get_ancestry(id);
                     segment

@@ -7,7 +7,7 @@ use pagefork_types::{
 
 use super::replica::{Replica, run_job};
 use crate::{
-    DiskAccess, Job, StoreOptions,
+    Job, PageRead, StoreOptions,
     tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 
@@ -160,7 +160,9 @@ fn read_persisted_lineage_without_the_log() {
     let id = fork_at_head(&mut model, parent_id);
     let request = &model.create_reads(model.get_head(id))[0];
     let segment = replica.store.get_segment(request.segment).unwrap();
-    assert!(model.is_exact(request, &segment.read_pages(request, DiskAccess::Allowed).unwrap()));
+    assert!(
+        model.is_exact(request, &PageRead::new(&segment, request).unwrap().finish_read().unwrap())
+    );
 }
 
 #[test]
