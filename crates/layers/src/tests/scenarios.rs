@@ -133,6 +133,19 @@ fn bound_disk_reads_at_any_depth_width_and_history() {
 }
 
 #[test]
+fn join_the_disk_reads_of_neighbouring_pages() {
+    let (mut model, replica) = create_tenant(256);
+    replica.flush_all(&model).unwrap();
+    let position = model.edit_pages(ROOT_ID, (0..256).step_by(2));
+    replica.flush_all(&model).unwrap();
+    replica.store.drop_cache();
+    replica.check_position(&model, position).unwrap();
+    // Each layer needs at most its root, its index blocks and its runs, for the two groups of pages.
+    let read_count = replica.store.get_statistics().disk_read_count;
+    assert!((2..=9).contains(&read_count), "read_count={read_count}");
+}
+
+#[test]
 fn bound_delta_chains_in_memory_after_one_read() {
     let (mut model, replica) = create_tenant(1);
     let mut id = ROOT_ID;
