@@ -77,6 +77,12 @@ impl LeaderRoute {
                         }
                         last_error = Some(error);
                     }
+                    // A disk or a node can fail before the leader recognizes the request as a retry.
+                    Err(error)
+                        if is_node_failure(&error) && (may_be_applied || !attempts.is_empty()) =>
+                    {
+                        return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
+                    }
                     result => {
                         if known_leader.as_ref() != Some(&address) {
                             *self.leader_address.write() = Some(address);
@@ -95,6 +101,10 @@ impl LeaderRoute {
             Err(error!(Unavailable, "no leader accepted the request within {timeout:?}: {cause}"))
         }
     }
+}
+
+fn is_node_failure(error: &Error) -> bool {
+    matches!(error.code, ErrorCode::StorageFull | ErrorCode::Internal)
 }
 
 fn is_retryable(error: &Error) -> bool {
