@@ -33,3 +33,14 @@ requests per server CPU-second with 6 connections of 32 requests each.
 - **Mutual TLS from the start.** Nodes needed some proof of the join secret. Deriving one Ed25519 key from the
   secret and trusting only that key took less code than a challenge-response of our own, and it means that the
   baseline already pays for TLS.
+
+## Yielding before a write
+
+Coalescing did less than planned: Tokio runs a freshly woken task next, so the writer usually ran right after the first frame was queued.
+It now yields once, which lets every ready task add its frame. Branch job at 600 jobs/s on 200 MB, all nodes on one busy machine, two
+alternating runs each, counted over 5 s:
+
+| | Write system calls | Context switches | Storage cores | Log cores | Query cores | p50 read |
+|---|---|---|---|---|---|---|
+| Before | 680,000; 675,000 | 310,000; 314,000 | 3.3; 3.6 | 3.2; 3.4 | 6.8; 7.7 | 6.8; 7.4 ms |
+| After | 420,000; 416,000 | 237,000; 233,000 | 2.3; 2.4 | 3.1; 3.2 | 6.8; 7.0 | 7.6; 7.7 ms |

@@ -124,6 +124,8 @@ impl FrameQueue {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
+            // Lets the tasks that are ready add their frames to this write.
+            tokio::task::yield_now().await;
             std::mem::swap(&mut frames, &mut self.buffer.lock());
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;
