@@ -254,7 +254,7 @@ mod tests {
 
     /// Voter `n` has term `n` and last index `10 * n`. `None` does not respond.
     fn compute_fence_of(trusts: &[Option<Trust>]) -> Option<(u64, u64)> {
-        let addresses: Vec<_> = (0..trusts.len()).map(|index| format!("node{index}")).collect();
+        let addresses: Vec<_> = (0..trusts.len()).map(|index| format!("host{index}")).collect();
         let membership = create_membership((0..).zip(addresses.iter().map(String::as_str)));
         let statuses = (0..).zip(addresses).zip(trusts).filter_map(|((id, address), trust)| {
             let status = ReplicaStatus {

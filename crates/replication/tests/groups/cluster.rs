@@ -94,11 +94,11 @@ pub fn run_seeds(
         println!("seed={seed}");
         run_simulation(seed, async |simulation| {
             let create_node = |index| {
-                let mut config = ReplicationConfig::new(format!("node{index}:1"), DATA_DIRECTORY);
+                let mut config = ReplicationConfig::new(format!("host{index}:1"), DATA_DIRECTORY);
                 config.wal_segment_bytes = SEGMENT_BYTES;
                 config.min_wal_retention_bytes = 4 * SEGMENT_BYTES;
                 config.entry_cache_bytes = 4096;
-                let host = simulation.add_host(&format!("node{index}"));
+                let host = simulation.add_host(&format!("host{index}"));
                 Node { host, config, groups: Vec::new(), boot_count: 0 }
             };
             let nodes = (0..node_count).map(create_node).collect();

@@ -30,7 +30,7 @@ fn apply_commands_in_call_order_in_groups_of_1_3_and_5() {
 fn name_the_leader_on_a_follower() {
     run_seeds(1, (3, 3), async |cluster, _| {
         cluster.start_with_commits(1).await;
-        let expected_code = ErrorCode::NotLeader { leader_address: Some("node0:1".to_owned()) };
+        let expected_code = ErrorCode::NotLeader { leader_address: Some("host0:1".to_owned()) };
         assert_eq!(cluster.propose_at(1).await.unwrap_err().code, expected_code);
         assert_eq!(cluster.nodes[2].confirm_leadership().await.unwrap_err().code, expected_code);
     });
