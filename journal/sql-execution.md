@@ -68,6 +68,19 @@ interrupted.
 SQLite's heap limit is per process and needs a global mutex. Its allocator is replaced by one that
 charges each block to a connection, which also gives the pool exact sizes.
 
+A limit per connection alone did not bound a node. Eight concurrent `group_concat` queries of 350 MB each
+took a query node with a budget of 1 GiB to a peak resident size of 3.9 GiB. Connections now reserve from
+one counter in steps of 64 KiB, and those above 8 MiB may fill only half of the budget. The same load then
+peaked at 1.3 GiB: all eight failed, and every small query beside them succeeded (one run each, dev
+profile). The counter omits a transaction's buffers outside SQLite and memory that the allocator keeps
+after a free. The alternatives were only reasoned about:
+
+| Option | Why not |
+|---|---|
+| One limit for all connections | The allocation that fails is as likely to be a small statement's |
+| A connection may hold as much as is still free | A dozen suspended cursors halve the free memory down to nothing |
+| Wait for memory instead of failing | Large statements that each hold a part would deadlock |
+
 I expected a chain of views to overflow the stack. SQLite 3.55 bounds views, common table expressions and
 triggers itself, and the first test of the stack guard passed with the guard removed. A chain of generated
 columns is unbounded and does reach it. The guard sits in the allocator, because that is the only callback

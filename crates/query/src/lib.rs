@@ -22,10 +22,8 @@ use tokio::net::TcpListener;
 
 use crate::{readiness::Readiness, rest::RestState, server::HttpMetrics};
 
-/// Half of the memory budget caches pages, and a quarter pools idle SQLite connections. The rest is
-/// left for open transactions and requests.
+/// Half of the memory budget caches pages. The rest is left for SQLite and for requests.
 const PAGE_CACHE_BUDGET_DIVISOR: u64 = 2;
-const CONNECTION_POOL_BUDGET_DIVISOR: u64 = 4;
 
 pub struct QueryConfig {
     pub http_listener: TcpListener,
@@ -52,8 +50,7 @@ pub async fn start_query_node(
     let http_metrics = HttpMetrics::register(&mut registry);
     let cache_bytes = page_cache_bytes.unwrap_or(memory_budget_bytes / PAGE_CACHE_BUDGET_DIVISOR);
     let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
-    let pool_bytes = memory_budget_bytes / CONNECTION_POOL_BUDGET_DIVISOR;
-    let engine_config = EngineConfig::new(data_directory.join("tmp"), pool_bytes);
+    let engine_config = EngineConfig::new(data_directory.join("tmp"), memory_budget_bytes);
     let authenticator =
         Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
 

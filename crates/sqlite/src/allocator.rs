@@ -1,7 +1,7 @@
 //! SQLite's allocator: Rust's global allocator, with each block charged to its connection.
 //!
-//! It enforces two limits that SQLite has no setting for: memory per connection, and recursion depth
-//! (a chain of generated columns has no other bound).
+//! It enforces the limits that SQLite has no setting for: those of [`crate::memory`], and recursion
+//! depth (a chain of generated columns has no other bound).
 //!
 //! Invariant: a context is not freed while a block is charged to it.
 
@@ -39,79 +39,85 @@ fn get_layout(size_bytes: usize) -> Layout {
         .expect("SQLite allocates less than 2 GiB")
 }
 
-/// Returns whether the running call may allocate `added_bytes`, and records the reason if not.
-fn check_limits(context: &Context, is_too_deep: bool, added_bytes: usize) -> bool {
-    let max_bytes = context.max_allocated_bytes;
-    let message = if is_too_deep {
-        "the statement is nested too deeply".to_owned()
-    } else if context.allocated_bytes.get() + added_bytes > max_bytes {
-        format!("the statement needs more than {max_bytes} bytes of memory")
-    } else {
-        return true;
-    };
-    context.record_error(SqlError::from_result_code(ffi::SQLITE_NOMEM, message));
-    false
-}
-
-/// Initializes the header of a new allocation, which may be null, and returns its block.
-unsafe fn charge_block(start: *mut u8, size_bytes: usize, owner: *const Context) -> *mut c_void {
-    if start.is_null() {
-        return ptr::null_mut();
-    }
-    // SAFETY: the allocation has the layout for `size_bytes`, and `owner` is null or live.
-    unsafe {
-        if let Some(owner) = owner.as_ref() {
-            owner.allocated_bytes.update(|bytes| bytes + size_bytes);
-        }
-        start.cast::<Header>().write(Header { size_bytes, owner });
-        start.cast::<Header>().add(1).cast()
-    }
-}
-
-unsafe fn refund_block(header: &Header) {
+/// Charges `owner`, which may be null. Returns `false`, and records the reason, if the running call
+/// may not allocate.
+unsafe fn charge_owner(owner: *const Context, added_bytes: usize, is_too_deep: bool) -> bool {
     // SAFETY: by the invariant of this module.
-    if let Some(owner) = unsafe { header.owner.as_ref() } {
-        owner.allocated_bytes.update(|bytes| bytes - header.size_bytes);
+    let Some(owner) = (unsafe { owner.as_ref() }) else { return true };
+    let result = match is_too_deep {
+        true => {
+            Err(SqlError::from_result_code(ffi::SQLITE_NOMEM, "the statement is nested too deeply"))
+        }
+        false => owner.memory.charge_bytes(added_bytes),
+    };
+    result.map_err(|error| owner.record_error(error)).is_ok()
+}
+
+unsafe fn refund_owner(owner: *const Context, removed_bytes: usize) {
+    // SAFETY: by the invariant of this module.
+    if let Some(owner) = unsafe { owner.as_ref() } {
+        owner.memory.refund_bytes(removed_bytes);
+    }
+}
+
+/// Initializes the header of an allocation with the layout for `header.size_bytes`.
+unsafe fn initialize_block(start: *mut u8, header: Header) -> *mut c_void {
+    // SAFETY: by this function's contract.
+    unsafe {
+        start.cast::<Header>().write(header);
+        start.cast::<Header>().add(1).cast()
     }
 }
 
 unsafe extern "C" fn allocate_block(size: c_int) -> *mut c_void {
     let size_bytes = size as usize;
-    let owner = match get_active_context() {
-        Some((context, is_too_deep)) if check_limits(context, is_too_deep, size_bytes) => context,
-        Some(_) => return ptr::null_mut(),
-        None => ptr::null(),
-    };
-    // SAFETY: the layout is not empty.
-    unsafe { charge_block(alloc::alloc(get_layout(size_bytes)), size_bytes, owner) }
+    let (owner, is_too_deep) = get_active_context()
+        .map_or((ptr::null(), false), |(context, is_too_deep)| {
+            (ptr::from_ref(context), is_too_deep)
+        });
+    // SAFETY: `owner` is null or live, and the layout is not empty.
+    unsafe {
+        if !charge_owner(owner, size_bytes, is_too_deep) {
+            return ptr::null_mut();
+        }
+        let start = alloc::alloc(get_layout(size_bytes));
+        if start.is_null() {
+            refund_owner(owner, size_bytes);
+            return ptr::null_mut();
+        }
+        initialize_block(start, Header { size_bytes, owner })
+    }
 }
 
 unsafe extern "C" fn free_block(block: *mut c_void) {
     // SAFETY: SQLite passes only live blocks of this allocator.
     unsafe {
         let start = block.cast::<Header>().sub(1);
-        refund_block(&*start);
-        alloc::dealloc(start.cast(), get_layout((*start).size_bytes));
+        let Header { size_bytes, owner } = start.read();
+        refund_owner(owner, size_bytes);
+        alloc::dealloc(start.cast(), get_layout(size_bytes));
     }
 }
 
 unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_void {
     let size_bytes = size as usize;
+    let is_too_deep = get_active_context().is_some_and(|(_, is_too_deep)| is_too_deep);
     // SAFETY: SQLite passes only live blocks of this allocator.
     unsafe {
         let start = block.cast::<Header>().sub(1);
-        let header = start.read();
-        if let Some((context, is_too_deep)) = get_active_context()
-            && !check_limits(context, is_too_deep, size_bytes.saturating_sub(header.size_bytes))
-        {
+        let Header { size_bytes: previous_bytes, owner } = start.read();
+        let added_bytes = size_bytes.saturating_sub(previous_bytes);
+        if !charge_owner(owner, added_bytes, is_too_deep) {
             return ptr::null_mut();
         }
-        let layout = get_layout(header.size_bytes);
+        let layout = get_layout(previous_bytes);
         let start = alloc::realloc(start.cast(), layout, get_layout(size_bytes).size());
-        if !start.is_null() {
-            refund_block(&header);
+        if start.is_null() {
+            refund_owner(owner, added_bytes);
+            return ptr::null_mut();
         }
-        charge_block(start, size_bytes, header.owner)
+        refund_owner(owner, previous_bytes.saturating_sub(size_bytes));
+        initialize_block(start, Header { size_bytes, owner })
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 
 use crate::{
     SqlError, counters::CounterBaseline, database_file::DatabaseFile, engine::EngineState,
-    sandbox::AuthorizerState,
+    memory::MemoryAccount, sandbox::AuthorizerState,
 };
 
 pub(crate) struct Context {
@@ -17,8 +17,7 @@ pub(crate) struct Context {
     /// Borrowed only during one VFS callback, or between SQLite calls.
     pub file: RefCell<DatabaseFile>,
     pub authorizer: AuthorizerState,
-    pub allocated_bytes: Cell<usize>,
-    pub max_allocated_bytes: usize,
+    pub memory: MemoryAccount,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
     pub error: RefCell<Option<SqlError>>,
@@ -44,8 +43,7 @@ impl ContextPointer {
             temporary_directory: engine.temporary_directory.clone(),
             file: RefCell::default(),
             authorizer: AuthorizerState::default(),
-            allocated_bytes: Cell::new(0),
-            max_allocated_bytes: engine.max_connection_bytes,
+            memory: MemoryAccount::new(engine.memory_budget.clone()),
             error: RefCell::new(None),
             counter_baseline: Cell::default(),
         }))))

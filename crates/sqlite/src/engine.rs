@@ -8,13 +8,17 @@ use pagefork_protocol::tenant::Position;
 use pagefork_types::{Error, Result};
 
 use crate::{
-    Session, SessionState, coroutine::StackPool, pool::ConnectionPool, scheduler::Scheduler, vfs,
+    Session, SessionState, coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool,
+    scheduler::Scheduler, vfs,
 };
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     /// Holds unlinked spill files. It is created if it is missing.
     pub temporary_directory: PathBuf,
+    /// Bounds the heap memory that SQLite uses for all connections. Idle and large ones together
+    /// stay within half of it.
+    pub memory_budget_bytes: u64,
     /// Bounds the memory of idle connections.
     pub pool_bytes: u64,
     /// Bounds the heap memory that SQLite uses for one connection.
@@ -22,8 +26,13 @@ pub struct EngineConfig {
 }
 
 impl EngineConfig {
-    pub fn new(temporary_directory: PathBuf, pool_bytes: u64) -> Self {
-        Self { temporary_directory, pool_bytes, max_connection_bytes: 512 << 20 }
+    pub fn new(temporary_directory: PathBuf, memory_budget_bytes: u64) -> Self {
+        Self {
+            temporary_directory,
+            memory_budget_bytes,
+            pool_bytes: memory_budget_bytes / 4,
+            max_connection_bytes: 512 << 20,
+        }
     }
 }
 
@@ -34,7 +43,7 @@ pub struct SqliteEngine(pub(crate) Arc<EngineState>);
 pub(crate) struct EngineState {
     pub client: Client,
     pub temporary_directory: Arc<Path>,
-    pub max_connection_bytes: usize,
+    pub memory_budget: Arc<MemoryBudget>,
     pub connections: ConnectionPool,
     pub stacks: StackPool,
     pub scheduler: Scheduler,
@@ -50,7 +59,10 @@ impl SqliteEngine {
         Ok(Self(Arc::new(EngineState {
             client,
             temporary_directory: config.temporary_directory.into(),
-            max_connection_bytes: config.max_connection_bytes,
+            memory_budget: Arc::new(MemoryBudget::new(
+                config.memory_budget_bytes as usize,
+                config.max_connection_bytes,
+            )),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
             scheduler: Scheduler::new(std::thread::available_parallelism()?.get()),

@@ -17,6 +17,7 @@ mod database_file;
 mod dirty_pages;
 mod engine;
 mod error;
+mod memory;
 mod pool;
 mod pragma;
 mod read_ahead;

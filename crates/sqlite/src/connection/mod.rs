@@ -55,7 +55,7 @@ impl Drop for Connection {
         unsafe {
             ffi::sqlite3_close(self.database.as_ptr());
             self.get_context().file.take();
-            if self.get_context().allocated_bytes.get() == 0 {
+            if self.get_context().memory.get_allocated_bytes() == 0 {
                 drop(Box::from_raw(self.context.as_ptr()));
             }
         }
@@ -230,7 +230,7 @@ impl Connection {
     }
 
     pub fn get_size_bytes(&self) -> usize {
-        self.get_context().allocated_bytes.get() + self.statements.get_size_bytes()
+        self.get_context().memory.get_allocated_bytes() + self.statements.get_size_bytes()
     }
 }
 

@@ -1,7 +1,10 @@
 use pagefork_protocol::tenant::Position;
+use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, SqlError, SqlResult};
+use pagefork_test_support::TEST_TIMEOUT;
+use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
-    get_error_code, query, run_script,
+    format_bulk_insert, get_error_code, query, run_script,
     store::{TestStore, create_address},
     try_query,
 };
@@ -71,6 +74,43 @@ async fn refuse_statements_past_the_size_limits() {
         assert_eq!(get_error_code(&mut session, &sql).await, expected);
         assert_eq!(query(&mut session, "SELECT 1").await, "1");
     }
+}
+
+/// Suspends its statement on the first row, which keeps that row's values in memory.
+struct SuspendingVisitor;
+
+impl RowVisitor for SuspendingVisitor {
+    fn visit_columns(&mut self, _columns: &[Column]) {}
+
+    async fn visit_row(&mut self, _row: Row<'_>) -> SqlResult<()> {
+        std::future::pending().await
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_large_statements_past_the_engine_budget_and_serve_small_ones() {
+    const LARGE_SQL: &str = "SELECT randomblob(20000000)";
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.memory_budget_bytes = 64 << 20);
+    let open_session = || engine.open_session(create_address("main"), Position::Head);
+    let mut statements = JoinSet::new();
+    for mut session in [(); 8].map(|()| open_session()) {
+        statements.spawn(async move {
+            session.execute(LARGE_SQL, Arguments::default(), &mut SuspendingVisitor).await
+        });
+    }
+    // Half of the budget holds one of them.
+    for _ in 0..7 {
+        let result = timeout(TEST_TIMEOUT, statements.join_next()).await.unwrap().unwrap().unwrap();
+        assert!(matches!(result, Err(SqlError::Sql { code: "SQLITE_NOMEM", .. })), "{result:?}");
+    }
+    let mut session = open_session();
+    run_script(&mut session, &format!("CREATE TABLE t(a); {}", format_bulk_insert(20_000))).await;
+    assert_eq!(query(&mut session, "SELECT count(DISTINCT a) FROM t").await, "20000");
+    assert!(statements.try_join_next().is_none());
+
+    statements.shutdown().await;
+    run_script(&mut session, LARGE_SQL).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -225,13 +225,13 @@ impl TestStore {
             ..ClusterMap::default()
         }));
         let directory = tempfile::tempdir().unwrap();
-        let engine = create_engine(&map, EngineConfig::new(directory.path().into(), 64 << 20));
+        let engine = create_engine(&map, EngineConfig::new(directory.path().into(), 1 << 30));
         Self { state, map, directory, engine }
     }
 
     /// Returns an engine with an empty cache, like another query node.
     pub fn create_engine(&self, modify_config: impl FnOnce(&mut EngineConfig)) -> SqliteEngine {
-        let mut config = EngineConfig::new(self.directory.path().into(), 64 << 20);
+        let mut config = EngineConfig::new(self.directory.path().into(), 1 << 30);
         modify_config(&mut config);
         create_engine(&self.map, config)
     }
