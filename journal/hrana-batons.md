@@ -74,7 +74,9 @@ waiting for its reader and buffers the rest, up to the response limit.
   sent as `/db/t/feature/ABC/v2/pipeline`, and without the trailing slash as `/db/t/feature/v2/pipeline`, which is another
   branch. Double encoding survives but collides with names that contain `%2F`. A branch's URL now writes `/` as `~`,
   which Git forbids in names. A URL written with `%2F` works, but without its trailing slash it still cannot be told from
-  a request for the shorter name.
+  a request for the shorter name: the bytes are the same. Git's rule that no name is a directory prefix of another would
+  close this case, but it refuses `feature/x` beside `feature` for every user and client, to protect one hand-written URL
+  in one client. Both names stay valid, and docs/clients.md has the warning.
 - **That the stream limit could be checked when a stream is pinned.** By then `BEGIN` has already succeeded. A stream
   now takes its permit before its first statement, so pinning cannot fail.
 - **That U+FFFD would do for text that is not UTF-8.** It loses bytes silently. Unpaired surrogate escapes would keep

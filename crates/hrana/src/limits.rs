@@ -16,6 +16,8 @@ const MIB: usize = 1024 * 1024;
 
 /// Of an HTTP body or a WebSocket message.
 pub const MAX_REQUEST_BYTES: usize = 16 * MIB;
+/// What a WebSocket may send up to the end of its first hello message.
+pub const MAX_UNAUTHENTICATED_BYTES: usize = 32 * 1024;
 /// Of a response, or of the part of a cursor that is buffered.
 pub const MAX_RESPONSE_BYTES: usize = 32 * MIB;
 /// Pipeline requests and batch steps together, in one HTTP body or WebSocket message.

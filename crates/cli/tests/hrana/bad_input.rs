@@ -191,3 +191,23 @@ async fn close_socket_after_a_bad_frame_or_message() {
     }
     assert_eq!(socket.query_rows(1, "SELECT 1").await, json!([["1"]]));
 }
+
+#[tokio::test]
+async fn limit_socket_input_only_until_the_first_hello() {
+    let fixture = Fixture::start().await;
+    let connect = async || Socket::connect(&fixture.clients[0], MAIN_PATH, &[]).await.unwrap();
+    let mut socket = connect().await;
+    // The first 64 KiB of a text frame of 8 MiB.
+    let frame = [&b"\x81\xff\0\0\0\0\0\x80\0\0\0\0\0\0"[..], &[b' '; 64 << 10]].concat();
+    socket.web_socket.get_mut().write_all(&frame).await.unwrap();
+    let (code, reason) = socket.receive_close().await;
+    assert!(code == 1009 && reason.contains("hello"), "{code}: {reason}");
+
+    // Stock clients send requests without waiting for the answer to their hello.
+    let mut socket = connect().await;
+    socket.send_json(json!({"type": "hello", "jwt": fixture.token})).await;
+    let sql = format!("SELECT '{}'", "a".repeat(1 << 20));
+    socket.send_request(1, 1, json!({"type": "store_sql", "sql_id": 1, "sql": sql})).await;
+    assert_eq!(socket.receive_json().await["type"], "hello_ok");
+    assert_eq!(socket.receive_json().await["type"], "response_ok");
+}

@@ -6,17 +6,18 @@
 mod dispatcher;
 mod responder;
 mod tasks;
+mod transport;
 
-use std::{sync::Arc, time::SystemTime};
-
-use axum::{
-    extract::{
-        FromRequestParts,
-        ws::{CloseFrame, Message, WebSocket, WebSocketUpgrade, close_code},
+use std::{
+    io,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
     },
-    http::{header, request::Parts},
-    response::Response,
+    time::SystemTime,
 };
+
+use axum::{http::request::Parts, response::Response};
 use bytes::Bytes;
 use futures_util::{
     SinkExt, StreamExt,
@@ -26,28 +27,30 @@ use pagefork_auth::Access;
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::SqlResult;
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Result, ensure};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{self, Duration, Instant},
 };
+use tokio_tungstenite::tungstenite::{
+    Error as SocketError, Message,
+    protocol::{CloseFrame, frame::coding::CloseCode},
+};
 
 use self::{
     dispatcher::Dispatcher,
     responder::{OutgoingMessage, Responder},
+    transport::{WebSocket, accept_handshake, open_web_socket},
 };
 use crate::{
     Service, Target,
-    limits::{MAX_REQUEST_BYTES, MAX_REQUESTS_PER_SOCKET},
+    limits::MAX_REQUESTS_PER_SOCKET,
     path::parse_database_path,
     request::{Text, parse_json},
 };
 
-/// In order of preference. Each version is a subset of the next, so all are served alike.
-const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
-const READ_BUFFER_BYTES: usize = 16 * 1024;
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings keep proxies from closing an idle socket, and reveal a lost client while it is not read.
 const PING_INTERVAL: Duration = Duration::from_secs(15);
@@ -77,6 +80,7 @@ struct Socket {
     tenant_name: String,
     branch_name: String,
     position: Position,
+    is_authenticated: Arc<AtomicBool>,
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
@@ -86,26 +90,19 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         tenant_name: path.tenant_name.into_owned(),
         branch_name: path.branch_name,
         position: path.position,
+        is_authenticated: Arc::default(),
     };
-    let upgrade = WebSocketUpgrade::from_request_parts(parts, &())
-        .await
-        .map_err(|cause| error!(InvalidArgument, "invalid WebSocket handshake: {cause}"))?
-        .protocols(SUBPROTOCOLS)
-        .read_buffer_size(READ_BUFFER_BYTES)
-        .max_frame_size(MAX_REQUEST_BYTES)
-        .max_message_size(MAX_REQUEST_BYTES);
-    if upgrade.selected_protocol().is_none()
-        && parts.headers.contains_key(header::SEC_WEBSOCKET_PROTOCOL)
-    {
-        let message = "the Protobuf encoding is not supported";
-        let error =
-            error!(InvalidArgument, "expected a subprotocol of {SUBPROTOCOLS:?}; {message}");
-        return Err(error.into());
-    }
-    Ok(upgrade.on_upgrade(|web_socket| socket.serve_socket(web_socket)))
+    let (response, upgrade) = accept_handshake(parts).await?;
+    tokio::spawn(async move {
+        if let Ok(connection) = upgrade.await {
+            let web_socket = open_web_socket(connection, socket.is_authenticated.clone()).await;
+            socket.serve_socket(web_socket).await;
+        }
+    });
+    Ok(response)
 }
 
-fn create_close_frame(code: u16, reason: &str) -> CloseFrame {
+fn create_close_frame(code: CloseCode, reason: &str) -> CloseFrame {
     CloseFrame { code, reason: reason[..reason.floor_char_boundary(MAX_CLOSE_REASON_BYTES)].into() }
 }
 
@@ -159,32 +156,34 @@ impl Socket {
                         None => format!("no hello message arrived within {HELLO_TIMEOUT:?}"),
                         Some(_) => "the token has expired".into(),
                     };
-                    return Some(create_close_frame(close_code::POLICY, &reason));
+                    return Some(create_close_frame(CloseCode::Policy, &reason));
                 }
                 result = read_message => result,
             };
             let bytes = match message? {
                 Ok(Message::Text(text)) => Bytes::from(text),
-                Ok(Message::Ping(_) | Message::Pong(_)) => continue,
+                Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => continue,
                 Ok(Message::Close(_)) => return None,
                 Ok(Message::Binary(_)) => {
                     let reason = "expected a text frame; the Protobuf encoding is not supported";
-                    return Some(create_close_frame(close_code::UNSUPPORTED, reason));
+                    return Some(create_close_frame(CloseCode::Unsupported, reason));
                 }
                 Err(cause) => {
-                    let reason = cause.to_string();
-                    let code = match cause.into_inner().downcast_ref() {
-                        Some(tungstenite::Error::Capacity(_)) => close_code::SIZE,
-                        Some(tungstenite::Error::Utf8(_)) => close_code::INVALID,
-                        _ => close_code::PROTOCOL,
+                    let code = match &cause {
+                        SocketError::Capacity(_) => CloseCode::Size,
+                        SocketError::Io(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
+                            CloseCode::Size
+                        }
+                        SocketError::Utf8(_) => CloseCode::Invalid,
+                        _ => CloseCode::Protocol,
                     };
-                    return Some(create_close_frame(code, &reason));
+                    return Some(create_close_frame(code, &cause.to_string()));
                 }
             };
             let responder = Responder::new(sender.clone(), permit);
             match (parse_json(&bytes), &mut dispatcher) {
                 (Err(error), _) => {
-                    return Some(create_close_frame(close_code::INVALID, &error.message));
+                    return Some(create_close_frame(CloseCode::Invalid, &error.message));
                 }
                 (Ok(ClientMessage { r#type: MessageType::Hello, jwt, .. }), _) => {
                     let token = jwt.as_ref().map(|Text(token)| token.as_ref());
@@ -193,7 +192,7 @@ impl Socket {
                     match result {
                         Ok(lifetime) => expiry.set(time::sleep(lifetime)),
                         Err(error) => {
-                            return Some(create_close_frame(close_code::POLICY, &error.message));
+                            return Some(create_close_frame(CloseCode::Policy, &error.message));
                         }
                     }
                 }
@@ -209,7 +208,7 @@ impl Socket {
                 _ => {
                     let reason =
                         "a request must follow a hello, and have `request_id` and `request`";
-                    return Some(create_close_frame(close_code::PROTOCOL, reason));
+                    return Some(create_close_frame(CloseCode::Protocol, reason));
                 }
             }
         }
@@ -236,6 +235,7 @@ impl Socket {
                 dispatcher.target = target;
             }
         }
+        self.is_authenticated.store(true, Ordering::Relaxed);
         let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         Ok(expires_at
             .map_or(Duration::MAX, |time| Duration::from_micros(time.0).saturating_sub(now)))
@@ -246,7 +246,7 @@ impl Socket {
 async fn write_messages(
     sink: &mut SplitSink<WebSocket, Message>,
     receiver: &mut mpsc::UnboundedReceiver<OutgoingMessage>,
-) -> Result<(), axum::Error> {
+) -> Result<(), SocketError> {
     let mut pings = time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
         tokio::select! {

@@ -1,10 +1,10 @@
 //! Sends the one message that answers a client's message.
 
-use axum::extract::ws::Utf8Bytes;
 use bytes::Bytes;
 use pagefork_sqlite::SqlError;
 use pagefork_types::Error;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
+use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 use crate::{limits::Permit, output::JsonBuffer};
 

@@ -1,0 +1,105 @@
+//! The HTTP upgrade, and a socket that bounds what a client may send before it has authenticated.
+
+use std::{
+    io,
+    pin::Pin,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    task::{Context, Poll, ready},
+};
+
+use axum::{
+    body::Body,
+    extract::{FromRequestParts, ws::WebSocketUpgrade},
+    http::{StatusCode, header, request::Parts},
+    response::Response,
+};
+use hyper::upgrade::{OnUpgrade, Upgraded};
+use hyper_util::rt::TokioIo;
+use pagefork_types::{Result, ensure, error};
+use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
+use tokio_tungstenite::{
+    WebSocketStream,
+    tungstenite::{
+        handshake::derive_accept_key,
+        protocol::{Role, WebSocketConfig},
+    },
+};
+
+use crate::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
+
+/// In order of preference. Each version is a subset of the next, so all are served alike.
+const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
+const READ_BUFFER_BYTES: usize = 16 * 1024;
+
+type Connection = TokioIo<Upgraded>;
+pub type WebSocket = WebSocketStream<Join<LimitedReader, WriteHalf<Connection>>>;
+
+/// Returns the response that accepts the handshake, and the connection that follows it.
+pub async fn accept_handshake(parts: &mut Parts) -> Result<(Response, OnUpgrade)> {
+    // axum validates the handshake, but its socket has one message limit for its whole life.
+    let upgrade = parts.extensions.get::<OnUpgrade>().cloned();
+    let handshake = WebSocketUpgrade::from_request_parts(parts, &())
+        .await
+        .map_err(|cause| error!(InvalidArgument, "invalid WebSocket handshake: {cause}"))?
+        .protocols(SUBPROTOCOLS);
+    let subprotocol = handshake.selected_protocol();
+    ensure!(
+        subprotocol.is_some() || !parts.headers.contains_key(header::SEC_WEBSOCKET_PROTOCOL),
+        InvalidArgument,
+        "expected a subprotocol of {SUBPROTOCOLS:?}; the Protobuf encoding is not supported"
+    );
+    let (upgrade, key) = upgrade
+        .zip(parts.headers.get(header::SEC_WEBSOCKET_KEY))
+        .ok_or_else(|| error!(InvalidArgument, "a WebSocket handshake requires HTTP/1.1"))?;
+    let mut response = Response::builder()
+        .status(StatusCode::SWITCHING_PROTOCOLS)
+        .header(header::CONNECTION, "upgrade")
+        .header(header::UPGRADE, "websocket")
+        .header(header::SEC_WEBSOCKET_ACCEPT, derive_accept_key(key.as_bytes()));
+    if let Some(subprotocol) = subprotocol {
+        response = response.header(header::SEC_WEBSOCKET_PROTOCOL, subprotocol);
+    }
+    Ok((response.body(Body::empty()).expect("the headers are valid"), upgrade))
+}
+
+/// Until `is_authenticated` is set, reading past [`MAX_UNAUTHENTICATED_BYTES`] fails with
+/// [`io::ErrorKind::QuotaExceeded`].
+pub async fn open_web_socket(connection: Upgraded, is_authenticated: Arc<AtomicBool>) -> WebSocket {
+    let (reader, writer) = tokio::io::split(TokioIo::new(connection));
+    let reader = LimitedReader { reader, read_bytes: 0, is_authenticated };
+    let config = WebSocketConfig::default()
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .max_frame_size(Some(MAX_REQUEST_BYTES))
+        .max_message_size(Some(MAX_REQUEST_BYTES));
+    WebSocketStream::from_raw_socket(tokio::io::join(reader, writer), Role::Server, Some(config))
+        .await
+}
+
+pub struct LimitedReader {
+    reader: ReadHalf<Connection>,
+    read_bytes: usize,
+    is_authenticated: Arc<AtomicBool>,
+}
+
+impl AsyncRead for LimitedReader {
+    fn poll_read(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        // Checked before the read, so that requests that arrive together with a hello do not count.
+        if self.read_bytes >= MAX_UNAUTHENTICATED_BYTES
+            && !self.is_authenticated.load(Ordering::Relaxed)
+        {
+            let message = format!("no hello message within {MAX_UNAUTHENTICATED_BYTES} bytes");
+            return Poll::Ready(Err(io::Error::new(io::ErrorKind::QuotaExceeded, message)));
+        }
+        let filled_bytes = buffer.filled().len();
+        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
+        self.read_bytes += buffer.filled().len() - filled_bytes;
+        Poll::Ready(Ok(()))
+    }
+}
