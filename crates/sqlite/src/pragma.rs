@@ -73,6 +73,15 @@ pub(crate) struct InterceptedPragma {
 }
 
 impl InterceptedPragma {
+    /// Returns whether the value is one with which SQLite reports the setting and keeps it.
+    pub fn is_query(&self) -> bool {
+        let number = self.value.as_deref().and_then(|value| value.parse::<i64>().ok());
+        matches!(
+            (self.name.as_str(), number),
+            ("analysis_limit", Some(..0)) | ("max_page_count", Some(..=0))
+        )
+    }
+
     /// Returns the statement that produces the pragma's result, if it has one.
     pub fn get_result_sql(&self, busy_timeout_millis: u32, lsn: u64) -> Option<String> {
         match self.name.as_str() {

@@ -116,7 +116,7 @@ impl Session {
         };
         let pragma = connection.get_context().authorizer.intercepted_pragma.take();
         if let Some(pragma) = pragma.filter(|_| !kind.is_cacheable()) {
-            if matches!(action, Action::Execute(..)) {
+            if matches!(action, Action::Execute(..)) && !pragma.is_query() {
                 self.assign_pragma(runner, &pragma).await?;
             }
             statement = self.prepare_pragma_result(runner, &pragma).await?.unwrap_or(statement);

@@ -127,6 +127,24 @@ async fn keep_session_state_out_of_the_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn keep_a_setting_when_a_value_only_queries_it() {
+    let store = TestStore::start().await;
+    run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
+    for (name, query_value) in [("max_page_count", 0), ("analysis_limit", -1)] {
+        let (mut session, mut other) = (store.open_session("main"), store.open_session("main"));
+        let (sql, plain_sql) = (format!("PRAGMA {name} = {query_value}"), format!("PRAGMA {name}"));
+        run_script(&mut session, &format!("PRAGMA {name} = 5; {sql}")).await;
+        run_script(&mut other, &sql).await;
+        assert_ne!(query(&mut other, &plain_sql).await, "5", "{name} reached another session");
+
+        let state = session.export_state().unwrap();
+        let engine = store.create_engine(|_| {});
+        let mut restored = engine.restore_session(create_address("main"), Position::Head, state);
+        assert_eq!(query(&mut restored, &plain_sql).await, "5", "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn share_connections_between_branches_but_not_tenants() {
     let store = TestStore::start().await;
     run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
