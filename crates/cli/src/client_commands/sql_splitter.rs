@@ -45,7 +45,7 @@ impl StatementSplitter {
 
     /// Returns `None` if the next statement needs more input, or after the last one.
     pub fn take_statement(&mut self) -> Result<Option<ScriptStatement>> {
-        while let Some(token_length) = self.scan_token() {
+        while let Some(token_length) = self.scan_token()? {
             let is_semicolon = self.terminator.is_none() && self.buffer[self.offset] == b';';
             self.newline_count += usize::from(self.buffer[self.offset] == b'\n');
             self.offset += token_length;
@@ -74,15 +74,23 @@ impl StatementSplitter {
 
     /// Updates the state for the token at `offset` and returns its length, or `None` if the input so
     /// far ends before or within it.
-    fn scan_token(&mut self) -> Option<usize> {
+    fn scan_token(&mut self) -> Result<Option<usize>> {
         let remainder = &self.buffer[self.offset..];
-        let is_partial_token = matches!(remainder, b"-" | b"/" | b"*" | b"\xef" | b"\xef\xbb");
+        let is_partial_token =
+            matches!(remainder, b"-" | b"/" | b"*" | b"\r" | b"\xef" | b"\xef\xbb");
         if remainder.is_empty() || (is_partial_token && !self.is_input_complete) {
-            return None;
+            return Ok(None);
         }
         if let Some(terminator) = self.terminator {
+            // SQLite would skip the rest of a script whose lines end in CR, and report nothing.
+            ensure!(
+                terminator != b"\n"
+                    || !matches!(remainder, [b'\r', next, ..] if !b"\r\n".contains(next)),
+                "line {}: a carriage return does not end a -- comment; convert the line endings to LF or CRLF",
+                self.newline_count + 1
+            );
             let closed = self.terminator.take_if(|_| remainder.starts_with(terminator));
-            return Some(closed.map_or(1, <[u8]>::len));
+            return Ok(Some(closed.map_or(1, <[u8]>::len)));
         }
         // A doubled quote inside a string scans as two adjacent strings.
         let (terminator, length): (Option<&[u8]>, _) = match remainder {
@@ -102,7 +110,7 @@ impl StatementSplitter {
             }
         };
         self.terminator = terminator;
-        Some(length)
+        Ok(Some(length))
     }
 
     fn decode_statement(&self) -> Result<Option<ScriptStatement>> {
@@ -148,6 +156,14 @@ mod tests {
     #[test]
     fn skip_script_without_statements() {
         assert_eq!(split_script(b" ;\n-- a\n/* b", 4).unwrap(), []);
+    }
+
+    #[test]
+    fn reject_comment_that_ends_in_a_carriage_return() {
+        for chunk_length in 1..8 {
+            let error = split_script(b"-- a\rSELECT 1;\r", chunk_length).unwrap_err();
+            assert!(error.to_string().contains("line endings"), "{error}");
+        }
     }
 
     #[test]
