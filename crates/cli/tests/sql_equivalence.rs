@@ -310,9 +310,22 @@ async fn separate_siblings_with_equal_counters_and_cookies() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn count_every_concurrent_increment_once() {
+    check_concurrent_increments(start_cluster().await).await;
+}
+
+/// The cache holds a third of the table, so every scan prefetches.
+#[tokio::test(flavor = "multi_thread")]
+async fn prefetch_no_old_version_into_a_small_cache() {
+    let cluster = TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |config| {
+        config.query.node_count = Some(2);
+        config.query.extra_arguments = vec!["--page-cache=128KiB".into()];
+    });
+    check_concurrent_increments(cluster.await).await;
+}
+
+async fn check_concurrent_increments(cluster: TestCluster) {
     const WRITER_COUNT: usize = 12;
     const INCREMENTS_PER_WRITER: usize = 25;
-    let cluster = start_cluster().await;
     let clients = create_tenant(&cluster, "counter").await;
     let script = format!(
         "CREATE TABLE t(a, padding); {} INSERT INTO t SELECT 0, zeroblob(2000) FROM n",

@@ -29,10 +29,16 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with_storage_arguments(&[]).await
+    }
+
+    pub async fn start_with_storage_arguments(arguments: &[&str]) -> Self {
         let permit = CLUSTER_PERMITS.acquire().await.unwrap();
-        let cluster =
-            TestCluster::start_with_config(BINARY_PATH, |config| config.query.node_count = Some(2))
-                .await;
+        let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
+            config.query.node_count = Some(2);
+            config.storage.extra_arguments = arguments.iter().map(ToString::to_string).collect();
+        })
+        .await;
         let admin_token = cluster.get_description().admin_token;
         let admins = [0, 1].map(|index| cluster.create_client(index, &admin_token));
         let tenant = create_tenant(&admins[0], TENANT).await;

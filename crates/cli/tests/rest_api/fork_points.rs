@@ -105,7 +105,9 @@ async fn read_chains_of_unwritten_forks() {
 /// Forks at the oldest retained position while the cutoff advances and storage nodes collect.
 #[tokio::test]
 async fn fork_at_retention_edge() {
-    let fixture = Fixture::start().await;
+    // With the default intervals, the test would end before the first collection.
+    let arguments = ["--flush-age-ms=100", "--sweep-interval-ms=100"];
+    let fixture = Fixture::start_with_storage_arguments(&arguments).await;
     let owner = &fixture.owners[1];
     let update = UpdateTenantRequest { retention_seconds: Some(1), ..Default::default() };
     fixture.admins[0].update_tenant(TENANT, &update).await.unwrap();

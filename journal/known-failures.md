@@ -1,0 +1,32 @@
+# Known failures of similar systems
+
+Neon, mvSQLite, Graft and Litestream have published failures in garbage collection, at branch points and after size
+changes. Each row stands for a whole kind of failure. Caches hide most of them, so a test must read from layer files or
+through a node that has not seen the page.
+
+`layers` is `crates/layers/src/tests/`, `storage` is `crates/storage/tests/node/`, and `process` is `crates/cli/tests/`.
+The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faults`) also exercises rows 1 to 8 at random.
+
+| # | Failure | Tests |
+|---|---|---|
+| 1 | Collection removes a version that only a fork reads | process `keep_forks_of_overwritten_and_deleted_parents`; layers `keep_only_the_fork_point_of_an_overwritten_parent`, `collect_a_chain_of_deleted_parents`, `detect_each_broken_collection_rule` |
+| 2 | A fork is accepted at a position that was collected | process `fork_at_retention_edge`; `retain_exactly_the_window` in `crates/catalog`; layers `detect_each_broken_collection_rule` |
+| 3 | A read mixes the layers from before and after a compaction | storage `read_exactly_during_continuous_compaction_and_restarts`; layers `match_model_under_random_operations` |
+| 4 | A deferred deletion removes a file that is in use again | layers `survive_a_power_loss_at_every_write_of_a_compaction`, `keep_files_that_a_running_job_reads`; storage `read_exactly_during_continuous_compaction_and_restarts`. Only the simulator moves segments meanwhile |
+| 5 | A fork of the head lacks a commit that storage has not ingested | process `fork_commit_that_storage_has_not_ingested` |
+| 6 | A restarted replica serves a child before it has its ancestors' writes | storage `wait_for_ancestors_or_fail_after_a_power_loss` |
+| 7 | A fork without writes cannot read its parent | process `read_chains_of_unwritten_forks`; layers `read_through_forks_without_writes` |
+| 8 | Truncated pages reappear when the database grows again | layers `keep_truncated_pages_zero_after_growth`; `send_truncation_to_every_overlapped_segment` in `crates/catalog` |
+| 9 | Code assumes pages of 4,096 bytes | process `match_local_sqlite_at_every_page_size` |
+| 10 | Pages shift at SQLite's lock page, 1 GiB into the file | process `match_local_sqlite_past_the_lock_page_with_bounded_memory` |
+| 11 | A prefetched page is used after a commit has replaced it | process `prefetch_no_old_version_into_a_small_cache`; `resolve_to_position_with_equal_content` in `crates/client` |
+
+Rows 9 and 10 load and compare through SQL. They need a file import and export too, once those exist.
+
+## Tests that could not fail
+
+- **No process test of the SQL path saw a collection.** Storage flushes after 15 s and sweeps every 10 s, about as long
+  as `fork_at_retention_edge` ran, so it checked little but the catalog's cutoff. It now sets both to 100 ms.
+  `keep_forks_of_overwritten_and_deleted_parents` first waits until `usage` and the files of every replica hold all 18
+  versions of a table, and then until they hold the 3 that are needed. Only then does it restart the nodes and read.
+- **The prefetch test had a cache larger than its table.** The same workload now also runs with a cache of 128 KiB.
