@@ -18,13 +18,18 @@ mod usage;
 use anyhow::Result;
 
 use crate::{
-    branch_jobs::{BranchJobsOptions, run_branch_jobs},
+    branch_jobs::{
+        BranchJobsOptions,
+        failover::{FailoverOptions, run_failover},
+        run_branch_jobs,
+    },
     harness::{print_json_line, run_and_print, run_benchmark},
     page_level::{
         churn::{ChurnOptions, run_churn},
         depth::{DepthOptions, run_depth},
         fork::{ForkOptions, run_fork},
         page_reads::{PageReadsOptions, run_page_reads},
+        restart::{RestartOptions, run_restart},
     },
 };
 pub use demo::DemoCommand;
@@ -42,6 +47,10 @@ pub enum BenchCommand {
     PageReads(PageReadsOptions),
     /// Measure disk use during a week of branching and overwriting, with time compressed.
     Churn(ChurnOptions),
+    /// Run the main job while one node at a time is killed, paused or lost.
+    Failover(Box<FailoverOptions>),
+    /// Measure the time until a cluster with very many tenants and branches serves again.
+    Restart(RestartOptions),
 }
 
 impl BenchCommand {
@@ -63,6 +72,12 @@ impl BenchCommand {
             }
             Self::PageReads(options) => {
                 run_and_print(options.generator.clone(), run_page_reads(options)).await
+            }
+            Self::Failover(options) => {
+                run_and_print(options.generator.clone(), run_failover(*options)).await
+            }
+            Self::Restart(options) => {
+                run_and_print(options.generator.clone(), run_restart(options)).await
             }
             Self::Churn(options) => {
                 run_and_print(options.generator.clone(), run_churn(options)).await

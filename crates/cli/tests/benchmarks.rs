@@ -132,3 +132,20 @@ async fn keep_exactly_needed_versions_after_churn() {
     let report = run_page_benchmark(arguments).await;
     assert_eq!(report["stored_versions"].as_f64(), report["needed_versions"].as_f64());
 }
+
+#[tokio::test]
+async fn run_failover_benchmark() {
+    let report = run_benchmark(
+        "bench failover --tenants 3 --data-megabytes 4 --depth 3 --rate 10 --fault-seconds 1 \
+         --lifetime-scale 0.2 --faults pause-storage,kill-log-leader,kill-controller,lose-storage",
+    )
+    .await;
+    assert!(report["verified_jobs"].as_u64() > Some(0), "{report}");
+    assert!(report["faults"][3]["seconds_to_restore_replicas"].is_f64(), "{report}");
+}
+
+#[tokio::test]
+async fn run_restart_benchmark() {
+    let report = run_benchmark("bench restart --tenants 20 --branches 210 --restarts 2").await;
+    assert_eq!(report["verified_pages"], 230);
+}

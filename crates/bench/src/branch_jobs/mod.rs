@@ -2,8 +2,11 @@
 
 mod backend;
 mod cluster_backend;
+mod commit_probe;
 mod copy_backend;
 mod data_set;
+pub mod failover;
+mod faults;
 mod job;
 mod load_generator;
 mod loader;
@@ -26,6 +29,7 @@ use self::{
     backend::Backend,
     cluster_backend::ClusterBackend,
     copy_backend::CopyBackend,
+    data_set::DataSetOptions,
     job::JobContext,
     load_generator::{LoadGenerator, Phase, Window},
     model::Tenant,
@@ -77,20 +81,20 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
     interrupt.run_until_set(measure_cluster).await
 }
 
-fn create_tenants(options: &BranchJobsOptions) -> Vec<Tenant> {
+fn create_tenants(data_set: &DataSetOptions, depth: usize, seed: u64) -> Vec<Tenant> {
     // Runs that share a cluster at --url must not share names, even with the same seed.
     let run_id: u32 = rand::random();
-    let mut random = create_random(options.generator.seed, &[u64::MAX]);
-    let tenants = options.data_set.generate_tenants(options.generator.seed).into_iter().enumerate();
+    let mut random = create_random(seed, &[u64::MAX]);
+    let tenants = data_set.generate_tenants(seed).into_iter().enumerate();
     let create_tenant = |(index, data)| {
-        Tenant::new(format!("bench-{run_id:08x}-{index}"), data, options.get_depth(), &mut random)
+        Tenant::new(format!("bench-{run_id:08x}-{index}"), data, depth, &mut random)
     };
     tenants.map(create_tenant).collect()
 }
 
 async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>) -> Result<Report> {
     let mut unmet_conditions = options.list_unmet_conditions()?;
-    let tenants = create_tenants(options);
+    let tenants = create_tenants(&options.data_set, options.get_depth(), options.generator.seed);
     eprintln!(
         "Loading {} tenants, with parents 0 to {} levels deep",
         tenants.len(),

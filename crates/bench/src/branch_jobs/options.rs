@@ -11,9 +11,9 @@ use crate::{
     temporary_cluster::ClusterOptions,
 };
 
-const STANDARD_DEPTH: u16 = 30;
-const STANDARD_RETENTION_SECONDS: u64 = 60;
-const STANDARD_LATENCY_LIMIT_MS: f64 = 20.0;
+pub const STANDARD_DEPTH: u16 = 30;
+pub const STANDARD_RETENTION_SECONDS: u64 = 60;
+pub const STANDARD_LATENCY_LIMIT_MS: f64 = 20.0;
 const STANDARD_REPLICA_COUNT: usize = 3;
 const STEADY_STATE_WINDOW_COUNT: u32 = 3;
 const PEAK_LIFETIME_SCALE: f64 = 30.0;
@@ -122,32 +122,14 @@ impl BranchJobsOptions {
             .into()
     }
 
-    /// Returns the cache sizes of a storage node and a query node that hold a quarter of the data that
-    /// the node serves. A storage node caches compressed pages, so its size is halved.
-    fn get_max_cache_megabytes(&self) -> (u64, u64) {
-        let node_count = self.cluster.storage_nodes.max(STANDARD_REPLICA_COUNT) as u64;
-        let quarter = self.data_set.data_megabytes / 4;
-        (quarter / 2 * STANDARD_REPLICA_COUNT as u64 / node_count, quarter)
-    }
-
     pub fn get_cluster_options(&self) -> ClusterOptions {
-        let (storage_cache, query_cache) = self.get_max_cache_megabytes();
-        let mut options = self.cluster.clone();
-        let storage_cache = *options.storage_cache_megabytes.get_or_insert(storage_cache.max(1));
-        let query_cache = *options.query_cache_megabytes.get_or_insert(query_cache.max(1));
-        options
-            .storage_memory_megabytes
-            .get_or_insert(storage_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
-        options
-            .query_memory_megabytes
-            .get_or_insert(query_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
-        options
+        size_cluster(&self.cluster, &self.data_set)
     }
 
     /// Returns the conditions of the standard benchmark that the flags do not meet.
     pub fn list_unmet_conditions(&self) -> Result<Vec<String>> {
         let (cluster, (storage_megabytes, query_megabytes)) =
-            (self.get_cluster_options(), self.get_max_cache_megabytes());
+            (self.get_cluster_options(), get_max_cache_megabytes(&self.cluster, &self.data_set));
         let is_external = !self.url.is_empty();
         let is_temporary = !is_external && self.backend == BackendKind::Pagefork;
         let steady_state =
@@ -199,4 +181,27 @@ impl BranchJobsOptions {
             .map(|(_, text)| text.into())
             .collect())
     }
+}
+
+/// Returns the cache sizes of a storage node and a query node that hold a quarter of the data that
+/// the node serves. A storage node caches compressed pages, so its size is halved.
+fn get_max_cache_megabytes(cluster: &ClusterOptions, data_set: &DataSetOptions) -> (u64, u64) {
+    let node_count = cluster.storage_nodes.max(STANDARD_REPLICA_COUNT) as u64;
+    let quarter = data_set.data_megabytes / 4;
+    (quarter / 2 * STANDARD_REPLICA_COUNT as u64 / node_count, quarter)
+}
+
+/// Fills in the cache sizes and memory budgets that `cluster` leaves open.
+pub fn size_cluster(cluster: &ClusterOptions, data_set: &DataSetOptions) -> ClusterOptions {
+    let (storage_cache, query_cache) = get_max_cache_megabytes(cluster, data_set);
+    let mut options = cluster.clone();
+    let storage_cache = *options.storage_cache_megabytes.get_or_insert(storage_cache.max(1));
+    let query_cache = *options.query_cache_megabytes.get_or_insert(query_cache.max(1));
+    options
+        .storage_memory_megabytes
+        .get_or_insert(storage_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
+    options
+        .query_memory_megabytes
+        .get_or_insert(query_cache.saturating_add(MEGABYTES_BESIDE_CACHE));
+    options
 }

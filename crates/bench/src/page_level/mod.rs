@@ -9,3 +9,4 @@ pub mod fork;
 mod page_cluster;
 pub mod page_reads;
 mod pages;
+pub mod restart;
