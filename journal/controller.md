@@ -91,9 +91,13 @@ these are lower bounds on speed. The client was a Python script on the REST API.
 
 ## Replacing a lost controller
 
-A controller that joins later already became a voter, but a lost one stayed in the group for ever, so three founders, one
-loss and one spare left four members of which none more could fail. Keeping spares outside the group until needed would
+A controller that joins later was already appended to the member list, but a lost one stayed there for ever, so three
+founders, one loss and one spare left four members of which no other could fail. Keeping spares outside the group until needed would
 have needed a second kind of controller, and would have removed the way to grow a group from one to three. Instead, a
 lost member is removed while the group is larger than it was founded and the rest has a healthy majority. A member that
 returns is appended again. The simulated test replaces all three founders in turn, with the spare joining before or after
 the loss.
+
+That test showed a wrong assumption: a later controller had never become a voter at all. Replication let a leader reset a
+replica only if that node's own member list contained it, and a controller learns the list only from the group. It looked
+healthy, because it sent heartbeats like any node. The check is gone: the leader's confirmed membership decides.

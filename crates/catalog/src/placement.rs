@@ -18,7 +18,7 @@ impl PartitionSettings {
         Ok(())
     }
 
-    pub(crate) fn place_segment(&self, segment: SegmentKey) -> SmallVec<[NodeId; 4]> {
+    pub fn place_segment(&self, segment: SegmentKey) -> SmallVec<[NodeId; 4]> {
         let mut replicas = SmallVec::new();
         for _ in 0..self.storage_replica_count {
             replicas.extend(self.choose_node(segment, &replicas).map(|node| node.id));

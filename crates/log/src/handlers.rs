@@ -118,13 +118,20 @@ async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<Appe
         known_lsn,
     } = request;
     let partition = find_led_partition(&node, tenant_id)?;
-    if let Some(page_bytes) = record.get_pages().map(|pages| pages.as_bytes().len()) {
+    if let Some(pages) = record.get_pages() {
+        let page_bytes = pages.as_bytes().len();
         ensure!(
             page_bytes <= MAX_RECORD_PAGE_BYTES,
             TooLarge,
             "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
         );
-        // Only the catalog may refuse the record: an earlier attempt of it may still be applied.
+        {
+            let state = partition.machine.0.read();
+            if let Some(leader) = &state.leader {
+                leader.delivery.check_disk_space(&state.catalog, tenant_id, pages)?;
+            }
+        }
+        // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
         let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
         while partition.machine.0.read().catalog.get_backlog_share(tenant_id)
             >= MAX_ADMITTED_BACKLOG_SHARE

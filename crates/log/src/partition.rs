@@ -2,8 +2,11 @@
 
 use std::sync::Arc;
 
-use pagefork_catalog::{Catalog, Command, Effects, Tenant};
-use pagefork_protocol::{lookup::TenantUpdate, record::RecordOutcome};
+use pagefork_catalog::{Catalog, Command, Effects, RecordCommand, Tenant};
+use pagefork_protocol::{
+    lookup::TenantUpdate,
+    record::{Record, RecordOutcome},
+};
 use pagefork_replication::{Group, StateMachine};
 use pagefork_types::{Lsn, Result, TenantId, Timestamp};
 use parking_lot::RwLock;
@@ -63,6 +66,18 @@ impl StateMachine for PartitionMachine {
 
     fn get_command_size(command: &Command) -> usize {
         command.get_size_bytes()
+    }
+
+    fn may_use_disk_reserve(command: &Command) -> bool {
+        let Command::Record(RecordCommand { record, .. }) = command else { return true };
+        !matches!(
+            record,
+            Record::Commit(_)
+                | Record::BeginStage { .. }
+                | Record::AddStageChunk { .. }
+                | Record::Fork(_)
+                | Record::ResetBranch { .. }
+        )
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {

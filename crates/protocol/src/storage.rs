@@ -85,6 +85,8 @@ pub struct SegmentStatusResponse {
     pub incarnation: Incarnation,
     /// In request order. All zeros for a segment that the node lacks.
     pub statuses: Vec<SegmentStatus>,
+    /// The disk has little more space than the records in memory need.
+    pub is_space_low: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

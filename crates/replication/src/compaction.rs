@@ -31,7 +31,12 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         let snapshot_bytes: u64 = snapshots.map(|snapshot| snapshot.length).sum();
         let window_bytes =
             node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * snapshot_bytes);
-        let window_segment_count = window_bytes.div_ceil(node.config.wal_segment_bytes);
+        // A disk that is low on space gives up the window, so that its segments can be reused.
+        let window_segment_count = if node.is_space_low() {
+            0
+        } else {
+            window_bytes.div_ceil(node.config.wal_segment_bytes)
+        };
         let first_segment_number =
             node.wal.get_current_segment_number().saturating_sub(window_segment_count);
         for replica in replicas {

@@ -27,6 +27,8 @@ pub struct ReplicationConfig {
     /// The WAL keeps this many recent bytes, or three times the size of all snapshots if that is
     /// more. A follower that lags by less needs no snapshot.
     pub min_wal_retention_bytes: u64,
+    /// With less free space on the volume, commands that do not free space are refused.
+    pub min_free_disk_bytes: u64,
     /// The memory for synced entries of all groups. Older entries are read from the WAL.
     pub entry_cache_bytes: usize,
     /// The limit on one group's commands that wait to be put in an entry.
@@ -47,6 +49,7 @@ impl ReplicationConfig {
             max_election_timeout: Duration::from_millis(350),
             wal_segment_bytes: 16 * MIB,
             min_wal_retention_bytes: 128 * MIB,
+            min_free_disk_bytes: 64 * MIB,
             entry_cache_bytes: 32 * MIB as usize,
             max_queued_proposal_bytes: 64 * MIB as usize,
             max_partial_entries_in_flight: 2,

@@ -147,7 +147,10 @@ impl Convergence<'_> {
         }
         let is_voter = view.membership.voter_ids().any(|id| id == self.replica.id);
         if !is_voter || self.group.node.wal.check_writable().is_err() {
-            return self.transfer_to_any_voter(&view).await;
+            return self.transfer_to_any_voter(&view).await.map(drop);
+        }
+        if self.group.node.is_space_low() && self.transfer_to_any_voter(&view).await? {
+            return Ok(());
         }
         if view.members.is_empty() {
             return Ok(());
@@ -243,15 +246,16 @@ impl Convergence<'_> {
         self.transfer_leadership(replica_id, address).await
     }
 
-    async fn transfer_to_any_voter(&mut self, view: &View) -> Result<()> {
+    /// Returns whether a voter could take over.
+    async fn transfer_to_any_voter(&mut self, view: &View) -> Result<bool> {
         for address in
             view.members.iter().filter(|address| **address != self.group.node.config.address)
         {
             if let Some(replica_id) = self.find_successor(view, address).await {
-                return self.transfer_leadership(replica_id, address).await;
+                return self.transfer_leadership(replica_id, address).await.map(|()| true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 
     /// Returns the voter at `address` if it can take over without delay.

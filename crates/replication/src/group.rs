@@ -124,10 +124,6 @@ impl GroupState {
         self.members.borrow().clone()
     }
 
-    pub fn is_member(&self) -> bool {
-        self.members.borrow().contains(&self.node.config.address)
-    }
-
     pub fn get_leader_term(&self) -> Result<u64> {
         let term = *self.leadership.borrow();
         term.ok_or_else(|| self.create_not_leader_error())
@@ -184,7 +180,9 @@ impl GroupState {
             term: replica.log.get_term(),
             membership: replica.find_membership(),
             is_leader: self.leadership.borrow().is_some(),
-            is_healthy: replica.get_raft().is_ok() && self.node.wal.check_writable().is_ok(),
+            is_healthy: replica.get_raft().is_ok()
+                && self.node.wal.check_writable().is_ok()
+                && !self.node.is_space_low(),
             is_recovery_forced: self.is_recovery_forced.load(Ordering::Relaxed),
         })
     }

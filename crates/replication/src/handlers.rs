@@ -51,14 +51,18 @@ fn get_verified_replica(groups: &OpenGroups, target: ReplicaKey) -> Result<Arc<R
 async fn append_entries(
     groups: Arc<OpenGroups>,
     AppendEntries { target, request }: AppendEntries,
-) -> Result<(AppendResponse, Timestamp)> {
+) -> Result<(AppendResponse, Timestamp, bool)> {
     let replica = get_replica(&groups, target)?;
     if !request.entries.is_empty() {
         replica.node.wal.check_writable()?;
     }
     // A cooperative yield before the request reaches Raft would let the next request overtake it.
     let result = tokio::task::unconstrained(replica.get_raft()?.append_entries(request)).await;
-    Ok((result.map_err(convert_raft_error)?.into(), replica.node.environment.clock.get_time()))
+    Ok((
+        result.map_err(convert_raft_error)?.into(),
+        replica.node.environment.clock.get_time(),
+        replica.node.is_space_low(),
+    ))
 }
 
 async fn request_vote(
@@ -116,7 +120,7 @@ async fn reset_replica(
     ResetReplica(key): ResetReplica,
 ) -> Result<ReplicaId> {
     let group = groups.get_group(key.group_id)?;
-    ensure!(group.is_member(), Unavailable, "this node is not a member of group {}", group.id);
+    // The node's own member list is not consulted: a new controller learns it only from the group.
     let (responder, receiver) = oneshot::channel();
     // A full channel drops the responder, which fails this request.
     let _ = group.reset_requests.try_send(ResetRequest { replica_id: key.replica_id, responder });

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map},
     marker::PhantomData,
-    sync::Arc,
+    sync::{Arc, atomic::AtomicBool},
     time::Duration,
 };
 
@@ -57,6 +57,7 @@ pub(crate) struct Node {
     pub snapshot_rpc: RpcClient,
     /// Only one encoded snapshot is in memory at a time.
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
+    pub low_space_flag: AtomicBool,
     start_time: Instant,
 }
 
@@ -131,6 +132,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             append_rpc: create_rpc_client(),
             snapshot_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
+            low_space_flag: AtomicBool::default(),
             start_time: Instant::now(),
             environment,
             config,
@@ -139,6 +141,7 @@ impl<S: StateMachine> ReplicationHost<S> {
         });
         let open_groups = Arc::<OpenGroups>::default();
         handlers::add_routes(router, &open_groups);
+        tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(compaction::compact_logs(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
         Ok(Self { node, open_groups, unopened_groups, state_machine_type: PhantomData })

@@ -14,6 +14,7 @@ mod admission;
 mod compaction;
 mod config;
 mod convergence;
+mod disk_space;
 mod group;
 mod handlers;
 mod host;

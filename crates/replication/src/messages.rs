@@ -21,13 +21,13 @@ pub(crate) struct ReplicaKey {
     pub replica_id: ReplicaId,
 }
 
-/// The response includes the follower's wall clock.
+/// The response includes the follower's wall clock, and whether it is low on disk space.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendEntries {
     pub target: ReplicaKey,
     pub request: AppendEntriesRequest<RaftTypes>,
 }
-define_request!(500, AppendEntries => (AppendResponse, Timestamp));
+define_request!(500, AppendEntries => (AppendResponse, Timestamp, bool));
 
 /// The wire form of an `AppendResult`.
 #[derive(Serialize, Deserialize)]
@@ -130,7 +130,7 @@ pub(crate) struct ReplicaStatus {
     /// The last membership in the log, committed or not.
     pub membership: Option<Membership>,
     pub is_leader: bool,
-    /// Raft is running and the WAL is writable.
+    /// Raft is running, the WAL is writable, and the disk is not low on space.
     pub is_healthy: bool,
     pub is_recovery_forced: bool,
 }

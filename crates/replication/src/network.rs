@@ -88,7 +88,8 @@ impl Peer {
         let sent_at = tokio::time::Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {
-            let (result, peer_time) = response.await.map_err(convert_error)?;
+            let (result, peer_time, is_space_low) = response.await.map_err(convert_error)?;
+            self.replica.low_space_peers.record_report(self.target.replica_id, is_space_low);
             self.replica.peer_clocks.record_time(self.target.replica_id, peer_time, sent_at);
             Ok(result.into())
         })

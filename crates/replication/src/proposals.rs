@@ -83,6 +83,9 @@ impl<S: StateMachine> Proposer<S> {
         );
         self.group.get_leader_term()?;
         self.group.node.wal.check_writable()?;
+        if !S::may_use_disk_reserve(&command) {
+            self.group.check_disk_space()?;
+        }
         let (responder, receiver) = oneshot::channel();
         let queue = &mut *self.queue.lock();
         ensure!(

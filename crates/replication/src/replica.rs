@@ -10,6 +10,7 @@ use pagefork_types::{Error, Result, error};
 use parking_lot::{Mutex, RwLock};
 
 use crate::{
+    disk_space::LowSpacePeers,
     host::Node,
     identity::{Identity, Origin},
     log_store::LogStore,
@@ -39,6 +40,7 @@ pub(crate) struct Replica {
     pub snapshots: Arc<SnapshotStore>,
     pub application: Arc<ApplicationHandle>,
     pub peer_clocks: PeerClocks,
+    pub low_space_peers: LowSpacePeers,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
     /// The snapshot that is being received, and its transfer ID.
@@ -68,6 +70,7 @@ impl Replica {
             snapshots: storage.snapshots,
             application: ApplicationHandle::new(application),
             peer_clocks: PeerClocks::default(),
+            low_space_peers: LowSpacePeers::default(),
             fence: Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             raft: RwLock::default(),

@@ -30,6 +30,11 @@ pub trait StateMachine: Send + Sync + 'static {
     /// Returns the approximate encoded size in bytes.
     fn get_command_size(command: &Self::Command) -> usize;
 
+    /// Returns whether the command is accepted even while the disks are nearly full.
+    fn may_use_disk_reserve(_command: &Self::Command) -> bool {
+        true
+    }
+
     /// Applies one entry, and returns one output per command. `time` is the proposer's quorum time,
     /// and can be earlier than that of a previous entry.
     fn apply_commands(&self, time: Timestamp, commands: Vec<Self::Command>) -> Vec<Self::Output>;

@@ -12,6 +12,8 @@ use rustc_hash::FxHashSet;
 
 use crate::node::Node;
 
+const MAX_DISK_RESERVE_BYTES: u64 = 256 << 20;
+
 impl Node {
     pub fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
         let incarnation = self.get_incarnation();
@@ -83,6 +85,13 @@ impl Node {
             status
         };
         let statuses = request.segments.iter().map(get_status).collect();
-        SegmentStatusResponse { incarnation, statuses }
+        SegmentStatusResponse { incarnation, statuses, is_space_low: self.is_space_low() }
+    }
+
+    /// The reserve is for the records that are on their way, and for the rewrites that free space.
+    fn is_space_low(&self) -> bool {
+        let reserve_bytes = (self.max_unflushed_bytes / 4).min(MAX_DISK_RESERVE_BYTES);
+        self.available_disk_bytes.load(Ordering::Relaxed)
+            < self.store.get_unflushed_bytes() + reserve_bytes
     }
 }

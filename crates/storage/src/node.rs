@@ -2,6 +2,7 @@
 
 use std::{
     hash::BuildHasher,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -41,6 +42,7 @@ const DIRECTORY_NAME: &str = "layers";
 /// Segments share this many signals, so that waiting needs no state per segment.
 const PROGRESS_SIGNAL_COUNT: usize = 1024;
 
+const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
@@ -62,6 +64,8 @@ pub(crate) struct Node {
     pub config: StorageConfig,
     pub max_unflushed_bytes: u64,
     pub store: Arc<Store>,
+    /// As of the last measurement.
+    pub available_disk_bytes: AtomicU64,
     pub counters: Counters,
     pub read_queue: ReadQueue,
     pub disk_reader: Box<dyn AsyncReader>,
@@ -109,6 +113,7 @@ pub async fn start_storage_node(
     let node = Arc::new(Node {
         store: Arc::new(environment.run_blocking(open_store).await?),
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
+        available_disk_bytes: u64::MAX.into(),
         counters: Counters::default(),
         read_queue: ReadQueue::new(config.disk_queue_depth),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
@@ -135,6 +140,7 @@ pub async fn start_storage_node(
     tokio::spawn(node.clone().run_sweeps());
     tokio::spawn(node.clone().run_scrubs());
     tokio::spawn(node.clone().run_cleanup());
+    tokio::spawn(node.clone().monitor_disk_space(data_directory));
     Ok(StorageNode(node))
 }
 
@@ -226,6 +232,19 @@ impl Node {
     pub async fn release_resources(&self) {
         let store = self.store.clone();
         self.environment.run_blocking(move || store.release_resources()).await;
+    }
+
+    async fn monitor_disk_space(self: Arc<Self>, directory: PathBuf) {
+        loop {
+            let (file_system, directory) =
+                (self.environment.file_system.clone(), directory.clone());
+            let measure = move || file_system.get_available_bytes(&directory);
+            // A disk that fails here also fails the flushes, which report it.
+            if let Ok(available_bytes) = self.environment.run_blocking(measure).await {
+                self.available_disk_bytes.store(available_bytes, Ordering::Relaxed);
+            }
+            time::sleep(DISK_SPACE_POLL_INTERVAL).await;
+        }
     }
 
     async fn run_cleanup(self: Arc<Self>) {

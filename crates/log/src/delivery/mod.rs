@@ -7,6 +7,7 @@
 //! Lock order: the partition's state, then `Delivery::queues`, then one queue's cursors.
 
 mod cursors;
+mod disk_space;
 mod replacement;
 mod sender;
 mod trimmer;
@@ -31,6 +32,8 @@ const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 #[derive(Default)]
 pub(crate) struct Delivery {
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
+    /// The storage nodes that last reported low disk space.
+    low_space_node_ids: RwLock<FxHashSet<NodeId>>,
     queue_added: Notify,
     /// Set when a storage node restarts or becomes reachable again.
     full_check_requested: Notify,

@@ -12,7 +12,7 @@ use crate::{LogConfig, partition::Partition};
 
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
-const MIN_DURABLE_REPLICA_COUNT: usize = 2;
+pub(super) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, a stalled replica is left behind after `PRESSURE_STALL_TIMEOUT`, so
 /// that it does not stop the tenant's writes.
 const PRESSURE_BACKLOG_SHARE: f64 = 0.75;

@@ -1,145 +1,19 @@
-//! Runs real controllers and log nodes in virtual time, and checks the directory under faults.
+//! Checks membership and the tenant directory under faults.
 
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
-use pagefork_log::{LogConfig, start_log_node};
-use pagefork_membership::Cluster;
-use pagefork_node::{NodeConfig, check_cluster_readiness, start_controller_node, start_node};
 use pagefork_protocol::{
-    Request,
-    cluster::{NodeDescriptor, NodeRole, NodeState},
-    directory::{CreateTenant, DeleteTenant, ListTenants, ResolveTenant, RestoreTenant},
-    lookup::GetTenant,
-    tenant::{Engine, Principal, TenantSettings},
+    cluster::{NodeRole, NodeState},
+    directory::{DeleteTenant, ListTenants, ResolveTenant, RestoreTenant},
 };
-use pagefork_simulated_platform::{Host, SeededRandom, Simulation, run_simulation};
-use pagefork_types::{ErrorCode, Result, TenantId};
+use pagefork_simulated_platform::{SeededRandom, run_simulation};
+use pagefork_types::{ErrorCode, TenantId};
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use tokio::time;
 
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-#[derive(Clone)]
-struct TestNode {
-    host: Host,
-    config: NodeConfig,
-}
-
-impl TestNode {
-    fn new(simulation: &Simulation, role: NodeRole, index: usize) -> Self {
-        let name = format!("{role:?}{index}");
-        let descriptor = NodeDescriptor {
-            role,
-            address: format!("{name}:1"),
-            failure_domain: name.clone(),
-            public_url: None,
-        };
-        let config = NodeConfig {
-            descriptor,
-            join_addresses: (0..3).map(|index| format!("Controller{index}:1")).collect(),
-            cluster_id: 1,
-            data_directory: "/data".into(),
-            memory_budget_bytes: 64 << 20,
-        };
-        Self { host: simulation.add_host(&name), config }
-    }
-
-    /// Storage and query nodes only join the cluster.
-    fn start_process(&self) -> tokio::task::JoinHandle<Cluster> {
-        let (environment, config) = (self.host.start_process(), self.config.clone());
-        self.host.spawn_task(async move {
-            let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
-            let role = config.descriptor.role;
-            let cluster = if role == NodeRole::Controller {
-                start_controller_node(environment, listener, config, ControllerConfig::default())
-                    .await
-            } else {
-                start_node(environment, listener, config, async move |context, router| {
-                    if role == NodeRole::Log {
-                        start_log_node(context.clone(), LogConfig::default(), router).await?;
-                    }
-                    Ok(context.cluster)
-                })
-                .await
-            };
-            cluster.unwrap()
-        })
-    }
-
-    fn erase_and_restart(&self) {
-        self.host.get_disk().wipe_content();
-        self.start_process();
-    }
-}
-
-#[derive(Clone)]
-struct TestCluster {
-    /// The handle of the query node, which no test crashes.
-    cluster: Cluster,
-    controllers: Vec<TestNode>,
-    log_nodes: Vec<TestNode>,
-}
-
-impl TestCluster {
-    async fn start(simulation: &Simulation) -> Self {
-        let [controllers, log_nodes, storage_nodes] =
-            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage].map(|role| {
-                (0..3).map(|index| TestNode::new(simulation, role, index)).collect::<Vec<_>>()
-            });
-        join_all(
-            [&controllers, &log_nodes, &storage_nodes]
-                .into_iter()
-                .flatten()
-                .map(TestNode::start_process),
-        )
-        .await;
-        let cluster = TestNode::new(simulation, NodeRole::Query, 0).start_process().await.unwrap();
-        let test_cluster = Self { cluster, controllers, log_nodes };
-        test_cluster.wait_until_serving().await;
-        test_cluster
-    }
-
-    async fn wait_until_serving(&self) {
-        let nodes = self.controllers.iter().chain(&self.log_nodes);
-        let addresses: Vec<_> = nodes.map(|node| node.config.descriptor.address.clone()).collect();
-        let deadline = time::Instant::now() + RECOVERY_TIMEOUT;
-        while let Err(error) =
-            check_cluster_readiness(self.cluster.get_rpc_client(), &addresses).await
-        {
-            assert!(time::Instant::now() < deadline, "{error}");
-            time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
-    /// Repeats `request` until it has a definite outcome.
-    async fn submit_request<R: Request>(&self, request: &R) -> Result<R::Response, ErrorCode> {
-        let deadline = time::Instant::now() + RECOVERY_TIMEOUT;
-        loop {
-            match self.cluster.submit_to_controller(request).await {
-                Err(error)
-                    if matches!(error.code, ErrorCode::Unavailable | ErrorCode::OutcomeUnknown) =>
-                {
-                    assert!(time::Instant::now() < deadline, "{error}")
-                }
-                result => return result.map_err(|error| error.code),
-            }
-        }
-    }
-
-    async fn is_live_in_partition(&self, tenant_id: TenantId) -> bool {
-        let request = GetTenant { tenant_id, principal: Principal::Admin };
-        let result = self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
-        result.inspect_err(|error| assert_eq!(error.code, ErrorCode::TenantNotFound)).is_ok()
-    }
-}
-
-fn create_request(request_key: u128, name: &str) -> CreateTenant {
-    let (engine, settings) = (Engine::Sqlite, TenantSettings::default());
-    CreateTenant { request_key, name: name.to_owned(), engine, settings }
-}
+use crate::cluster::{POLL_INTERVAL, RECOVERY_TIMEOUT, TestCluster, TestNode, create_request};
 
 /// The expected state of one name.
 #[derive(Default)]
@@ -335,12 +209,12 @@ fn replace_every_controller_with_a_spare_one() {
                 spare.config.join_addresses =
                     members.iter().map(|node| node.config.descriptor.address.clone()).collect();
                 if seed == 0 {
-                    spare.start_process().await.unwrap();
+                    time::timeout(RECOVERY_TIMEOUT, spare.start_process()).await.unwrap().unwrap();
                 }
                 members[index].host.get_disk().wipe_content();
                 time::sleep(replacement_timeout + RECOVERY_TIMEOUT / 2).await;
                 if seed == 1 {
-                    spare.start_process().await.unwrap();
+                    time::timeout(RECOVERY_TIMEOUT, spare.start_process()).await.unwrap().unwrap();
                     time::sleep(RECOVERY_TIMEOUT / 2).await;
                 }
                 members[index] = spare;

@@ -1,0 +1,131 @@
+//! Fills the disks of log and storage nodes, and makes their writes and syncs fail.
+
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pagefork_simulated_platform::{DiskOperation, run_simulation};
+use pagefork_types::ErrorCode;
+use tokio::time;
+
+use crate::{
+    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
+    tenant::TestTenant,
+};
+
+const MIB: u64 = 1 << 20;
+const TENANT_COUNT: u128 = 6;
+const BRANCH_COUNT: usize = 50;
+const PAGES_PER_COMMIT: u32 = 16;
+/// All tenants together then have written 96 MiB, more than a log or storage node holds in memory.
+const MAX_COMMIT_COUNT: u32 = 256;
+const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Leaves `free_bytes` on `full_nodes`, and writes until every tenant is refused.
+async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_bytes: u64) {
+    let mut tenants =
+        join_all((0..TENANT_COUNT).map(|index| TestTenant::create(cluster, index))).await;
+    for tenant in &mut tenants {
+        tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
+        for index in 0..BRANCH_COUNT {
+            tenant.fork_branch(&format!("branch-{index}")).await.unwrap();
+        }
+    }
+    for disk in full_nodes.iter().map(|node| node.host.get_disk()) {
+        disk.set_capacity(disk.get_used_bytes() + free_bytes);
+    }
+
+    join_all(tenants.iter_mut().map(async |tenant| {
+        for start in (0..MAX_COMMIT_COUNT).map(|index| index * PAGES_PER_COMMIT) {
+            if let Err(error) = tenant.write_pages(start..start + PAGES_PER_COMMIT, 1).await {
+                assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+                return;
+            }
+            time::sleep(COMMIT_INTERVAL).await;
+        }
+        panic!("no write was refused");
+    }))
+    .await;
+    time::sleep(RECOVERY_TIMEOUT).await;
+    for tenant in &tenants {
+        tenant.verify_pages().await;
+        for index in 0..BRANCH_COUNT {
+            tenant.delete_branch(&format!("branch-{index}")).await.unwrap();
+        }
+    }
+
+    full_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+    for tenant in &mut tenants {
+        tenant.write_pages(0..PAGES_PER_COMMIT, 2).await.unwrap();
+    }
+    for node in cluster.log_nodes.iter().chain(&cluster.storage_nodes) {
+        node.host.get_disk().lose_power();
+        node.start_process();
+    }
+    cluster.wait_until_serving().await;
+    join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+}
+
+#[test]
+fn refuse_only_writes_while_most_log_disks_are_full() {
+    for (node_count, free_bytes) in [(3, 0), (2, 0), (3, 65 * MIB)] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            check_full_disks(&cluster, &cluster.log_nodes[..node_count], free_bytes).await;
+        });
+    }
+}
+
+#[test]
+fn refuse_only_writes_while_most_storage_disks_are_full() {
+    for (node_count, free_bytes) in [(3, 0), (2, 0), (3, 12 * MIB)] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            check_full_disks(&cluster, &cluster.storage_nodes[..node_count], free_bytes).await;
+        });
+    }
+}
+
+#[test]
+fn keep_writing_while_one_log_disk_and_one_storage_disk_are_full() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        for (log_node, storage_node) in cluster.log_nodes.iter().zip(&cluster.storage_nodes) {
+            let disks = [log_node, storage_node].map(|node| node.host.get_disk());
+            disks.iter().for_each(|disk| disk.set_capacity(disk.get_used_bytes()));
+            for version in 0..100 {
+                tenant.write_pages(version..version + PAGES_PER_COMMIT, version).await.unwrap();
+                time::sleep(COMMIT_INTERVAL).await;
+            }
+            tenant.verify_pages().await;
+            disks.iter().for_each(|disk| disk.clear_faults());
+        }
+    });
+}
+
+#[test]
+fn serve_every_commit_from_a_storage_node_whose_writes_or_syncs_failed() {
+    for (operation, probability) in [DiskOperation::Write, DiskOperation::Sync]
+        .into_iter()
+        .flat_map(|operation| [(operation, 1.0), (operation, 0.3)])
+    {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            let (node, other_nodes) = cluster.storage_nodes.split_first().unwrap();
+            node.host.get_disk().set_error_probability(operation, probability);
+            // Long enough for several flushes, and for the log to stop waiting for the node.
+            for version in 0..120 {
+                let start = version * PAGES_PER_COMMIT;
+                tenant.write_pages(start..start + 2 * PAGES_PER_COMMIT, version).await.unwrap();
+                time::sleep(Duration::from_secs(1)).await;
+            }
+            node.host.get_disk().clear_faults();
+            node.host.get_disk().lose_power();
+            node.start_process();
+            time::sleep(RECOVERY_TIMEOUT).await;
+            other_nodes.iter().for_each(|node| node.host.crash_process());
+            tenant.verify_pages().await;
+        });
+    }
+}
