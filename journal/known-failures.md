@@ -30,3 +30,6 @@ Rows 9 and 10 load and compare through SQL. They need a file import and export t
   `keep_forks_of_overwritten_and_deleted_parents` first waits until `usage` and the files of every replica hold all 18
   versions of a table, and then until they hold the 3 that are needed. Only then does it restart the nodes and read.
 - **The prefetch test had a cache larger than its table.** The same workload now also runs with a cache of 128 KiB.
+
+With the rule that ignores fork points compiled into the binary, both collection tests fail: one because only 2 versions
+remain, and the other because a fork reads pages of zeros. The tests of rows 3 to 11 were judged only by reading them.
