@@ -83,6 +83,16 @@ impl RetentionState {
 }
 
 impl Timeline {
+    /// Returns whether the branch had another timeline at `position`, and so other data.
+    fn is_replaced_position(&self, position: Position) -> bool {
+        self.branch.as_ref().is_some_and(|branch| branch.created_at < self.created_at)
+            && match position {
+                Position::Head => false,
+                Position::Lsn(lsn) => self.link.fork_lsn < lsn && lsn.0 < self.link.id.0,
+                Position::Timestamp(time) => time < self.created_at,
+            }
+    }
+
     fn is_retained(&self, lsn: Lsn) -> bool {
         self.branch.is_some() && (lsn == self.link.fork_lsn || lsn >= self.get_retained_from())
     }
@@ -179,6 +189,12 @@ impl Tenant {
             lsn >= fork_lsn,
             PositionNotRetained,
             "lsn={lsn} precedes the branch's fork_lsn={fork_lsn}"
+        );
+        ensure!(
+            !timeline.is_replaced_position(position),
+            PositionNotRetained,
+            "the position precedes the branch's reset at lsn={timeline_id}; undelete the replaced \
+             timeline under a new name, and use that branch"
         );
         ensure!(
             timeline.is_retained(lsn),

@@ -106,6 +106,33 @@ fn fence_writers_after_reset_and_restore_replaced_timeline() {
 }
 
 #[test]
+fn refuse_positions_that_a_reset_replaced() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    let fork_lsn = fixture.write_branch("a", 1).unwrap();
+    let replaced_lsn = fixture.write_branch("a", 2).unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    let replaced_positions =
+        [Position::Lsn(replaced_lsn), Position::Timestamp(fixture.catalog.get_time())];
+    fixture.advance_time(Duration::from_secs(1));
+    let position = Position::Lsn(fork_lsn);
+    let reset = Record::ResetBranch { name: "a".into(), source: "a".into(), position };
+    fixture.change_branch(reset).unwrap();
+    fixture.change_branch(restore_branch("a", Some("old"))).unwrap();
+
+    for position in replaced_positions {
+        let code = get_error_code(fixture.open_snapshot("a", position));
+        assert_eq!(code, ErrorCode::PositionNotRetained);
+        assert_eq!(fixture.open_snapshot("old", position).unwrap().attributes.page_count, 2);
+    }
+    let last_lsn = fixture.get_tenant().get_last_lsn();
+    let now = fixture.catalog.get_time();
+    for position in [position, Position::Lsn(last_lsn), Position::Timestamp(now)] {
+        assert_eq!(fixture.open_snapshot("a", position).unwrap().attributes.page_count, 1);
+    }
+}
+
+#[test]
 fn restore_tenant_until_retention_ends() {
     let mut fixture = Fixture::new();
     fixture.append_record(Record::DeleteTenant { directory_version: 1, purge: false }).unwrap();

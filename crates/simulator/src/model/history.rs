@@ -164,8 +164,11 @@ impl<'a> History<'a> {
         let superseded_at = self.get_superseded_time(timeline_id, lsn);
         let may_be_backdated =
             self.model.faults.may_time_stall(Interval { start: superseded_at, end: time });
+        let is_reset = (self.list_timeline_bindings(timeline_id))
+            .any(|binding| binding.name_created_at < binding.creation.end);
+        let first_lsn = if is_reset { Lsn(timeline_id.0) } else { fork_lsn };
         lsn == fork_lsn
-            || lsn > fork_lsn && time < superseded_at + self.model.retention && !may_be_backdated
+            || lsn >= first_lsn && time < superseded_at + self.model.retention && !may_be_backdated
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
