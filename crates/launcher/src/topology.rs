@@ -13,7 +13,7 @@ use pagefork_protocol::cluster::NodeRole;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Credentials, LocalClusterConfig, NodeDescription,
+    Credentials, DirectoryLock, LocalClusterConfig, NodeDescription,
     files::{read_text_file, write_private_file},
     ports::PortReservations,
 };
@@ -56,6 +56,10 @@ impl Topology {
         let mut topology =
             if path.try_exists()? { Self::read_file(&path)? } else { Self::new(config) };
         for node in &topology.nodes {
+            // The node of a killed run holds its port until the kernel has finished its I/O.
+            drop(
+                DirectoryLock::lock_directory(&config.data_directory.join(node.get_name())).await?,
+            );
             ports.reserve_address(node.address).with_context(|| {
                 format!("the address of node {} is unavailable", node.get_name())
             })?;
