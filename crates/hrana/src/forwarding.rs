@@ -191,3 +191,16 @@ fn convert_lost_reply_error(cause: Error) -> Error {
          have been applied: {cause}"
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefork_fuzz::fuzz_request;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_requests_and_responses() {
+        fuzz_request::<StartRequest>();
+        fuzz_request::<PollReply>();
+    }
+}

@@ -215,7 +215,8 @@ impl BlockReader {
         };
         let window = self.windows.push_mut(window);
         let block = &window.buffer[(start - window.offset) as usize..][..length as usize];
-        if compute_block_checksum(block) != handle.checksum {
+        if compute_block_checksum(block) != handle.checksum && !crate::has_fault!(SkipBlockChecksum)
+        {
             let file_id = location.file_id;
             return Err(
                 error!(Corrupt, "checksum mismatch at offset={start} of {file_id:x?}").into()

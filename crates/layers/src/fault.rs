@@ -8,6 +8,8 @@ pub(crate) enum Fault {
     DropDeltaBase,
     DropTombstone,
     SkipRetainedSetCheck,
+    /// Lets the fuzz test reach the parsers, as if every checksum had been recomputed.
+    SkipBlockChecksum,
 }
 
 thread_local! {

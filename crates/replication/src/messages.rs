@@ -134,3 +134,22 @@ pub(crate) struct ReplicaStatus {
     pub is_healthy: bool,
     pub is_recovery_forced: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefork_fuzz::fuzz_request;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_requests_and_responses() {
+        fuzz_request::<AppendEntries>();
+        fuzz_request::<RequestVote>();
+        fuzz_request::<TransferLeadership>();
+        fuzz_request::<SendSnapshotChunk>();
+        fuzz_request::<GetTerm>();
+        fuzz_request::<GetReplicaStatus>();
+        fuzz_request::<ResetReplica>();
+        fuzz_request::<CheckRemoval>();
+    }
+}

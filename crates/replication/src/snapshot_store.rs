@@ -129,11 +129,7 @@ impl SnapshotStore {
         let mut bytes = vec![0; HEADER_BYTES];
         codec::encode_into(&(self.format_version, meta), &mut bytes);
         encode_state(&mut bytes);
-        let (mut header, body) = bytes.split_at_mut(HEADER_BYTES);
-        header.put_slice(MAGIC);
-        header.put_u32_le(VERSION);
-        header.put_u32_le(crc_fast::crc32_iscsi(body));
-        header.put_u64_le(body.len() as u64);
+        write_header(&mut bytes);
         bytes
     }
 
@@ -223,6 +219,15 @@ impl SnapshotStore {
     }
 }
 
+/// Fills in the header of `bytes`, whose remainder is the body.
+fn write_header(bytes: &mut [u8]) {
+    let (mut header, body) = bytes.split_at_mut(HEADER_BYTES);
+    header.put_slice(MAGIC);
+    header.put_u32_le(VERSION);
+    header.put_u32_le(crc_fast::crc32_iscsi(body));
+    header.put_u64_le(body.len() as u64);
+}
+
 fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Result<SnapshotContent> {
     let mut bytes = (buffer.strip_prefix(MAGIC))
         .ok_or_else(|| error!(Corrupt, "the snapshot's magic number is missing"))?;
@@ -242,4 +247,32 @@ fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Resul
     let end = HEADER_BYTES + body_length;
     let state_range = end - state.len()..end;
     Ok(SnapshotContent { meta, buffer, state_range })
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_fuzz::{generate_encoding, mutate_bytes, overwrite_bytes, run_cases};
+    use rand::RngExt;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_snapshot_files() {
+        run_cases("snapshot", 10_000, |random| {
+            let mut bytes = vec![0; HEADER_BYTES];
+            codec::encode_into(&1u32, &mut bytes);
+            bytes.extend(generate_encoding::<SnapshotMeta>(random));
+            mutate_bytes(&mut bytes, random);
+            if bytes.len() >= HEADER_BYTES {
+                write_header(&mut bytes);
+            }
+            if random.random_bool(0.2) {
+                overwrite_bytes(&mut bytes, random);
+            }
+            let mut buffer = AlignedBuffer::new(bytes.len());
+            buffer[..bytes.len()].copy_from_slice(&bytes);
+            decode_snapshot(buffer, 1)
+                .is_ok_and(|content| content.get_encoded_state().len() < bytes.len())
+        });
+    }
 }

@@ -135,3 +135,37 @@ impl FrameQueue {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+    use pagefork_fuzz::{mutate_bytes, run_cases};
+
+    use super::*;
+
+    /// Returns the number of frames before the first error or the end of `bytes`.
+    async fn count_frames(bytes: &[u8]) -> usize {
+        let stream = tokio::io::join(std::io::Cursor::new(bytes.to_vec()), tokio::io::sink());
+        let Ok((mut reader, _writer)) = perform_handshake(Box::new(stream)).await else { return 0 };
+        let mut frame_count = 0;
+        while reader.read_frame().await.is_ok() {
+            frame_count += 1;
+        }
+        frame_count
+    }
+
+    #[test]
+    fn fuzz_handshake_and_frames() {
+        let queue = FrameQueue::default();
+        for payload in ["", "a", "a longer payload"] {
+            queue.push_frame(7, 1, &payload).unwrap();
+        }
+        let valid_bytes =
+            [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &queue.buffer.lock()].concat();
+        run_cases("frames", 20_000, |random| {
+            let mut bytes = valid_bytes.clone();
+            mutate_bytes(&mut bytes, random);
+            count_frames(&bytes).now_or_never() == Some(3)
+        });
+    }
+}

@@ -97,3 +97,17 @@ impl Node {
         Ok(part)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefork_fuzz::fuzz_request;
+
+    use super::*;
+
+    #[test]
+    fn fuzz_requests_and_responses() {
+        fuzz_request::<BeginExport>();
+        fuzz_request::<ReadExport>();
+        fuzz_request::<EndExport>();
+    }
+}

@@ -328,3 +328,16 @@ fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
     fixture.register_node(NodeRole::Controller, "controller:1", "a").unwrap();
     assert_eq!(list_members(&mut fixture), "controller:2,controller:1");
 }
+
+#[test]
+fn fuzz_commands_and_snapshots() {
+    pagefork_fuzz::fuzz_type::<Command>();
+    let mut fixture = Fixture::create_serving();
+    fixture.begin_change(1, "acme", get_create_change()).unwrap();
+    let valid_bytes = codec::encode(&fixture.state);
+    pagefork_fuzz::run_cases("controller state", 5000, |random| {
+        let mut bytes = valid_bytes.clone();
+        pagefork_fuzz::mutate_bytes(&mut bytes, random);
+        codec::decode::<ControllerState>(&bytes).is_ok()
+    });
+}

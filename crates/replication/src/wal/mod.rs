@@ -6,6 +6,8 @@
 //!   records that were submitted before its entries were dropped are durable.
 
 mod format;
+#[cfg(test)]
+mod fuzz_tests;
 mod high_water_mark;
 mod recovery;
 mod segments;
