@@ -20,6 +20,17 @@ The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faul
 | 9 | Code assumes pages of 4,096 bytes | process `match_local_sqlite_at_every_page_size` |
 | 10 | Pages shift at SQLite's lock page, 1 GiB into the file | process `match_local_sqlite_past_the_lock_page_with_bounded_memory` |
 | 11 | A prefetched page is used after a commit has replaced it | process `prefetch_no_old_version_into_a_small_cache`; `resolve_to_position_with_equal_content` in `crates/client` |
+| 12 | Two writers commit on the same base | node `refuse_a_delayed_writer_whichever_log_node_fails_meanwhile`; `accept_one_of_two_commits_on_the_same_base` in `crates/catalog` |
+| 13 | A failover discards acknowledged commits | replication `keep_acknowledged_commits_when_the_live_nodes_swap` |
+| 14 | A membership change prefers a log that lacks commits | replication `keep_commits_when_a_lagging_member_is_preferred_and_the_leader_is_replaced`, `keep_a_former_member_until_its_replacement_has_caught_up` |
+| 15 | A replica with an empty disk votes | replication `count_an_old_or_empty_disk_in_no_quorum_until_it_is_repaired`, `create_no_second_history_when_two_members_are_wiped` |
+| 16 | A leader serves a stale read after a pause | replication `refuse_reads_on_a_leader_that_was_paused_and_replaced`, `stay_linearizable_and_converge_under_random_faults` |
+| 17 | A power loss, or corruption on a minority, loses commits | replication `keep_commits_through_repeated_cluster_power_loss_under_load`, `repair_a_preferred_leader_with_a_damaged_file`; process `repair_corruption_that_no_read_touches` |
+| 18 | A failed write or sync advances the durable position | node `serve_every_commit_from_a_storage_node_whose_writes_or_syncs_failed`; storage `claim_nothing_durable_while_writes_or_syncs_fail`; replication `acknowledge_nothing_while_the_disk_fails_and_resume_afterwards` |
+| 19 | A full disk breaks reads or deletions | node `refuse_only_writes_while_most_log_disks_are_full`, `refuse_only_writes_while_most_storage_disks_are_full`, `keep_writing_while_one_log_disk_and_one_storage_disk_are_full` |
+
+`node` is `crates/node/tests/faults/`, and `replication` is `crates/replication/tests/groups/`. Rows 18 and 19 use
+simulated disks only.
 
 Rows 9 and 10 load and compare through SQL. They need a file import and export too, once those exist.
 

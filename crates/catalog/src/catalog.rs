@@ -24,6 +24,7 @@ const MAX_DEADLINES_PER_ENTRY: usize = 1024;
 pub struct Catalog {
     time: Timestamp,
     settings: Arc<PartitionSettings>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     tenants: OrdMap<TenantId, Arc<Tenant>>,
     /// The evidence on which storage nodes delete a tenant's segments.
     purged_tenants: OrdSet<TenantId>,

@@ -38,9 +38,12 @@ pub(crate) struct RetentionState {
     deadline: Option<Timestamp>,
     /// The head that a commit superseded, for a timeline's first commit in an epoch and for every
     /// commit that changed the attributes.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     superseded_heads: OrdMap<(TimelineId, Lsn), (Lsn, TimelineAttributes)>,
     /// The keys of `superseded_heads`, by LSN.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     commit_timelines: OrdMap<Lsn, TimelineId>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     leases: OrdMap<LeaseId, Lease>,
 }
 

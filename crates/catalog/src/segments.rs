@@ -16,6 +16,7 @@ use crate::{PlacementChange, Tenant, tenant::ApplyContext};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Segments {
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub by_index: OrdMap<SegmentIndex, Segment>,
     by_changed_lsn: OrdSet<(Lsn, SegmentIndex)>,
     pub backlog_bytes: u64,
@@ -34,6 +35,7 @@ pub struct Segment {
     /// Records up to this LSN have left the backlog. A replica that lacks one copies the segment from
     /// a peer.
     pub trimmed_lsn: Lsn,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     backlog: OrdMap<Lsn, Arc<SegmentRecord>>,
 }
 

@@ -13,8 +13,10 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ClientSessions {
     /// The sessions that were used since `rotated_at`, by client ID.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     active: OrdMap<u64, ClientSession>,
     /// The sessions that were last used in the period before.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     idle: OrdMap<u64, ClientSession>,
     rotated_at: Timestamp,
 }
@@ -22,6 +24,7 @@ pub(crate) struct ClientSessions {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct ClientSession {
     acknowledged_below: u64,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     outcomes: OrdMap<u64, Result<RecordOutcome>>,
 }
 

@@ -20,6 +20,7 @@ pub(crate) struct Stage {
     pub timeline_id: TimelineId,
     pub segment_indexes: OrdSet<SegmentIndex>,
     /// The start and end of each chunk's page range.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     chunk_ranges: OrdMap<PageNumber, PageNumber>,
     expires_at: Timestamp,
 }

@@ -48,9 +48,12 @@ pub struct Tenant {
     /// Orders the controller's deletions and restores.
     directory_version: u64,
 
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) live_branches: OrdMap<ArcStr, TimelineId>,
     pub(crate) restorable_branches: OrdSet<(ArcStr, TimelineId)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) stages: OrdMap<StageId, Stage>,
     pub(crate) segments: Segments,
     pub(crate) retention: RetentionState,
@@ -58,6 +61,7 @@ pub struct Tenant {
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
     pub(crate) revoked_tokens: OrdSet<TokenId>,
     /// The request hash and outcome for each recent idempotency key.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
 }
 

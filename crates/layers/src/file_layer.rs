@@ -221,7 +221,8 @@ pub(crate) fn find_last_entry(entries: &[IndexEntry], bound: VersionKey) -> Opti
 /// Decodes the first version of `bytes`, which is a suffix of `run`.
 fn split_version<'a>(run: &Bytes, bytes: &'a [u8], first_lsn: Lsn) -> Option<(Version, &'a [u8])> {
     let (header, remainder) = postcard::take_from_bytes::<VersionHeader>(bytes).ok()?;
-    let (payload, remainder) = remainder.split_at_checked(header.payload_length as usize)?;
+    let (payload, remainder) =
+        remainder.split_at_checked(u16::try_from(header.payload_length).ok()?.into())?;
     let version = Version {
         lsn: Lsn(first_lsn.0.checked_add(header.lsn_offset)?),
         checksum: u32::from_le_bytes(header.checksum),

@@ -17,7 +17,7 @@ use std::{
 };
 
 use pagefork_platform::{File, IoMode, MetadataFormat};
-use pagefork_types::{Lsn, Result, SegmentKey, StageId, TenantLayout, codec};
+use pagefork_types::{Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,9 @@ const SNAPSHOT_FILE_NAME: &str = "manifest";
 const LOG_SUFFIX: &str = ".log";
 /// The approximate size of a segment in a snapshot.
 const SEGMENT_BYTES: u64 = 128;
+
+/// Bounds an object's bytes and versions, so that sums of them cannot overflow.
+const MAX_OBJECT_SIZE: u64 = 1 << 48;
 
 /// A segment as of its durable LSN.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,8 +62,22 @@ impl SegmentManifest {
         layers.chain(self.retained_set.as_mut().map(|(location, _)| location))
     }
 
+    fn validate(&self) -> Result<()> {
+        let counts = (self.layers.iter())
+            .flat_map(|(_, summary, _)| [summary.version_count, summary.discard_count]);
+        let mut sizes = self.list_locations().map(|location| location.length).chain(counts);
+        ensure!(
+            self.layout.validate().is_ok() && sizes.all(|size| size <= MAX_OBJECT_SIZE),
+            Corrupt,
+            "the manifest of segment {} has an invalid layout or size",
+            self.key
+        );
+        Ok(())
+    }
+
     /// Fails if a data file is missing or truncated.
     pub(crate) fn open_state(&self, files: &DataFiles) -> Result<SegmentState> {
+        self.validate()?;
         let (mut state, mut stack) = (SegmentState::new(files), LayerStack::default());
         for &(location, summary, stage_id) in &self.layers {
             let layer = FileLayer { object: files.open_object(location)?, summary };
@@ -112,6 +129,7 @@ impl Manifest {
         let snapshot: Option<(u64, Vec<SegmentManifest>)> =
             FORMAT.read_file(&*file_system, &self.files.directory.join(SNAPSHOT_FILE_NAME))?;
         let Some((log_id, segments)) = snapshot else { return Ok(()) };
+        segments.iter().try_for_each(SegmentManifest::validate)?;
         self.apply_changes(segments.into_iter().map(ManifestChange::Replace));
 
         let file = match file_system.open_file(&self.get_log_path(log_id), IoMode::Buffered) {
@@ -122,6 +140,11 @@ impl Manifest {
         file.read_exact_at(&mut bytes, 0)?;
         let mut remainder = &bytes[..];
         while let Some((changes, next_records)) = split_record(remainder) {
+            for change in &changes {
+                if let ManifestChange::Replace(segment) = change {
+                    segment.validate()?;
+                }
+            }
             self.apply_changes(changes);
             remainder = next_records;
         }

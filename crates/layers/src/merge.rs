@@ -9,7 +9,7 @@
 
 use std::{convert::Infallible, ops::Range, sync::Arc};
 
-use pagefork_types::{Lsn, PageEncoding, PageWrite, Result, TimelineId};
+use pagefork_types::{Lsn, PageEncoding, PageWrite, Result, TimelineId, ensure};
 use rustc_hash::FxHashSet;
 
 use crate::{
@@ -157,6 +157,11 @@ impl Merge {
             let mut run_versions = versions.drain(..).peekable();
             while let Some(version) = run_versions.next() {
                 let lsn = version.lsn;
+                ensure!(
+                    lsn >= previous_lsn,
+                    Corrupt,
+                    "the versions of page_number={page_number} are out of order at lsn={lsn}"
+                );
                 if history.find_next_discard(timeline_id, previous_lsn) <= lsn {
                     fold = Fold::new(FoldBase::Zeros);
                 }

@@ -2,7 +2,7 @@
 
 use std::{ops::Range, sync::Arc};
 
-use pagefork_types::{Lsn, PageNumber, Result, TimelineId};
+use pagefork_types::{Lsn, PageNumber, Result, TimelineId, ensure};
 
 use crate::{
     Job, Progress, RetentionRules,
@@ -142,6 +142,12 @@ impl PageScan {
                     self.collect_runs(layer_index, page_number, &mut history.runs)?;
             }
         }
+        ensure!(
+            !history.runs.is_empty()
+                && self.next_pages.iter().flatten().all(|&next| next > page_number),
+            Corrupt,
+            "a layer's index is out of order at page_number={page_number}"
+        );
         history.runs.sort_by_key(|run| run.key);
         self.run_count += history.runs.len() as u64;
 

@@ -8,14 +8,14 @@ use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
 use pagefork_platform::Stream;
 use pagefork_protocol::PROTOCOL_VERSION;
-use pagefork_types::{Result, codec, ensure, error};
+use pagefork_types::{Error, Result, codec, ensure, error};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     sync::Notify,
 };
-use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
+use tokio_util::codec::{Decoder, FramedRead};
 
 /// The largest request or response.
 pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
@@ -26,6 +26,8 @@ const MAGIC: &[u8; 8] = b"PAGEFORK";
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 10;
 const INITIAL_READ_BUFFER_BYTES: usize = 32 * 1024;
+/// The buffer for a larger frame grows by doubling while the frame arrives.
+const MAX_RESERVED_BYTES: usize = 8 * 1024 * 1024;
 /// A write buffer that grew past this size is freed after use.
 const MAX_IDLE_WRITE_BUFFER_BYTES: usize = 4 * 1024 * 1024;
 
@@ -35,7 +37,34 @@ pub(crate) struct Frame {
     pub payload: BytesMut,
 }
 
-pub(crate) struct FrameReader(FramedRead<ReadHalf<Box<dyn Stream>>, LengthDelimitedCodec>);
+pub(crate) struct FrameReader(FramedRead<ReadHalf<Box<dyn Stream>>, FrameDecoder>);
+
+/// Unlike `LengthDelimitedCodec`, it allocates for the bytes that arrive and not for a claimed length.
+struct FrameDecoder;
+
+impl Decoder for FrameDecoder {
+    type Item = BytesMut;
+    type Error = Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<BytesMut>> {
+        let Some(&length) = buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(length) as usize;
+        ensure!(
+            length <= MAX_FRAME_BYTES,
+            Corrupt,
+            "frame has {length} bytes, limit {MAX_FRAME_BYTES}"
+        );
+        let missing_bytes = (LENGTH_BYTES + length).saturating_sub(buffer.len());
+        if missing_bytes > 0 {
+            if buffer.capacity() - buffer.len() < missing_bytes.min(MAX_RESERVED_BYTES) {
+                buffer.reserve(missing_bytes.min(buffer.len().max(MAX_RESERVED_BYTES)));
+            }
+            return Ok(None);
+        }
+        buffer.advance(LENGTH_BYTES);
+        Ok(Some(buffer.split_to(length)))
+    }
+}
 
 /// Exchanges protocol versions, and splits the stream into its two directions.
 pub(crate) async fn perform_handshake(
@@ -53,11 +82,7 @@ pub(crate) async fn perform_handshake(
         "the peer has protocol version {version}, expected {PROTOCOL_VERSION}"
     );
     let (read_half, write_half) = tokio::io::split(stream);
-    let codec = LengthDelimitedCodec::builder()
-        .little_endian()
-        .max_frame_length(MAX_FRAME_BYTES)
-        .new_codec();
-    let reader = FramedRead::with_capacity(read_half, codec, INITIAL_READ_BUFFER_BYTES);
+    let reader = FramedRead::with_capacity(read_half, FrameDecoder, INITIAL_READ_BUFFER_BYTES);
     Ok((FrameReader(reader), write_half))
 }
 

@@ -80,18 +80,23 @@ enum Deadline {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Directory {
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     live_tenants: OrdMap<String, DirectoryEntry>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     deleted_tenants: OrdMap<(String, TenantId), DeletedTenant>,
     pub name_changes: NameChanges,
     /// Includes tenants that are being created or can be restored.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     tenant_counts: OrdMap<PartitionId, u64>,
     last_tenant_number: u32,
 
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     operations: OrdMap<u64, Operation>,
     last_operation_id: u64,
     /// The names in `operations`.
     locked_names: OrdSet<String>,
     /// `None` while the operation is in progress.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     outcomes: OrdMap<DirectoryRequestKey, Option<Result<DirectoryEntry>>>,
     deadlines: OrdSet<(Timestamp, Deadline)>,
 }

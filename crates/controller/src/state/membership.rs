@@ -51,9 +51,11 @@ pub(crate) struct Membership {
     /// The number of founding controllers. The group never has fewer members.
     min_controller_count: usize,
     map: Arc<ClusterMap>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     node_ids: OrdMap<String, NodeId>,
     last_node_id: NodeId,
     /// When each partition last had a replica replaced.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     replacement_times: OrdMap<PartitionId, Timestamp>,
 }
 

@@ -10,7 +10,9 @@ const MAX_CHANGES_PER_RESPONSE: usize = 4096;
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct NameChanges {
     last_version: u64,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     by_version: OrdMap<u64, (String, Option<TenantId>)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     versions: OrdMap<String, u64>,
 }
 

@@ -66,7 +66,7 @@ impl LogContent {
 
     pub fn set_state(&mut self, state: HardState) {
         if let Some(last_purged) = state.last_purged {
-            self.entries = self.entries.split_off(&(last_purged.index + 1));
+            self.entries = self.entries.split_off(&last_purged.index.saturating_add(1));
         }
         self.state = state;
     }

@@ -92,7 +92,7 @@ impl RecoveredWal {
                 continue;
             };
             let expected_sequence = match self.last_header {
-                Some(last_header) => last_header.sequence + 1,
+                Some(last_header) => last_header.sequence.saturating_add(1),
                 None if offset == 0 && self.segments.active.is_empty() => header.sequence,
                 None => 0,
             };

@@ -112,7 +112,8 @@ pub(crate) fn read_entries(stored_entries: &[Arc<StoredEntry>]) -> Result<Vec<En
                 .take_while(|location| {
                     let previous = std::mem::replace(&mut previous, location);
                     location.segment.number == previous.segment.number
-                        && location.start <= previous.end + MAX_READ_GAP_BYTES
+                        && (previous.start..=previous.end + MAX_READ_GAP_BYTES)
+                            .contains(&location.start)
                 })
                 .collect()
         };
