@@ -118,3 +118,16 @@ to stop the node; with a high sequence number, to make it declare its disk stale
 | **A name derived from the join secret, the address and the boot ID** | Nobody else knows it before it exists, and afterwards the sticky bit protects it |
 
 The name starts with a prefix per cluster, by which a temporary cluster removes its marks. `up` and `node` never do.
+
+## Election timeouts that allow for one split vote
+
+The test that commits resume within a second passed its 20 seeds until an unrelated change moved the schedule; then one
+took 1,028 ms. With 400 seeds, about 6% of failovers needed a second term, and every miss was one of those.
+
+| Election timeout | Median | Slowest | Split votes | Over 1 s |
+|---|---|---|---|---|
+| 200 to 350 ms | 618 ms | 1,028 ms | 23 | 3 |
+| **175 to 300 ms** | 534 ms | 888 ms | 20 | 0 |
+| 150 to 300 ms | Refused by `openraft`, as too close to the heartbeat interval | | | |
+
+These are virtual times. The price is that a leader that stalls for 475 ms, instead of 550 ms, can be replaced.
