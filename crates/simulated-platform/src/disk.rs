@@ -8,18 +8,20 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io::{self, ErrorKind},
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
-use pagefork_platform::{DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
+use pagefork_platform::{AsyncReader, DIRECT_IO_ALIGNMENT, File, FileSystem, IoMode};
 use parking_lot::{Mutex, MutexGuard};
 use rand::{
     RngExt, SeedableRng,
     seq::{IndexedRandom, IteratorRandom},
 };
 
-use crate::{SeededRandom, file_content::FileContent};
+use crate::{SeededRandom, async_reader::DelayedReader, file_content::FileContent};
 
 const DEFAULT_CAPACITY_BYTES: u64 = 1 << 40;
 const TMPFS_DIRECTORY: &str = "/dev/shm";
@@ -54,6 +56,7 @@ struct DiskState {
     durable_files: BTreeMap<PathBuf, Inode>,
     unsynced_links: Vec<LinkChange>,
     capacity_bytes: u64,
+    delay_range: RangeInclusive<Duration>,
     process_id: u64,
     mutation_count: u64,
     crash_mutation_count: Option<u64>,
@@ -90,6 +93,7 @@ impl SimulatedDisk {
             durable_files: BTreeMap::new(),
             unsynced_links: Vec::new(),
             capacity_bytes: DEFAULT_CAPACITY_BYTES,
+            delay_range: Duration::ZERO..=Duration::from_millis(2),
             process_id: 0,
             mutation_count: 0,
             crash_mutation_count: None,
@@ -212,6 +216,18 @@ impl SimulatedDisk {
     /// Returns the number of writes and syncs so far, in the unit of [`Self::schedule_crash`].
     pub fn get_mutation_count(&self) -> u64 {
         self.0.lock().mutation_count
+    }
+
+    pub(crate) fn set_delay(&self, delay_range: RangeInclusive<Duration>) {
+        self.0.lock().delay_range = delay_range;
+    }
+
+    /// Timers round up to a millisecond; rounding down here keeps a zero delay possible.
+    pub(crate) fn generate_delay(&self) -> Duration {
+        let state = &mut *self.0.lock();
+        Duration::from_millis(
+            state.random.random_range(state.delay_range.clone()).as_millis() as u64
+        )
     }
 
     /// Increases with each crash.
@@ -372,6 +388,10 @@ impl FileSystem for ProcessDisk {
             change.apply_to(&mut state.durable_files);
         }
         Ok(())
+    }
+
+    fn create_async_reader(&self, _queue_depth: usize) -> io::Result<Box<dyn AsyncReader>> {
+        Ok(Box::new(DelayedReader(self.disk.clone())))
     }
 
     fn get_available_bytes(&self, _path: &Path) -> io::Result<u64> {

@@ -39,20 +39,13 @@ struct HostState {
     process: Option<(Process, Handle)>,
     is_paused: bool,
     clock_offset_micros: i64,
-    job_delay_range: RangeInclusive<Duration>,
 }
 
 impl Host {
     pub(crate) fn new(simulation: Simulation, name: &str, seed: u64) -> Self {
         let mut random = SeededRandom::seed_from_u64(seed);
         let disk = SimulatedDisk::new(random.random());
-        let state = HostState {
-            random,
-            process: None,
-            is_paused: false,
-            clock_offset_micros: 0,
-            job_delay_range: Duration::ZERO..=Duration::from_millis(2),
-        };
+        let state = HostState { random, process: None, is_paused: false, clock_offset_micros: 0 };
         Self { name: name.into(), simulation, disk, state: Arc::new(Mutex::new(state)) }
     }
 
@@ -79,7 +72,7 @@ impl Host {
             random: Arc::new(self.clone()),
             network: Arc::new(ProcessNetwork { network: self.simulation.network.clone(), process }),
             file_system: self.disk.get_file_system(),
-            blocking_executor: Arc::new(InlineExecutor { host: self.clone(), handle }),
+            blocking_executor: Arc::new(InlineExecutor { disk: self.disk.clone(), handle }),
         }
     }
 
@@ -129,9 +122,9 @@ impl Host {
         self.state.lock().clock_offset_micros = offset_micros;
     }
 
-    /// Sets how long a blocking job waits before it runs. The default is 0 to 2 ms.
+    /// Sets how long a blocking job or an asynchronous read waits. The default is 0 to 2 ms.
     pub fn set_job_delay(&self, delay_range: RangeInclusive<Duration>) {
-        self.state.lock().job_delay_range = delay_range;
+        self.disk.set_delay(delay_range);
     }
 }
 
@@ -150,19 +143,15 @@ impl RandomSource for Host {
 
 /// Runs each job on the simulation's thread after a random delay, so jobs finish in any order.
 struct InlineExecutor {
-    host: Host,
+    disk: SimulatedDisk,
     handle: Handle,
 }
 
 impl BlockingExecutor for InlineExecutor {
     fn spawn_job(&self, job: Box<dyn FnOnce() + Send>) {
-        let delay = {
-            let state = &mut *self.host.state.lock();
-            state.random.random_range(state.job_delay_range.clone())
-        };
+        let delay = self.disk.generate_delay();
         self.handle.spawn(async move {
-            // Timers round up to a millisecond; rounding down first keeps a zero delay possible.
-            tokio::time::sleep(Duration::from_millis(delay.as_millis() as u64)).await;
+            tokio::time::sleep(delay).await;
             job();
         });
     }

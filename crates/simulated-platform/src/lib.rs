@@ -18,6 +18,7 @@
 //! assert_eq!(byte.unwrap(), 42);
 //! ```
 
+mod async_reader;
 mod disk;
 mod file_content;
 mod host;
