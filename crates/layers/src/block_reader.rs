@@ -71,7 +71,10 @@ impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
             CachedBlock::Index(entries) => size_of_val(&**entries),
             CachedBlock::Run(bytes) => bytes.len(),
         };
-        (CACHE_ENTRY_BYTES + size_bytes) as u64
+        // An allocator has four size classes per power of two, and a page with its header is just
+        // past one.
+        let class_step = (size_bytes.next_power_of_two() / 8).max(1);
+        (CACHE_ENTRY_BYTES + size_bytes.next_multiple_of(class_step)) as u64
     }
 }
 
