@@ -18,12 +18,15 @@ unless two are given. Every row has the first change.
 | Let threads reclaim each other's pages sooner | 294 MB |
 | Return freed memory after 1 s, or 0.1 s, instead of 10 s | 269 MB, 275 MB |
 | Return freed memory at once | 180 MB, and the run took 45 s instead of 36 s |
+| Set 160 MiB aside | 250 MB |
+| **Set 128 MiB aside, and return memory at once only near the budget** | 210, 211 and 214 MB |
 
 Our first guesses, per-thread heaps and huge pages, were worth about 10 and 20 MB. Most of the excess is memory that the allocator holds
 between the large, short-lived buffers of ingest and flush, and any delay keeps about as much.
 
 ## Decision
 
-Returning memory at once makes the kernel zero it again, which was 65% of one storage profile during a load. So the delay stays, and the
-process sets 160 MiB of its budget aside. An uncompressed page with its header lands in the 5,120-byte size class, so the cache now
+Returning memory at once makes the kernel zero it again, which was 65% of one storage profile during a load. Setting more aside
+helped less than it should, because the allocator filled the gap. So the process watches its own resident size, and drops the delay only
+within 80 MiB of the budget. An uncompressed page with its header lands in the 5,120-byte size class, so the cache now
 charges that instead of 4,107 bytes. `crates/cli/tests/storage_memory.rs` checks resident memory.

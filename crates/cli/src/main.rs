@@ -2,6 +2,7 @@
 
 mod client_commands;
 mod cluster_command;
+mod memory;
 mod node_command;
 mod node_options;
 mod process;
@@ -18,9 +19,6 @@ use crate::{
     client_commands::ClientCommand, cluster_command::ClusterCommand, node_options::NodeOptions,
     up_command::UpCommand,
 };
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const EXAMPLES: &str = "\
 Examples:
@@ -73,7 +71,7 @@ fn run_command(command: Command) -> Result<ExitCode> {
     let node_options = if let Command::Node(options) = &command { Some(options) } else { None };
     process::initialize_logging(if node_options.is_some() { "info" } else { "warn" })?;
     process::raise_open_file_limit()?;
-    process::delay_memory_release();
+    memory::delay_memory_release();
     let runtime = process::create_runtime(
         node_options.and_then(|options| options.get_worker_thread_count()),
     )?;

@@ -12,11 +12,7 @@ use pagefork_query::{QueryConfig, start_query_node};
 use pagefork_rpc::TlsNetwork;
 use pagefork_storage::start_storage_node;
 
-use crate::{node_options::NodeOptions, process};
-
-/// What a busy storage process needs whatever its budget: code, threads, RPC and I/O buffers, and
-/// the freed memory that the allocator keeps. See journal/storage-memory.md.
-const STORAGE_PROCESS_BYTES: u64 = 160 << 20;
+use crate::{memory, node_options::NodeOptions, process};
 
 /// Returns only with an error. A stop signal ends the process at once, because nodes are crash-only.
 pub async fn run_node(options: NodeOptions) -> Result<()> {
@@ -53,9 +49,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             .await?;
         }
         NodeRole::Storage => {
-            let budget_bytes = config.memory_budget_bytes;
-            config.memory_budget_bytes =
-                budget_bytes.saturating_sub(STORAGE_PROCESS_BYTES).max(budget_bytes / 4);
+            config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
             start_node(environment, listener, config, async |context, router| {
                 start_storage_node(context, options.create_storage_config(), router).await
             })

@@ -36,13 +36,6 @@ pub fn raise_open_file_limit() -> Result<()> {
         .context("cannot raise the limit of open files")
 }
 
-/// Keeps freed memory for ten seconds. Flushes and snapshots free large buffers and soon need them
-/// again, and the kernel zeroes every page that it hands back.
-pub fn delay_memory_release() {
-    const PURGE_DELAY_MILLIS: std::ffi::c_long = 10_000;
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MILLIS);
-}
-
 /// `None` starts one worker thread per available core.
 pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runtime> {
     let mut builder = Builder::new_multi_thread();
