@@ -13,7 +13,7 @@ use clap::{
     value_parser,
 };
 use futures_util::future::try_join_all;
-use pagefork_launcher::{LocalCluster, LocalClusterConfig};
+use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig};
 use pagefork_sdk::ApiClient;
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
@@ -88,10 +88,11 @@ impl FaultTestCommand {
             return check_file(path);
         }
         let directory = tempfile::Builder::new().prefix("pagefork-fault-test-").tempdir()?;
+        let mut directory = ClusterDirectory(directory);
         let history_path =
-            self.history_path.clone().unwrap_or_else(|| directory.path().join("history.jsonl"));
+            self.history_path.clone().unwrap_or_else(|| directory.get_path().join("history.jsonl"));
         let cluster = if self.urls.is_empty() {
-            Some(self.start_cluster(directory.path()).await?)
+            Some(self.start_cluster(directory.get_path()).await?)
         } else {
             None
         };
@@ -111,7 +112,8 @@ impl FaultTestCommand {
                 deletion.with_context(|| format!("cannot purge the tenant {}", tenant.name))?;
             }
         } else if cluster.is_some() || self.history_path.is_none() {
-            eprintln!("The files of this run are in {}", directory.keep().display());
+            directory.0.disable_cleanup(true);
+            eprintln!("The files of this run are in {}", directory.get_path().display());
         }
         Ok(exit_code)
     }
