@@ -40,11 +40,7 @@ pub trait FileSystem: Send + Sync + 'static {
     /// Returns the free space of the volume that holds `path`.
     fn get_available_bytes(&self, path: &Path) -> io::Result<u64>;
     /// Returns a reader that keeps up to `queue_depth` reads at the disk. Call it within a runtime.
-    ///
-    /// The default suits only a file system in memory, whose reads never block.
-    fn create_async_reader(&self, _queue_depth: usize) -> io::Result<Box<dyn AsyncReader>> {
-        Ok(Box::new(InlineReader))
-    }
+    fn create_async_reader(&self, queue_depth: usize) -> io::Result<Box<dyn AsyncReader>>;
 }
 
 /// Reads files of its file system that are open in [`IoMode::Direct`], without blocking a thread.
@@ -57,22 +53,6 @@ pub trait AsyncReader: Send + Sync + 'static {
         buffer: AlignedBuffer,
         offset: u64,
     ) -> io::Result<AlignedBuffer>;
-}
-
-struct InlineReader;
-
-#[async_trait]
-impl AsyncReader for InlineReader {
-    async fn read_exact_at(
-        &self,
-        file: Arc<dyn File>,
-        mut buffer: AlignedBuffer,
-        offset: u64,
-    ) -> io::Result<AlignedBuffer> {
-        // Other tasks run during a real read too.
-        tokio::task::yield_now().await;
-        file.read_exact_at(&mut buffer, offset).map(|()| buffer)
-    }
 }
 
 pub trait File: Any + Send + Sync {
