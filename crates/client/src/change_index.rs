@@ -3,21 +3,20 @@
 //! Reads that resolve to the same position share a cache entry. That is how an entry stays valid
 //! across commits, and how a fork starts with its parent's pages.
 
-use std::collections::BTreeSet;
-
 use pagefork_protocol::{
     lookup::{TimelineEvent, WrittenPages},
     retention::TimelineLink,
 };
 use pagefork_types::{Lsn, PageNumber, PageRange, TimelineId};
 use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
 
 /// Bounds the cost of a lookup. Beyond this depth, a page is cached at an intermediate ancestor.
 const MAX_ANCESTOR_VISITS: usize = 64;
 /// Range changes are searched linearly, so a timeline with more of them starts a new interval.
 const MAX_RANGE_CHANGES: usize = 64;
 const TIMELINE_SIZE_BYTES: usize = 320;
-const PAGE_CHANGE_SIZE_BYTES: usize = 32;
+const PAGE_CHANGE_SIZE_BYTES: usize = 48;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PagePosition {
@@ -41,7 +40,9 @@ struct TimelineChanges {
     /// The timeline has no commit between `end_lsn` and this LSN.
     unchanged_until: Lsn,
     earlier_changes: EarlierChanges,
-    pages: BTreeSet<(PageNumber, Lsn)>,
+    /// Each page's LSNs ascend. Most lookups miss, which in a hash map touches one cache line.
+    pages: FxHashMap<PageNumber, SmallVec<[Lsn; 2]>>,
+    page_change_count: usize,
     /// In LSN order.
     ranges: Vec<(PageRange, Lsn)>,
 }
@@ -81,13 +82,13 @@ impl TimelineChanges {
     }
 
     fn find_last_change(&self, page_number: PageNumber, max_lsn: Lsn) -> Option<Lsn> {
-        let page_change =
-            self.pages.range((page_number, Lsn::ZERO)..=(page_number, max_lsn)).next_back();
+        let page_change = (self.pages.get(&page_number))
+            .and_then(|lsns| lsns[..lsns.partition_point(|&lsn| lsn <= max_lsn)].last().copied());
         let range_change = self
             .ranges
             .iter()
             .rfind(|(range, lsn)| *lsn <= max_lsn && range.contains(&page_number));
-        page_change.map(|&(_, lsn)| lsn).max(range_change.map(|&(_, lsn)| lsn))
+        page_change.max(range_change.map(|&(_, lsn)| lsn))
     }
 
     fn get_size_bytes(&self) -> usize {
@@ -97,7 +98,7 @@ impl TimelineChanges {
         };
         TIMELINE_SIZE_BYTES
             + earlier_bytes
-            + (self.pages.len() + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
+            + (self.page_change_count + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
     }
 }
 
@@ -107,7 +108,7 @@ impl ChangeIndex {
     }
 
     /// Events may be missing or repeated. Calls `evict_page` for the pages of a removed timeline.
-    pub fn apply_event(&mut self, event: TimelineEvent, evict_page: impl FnMut(PagePosition)) {
+    pub fn apply_event(&mut self, event: TimelineEvent, mut evict_page: impl FnMut(PagePosition)) {
         let (timeline_id, changes) = match event {
             TimelineEvent::Created(link) => {
                 let changes = self.remove_timeline(link.id);
@@ -132,16 +133,21 @@ impl ChangeIndex {
                     })
                     .unwrap_or_else(|| TimelineChanges::new(base_lsn, EarlierChanges::Unknown));
                 changes.end_lsn = lsn;
-                changes.pages.extend(pages.into_iter().map(|page_number| (page_number, lsn)));
+                changes.page_change_count += pages.len();
+                for page_number in pages {
+                    changes.pages.entry(page_number).or_default().push(lsn);
+                }
                 changes.ranges.extend(ranges.into_iter().map(|range| (range, lsn)));
                 (timeline_id, changes)
             }
             TimelineEvent::Removed(timeline_id) => {
                 let pages =
                     self.remove_timeline(timeline_id).into_iter().flat_map(|changes| changes.pages);
-                return pages
-                    .map(|(page_number, lsn)| PagePosition { timeline_id, lsn, page_number })
-                    .for_each(evict_page);
+                for (page_number, lsns) in pages {
+                    lsns.into_iter()
+                        .for_each(|lsn| evict_page(PagePosition { timeline_id, lsn, page_number }));
+                }
+                return;
             }
         };
         self.insert_timeline(timeline_id, changes);
