@@ -1,14 +1,14 @@
 //! The pages that a transaction has written. Memory holds a bounded number of them. The others are
 //! in a sparse unlinked file, each at its offset in the database.
 
-use std::{collections::BTreeMap, fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{collections::BTreeMap, path::Path, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_client::CommitBuilder;
 use pagefork_types::PageNumber;
 use roaring::RoaringBitmap;
 
-use crate::{SqlResult, coroutine, temporary_file::create_spill_file};
+use crate::{SqlResult, coroutine, spill_file::SpillFile};
 
 const MAX_MEMORY_BYTES: usize = 2 << 20;
 /// The most consecutive pages in one system call.
@@ -19,7 +19,7 @@ pub(crate) struct DirtyPages {
     page_size: usize,
     /// Takes precedence over `file`.
     memory: BTreeMap<PageNumber, Bytes>,
-    file: Option<File>,
+    file: Option<SpillFile>,
     spilled_pages: RoaringBitmap,
 }
 
@@ -93,14 +93,14 @@ impl DirtyPages {
     fn spill_pages(&mut self) -> SqlResult<()> {
         coroutine::leave_worker()?;
         if self.file.is_none() {
-            self.file = Some(create_spill_file(&self.directory)?);
+            self.file = Some(SpillFile::create(&self.directory)?);
         }
-        let file = self.file.as_ref().expect("the file was just created");
         let mut buffer = Vec::new();
         for run in split_into_runs(self.memory.keys().copied()) {
             buffer.clear();
             self.memory.range(run.clone()).for_each(|(_, page)| buffer.extend_from_slice(page));
-            file.write_all_at(&buffer, self.get_offset(run.start))?;
+            let offset = self.get_offset(run.start);
+            self.file.as_mut().expect("the file exists").write_all_at(&buffer, offset)?;
             self.spilled_pages.insert_range(run);
         }
         self.memory.clear();

@@ -24,6 +24,7 @@ mod read_ahead;
 mod sandbox;
 mod scheduler;
 mod session;
+mod spill_file;
 mod sql_text;
 mod statement;
 mod temporary_file;

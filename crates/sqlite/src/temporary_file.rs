@@ -1,22 +1,16 @@
 //! Journals, temporary databases and sorter runs: in memory while small, else in an unlinked file.
 
-use std::{fs::File, os::unix::fs::FileExt, path::Path, sync::Arc};
+use std::{path::Path, sync::Arc};
 
-use crate::{SqlResult, coroutine};
+use crate::{SqlResult, coroutine, spill_file::SpillFile};
 
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
-
-// Never inlined: `tempfile` uses thread-local storage.
-#[inline(never)]
-pub(crate) fn create_spill_file(directory: &Path) -> SqlResult<File> {
-    Ok(tempfile::tempfile_in(directory)?)
-}
 
 pub(crate) struct TemporaryFile {
     directory: Arc<Path>,
     /// The whole content, until `file` exists.
     memory: Vec<u8>,
-    file: Option<File>,
+    file: Option<SpillFile>,
     size_bytes: u64,
 }
 
@@ -58,17 +52,17 @@ impl TemporaryFile {
     pub fn truncate(&mut self, size_bytes: u64) -> SqlResult<()> {
         self.size_bytes = self.size_bytes.min(size_bytes);
         match &self.file {
-            Some(file) => file.set_len(self.size_bytes)?,
+            Some(file) => file.set_length(self.size_bytes)?,
             None => self.memory.truncate(self.size_bytes as usize),
         }
         Ok(())
     }
 
-    fn spill_to_file(&mut self) -> SqlResult<&File> {
+    fn spill_to_file(&mut self) -> SqlResult<&mut SpillFile> {
         let file = match self.file.take() {
             Some(file) => file,
             None => {
-                let file = create_spill_file(&self.directory)?;
+                let mut file = SpillFile::create(&self.directory)?;
                 file.write_all_at(&self.memory, 0)?;
                 self.memory = Vec::new();
                 file
