@@ -198,8 +198,26 @@ impl Tenant {
         let is_restorable = !purge && matches!(branch.state, BranchState::Permanent);
         let restorable_period =
             if is_restorable { self.get_retention_period() } else { Duration::ZERO };
-        self.retire_branch(timeline.link.id, false, context.now + restorable_period, context);
+        let (timeline_id, branch_id, name) = (timeline.link.id, branch.id, branch.name.clone());
+        self.retire_branch(timeline_id, false, context.now + restorable_period, context);
+        if !is_restorable {
+            self.purge_replaced_timelines(name, branch_id, context);
+        }
         Ok(RecordOutcome::Done)
+    }
+
+    fn purge_replaced_timelines(
+        &mut self,
+        name: ArcStr,
+        branch_id: BranchId,
+        context: &mut ApplyContext,
+    ) {
+        let timeline_ids: Vec<_> = (self.restorable_branches)
+            .range((name.clone(), TimelineId(0))..=(name, TimelineId(u64::MAX)))
+            .map(|&(_, timeline_id)| timeline_id)
+            .filter(|&timeline_id| self.get_named_timeline(timeline_id).1.id == branch_id)
+            .collect();
+        timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
     }
 
     /// Frees the branch's name, and keeps the branch restorable until `until`.

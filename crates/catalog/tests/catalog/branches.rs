@@ -133,6 +133,21 @@ fn refuse_positions_that_a_reset_replaced() {
 }
 
 #[test]
+fn purge_replaced_timelines_but_not_an_earlier_branch_of_the_name() {
+    let mut fixture = Fixture::new();
+    let earlier_branch = fixture.fork_branch("a", "main").unwrap();
+    fixture.delete_branch("a", false).unwrap();
+    fixture.fork_branch("a", "main").unwrap();
+    let reset =
+        Record::ResetBranch { name: "a".into(), source: "main".into(), position: Position::Head };
+    fixture.change_branch(reset).unwrap();
+    fixture.delete_branch("a", true).unwrap();
+
+    let restorable = fixture.get_tenant().list_deleted_branches(Principal::Admin, None, 9).unwrap();
+    assert_eq!(Vec::from_iter(restorable.iter().map(|entry| &entry.branch)), [&earlier_branch]);
+}
+
+#[test]
 fn restore_tenant_until_retention_ends() {
     let mut fixture = Fixture::new();
     fixture.append_record(Record::DeleteTenant { directory_version: 1, purge: false }).unwrap();

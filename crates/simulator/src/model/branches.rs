@@ -10,7 +10,7 @@ use pagefork_protocol::{
     retention::TimelineLink,
     tenant::{BranchInfo, Position},
 };
-use pagefork_types::{ErrorCode, Result, TimelineId, Timestamp};
+use pagefork_types::{BranchId, ErrorCode, Result, TimelineId, Timestamp};
 
 use super::{END_OF_TIME, Interval, Lookup, ResolvedPosition, TenantModel, TimelineModel};
 
@@ -39,6 +39,7 @@ impl From<bool> for Certainty {
 #[derive(Clone, Debug)]
 pub struct Binding {
     pub name: String,
+    pub branch_id: BranchId,
     pub timeline_id: TimelineId,
     pub creation: Interval,
     /// The name has certainly existed since this time. A reset keeps it.
@@ -248,6 +249,7 @@ impl TenantModel {
         }
         self.bindings.push_mut(Binding {
             name: name.to_owned(),
+            branch_id: branch.id,
             timeline_id: branch.timeline_id,
             creation,
             name_created_at: creation.end,
@@ -268,7 +270,13 @@ impl TenantModel {
             start: purge.start.min(expires_at),
             end: purge.end.min(expires_at),
         });
-        binding.clone()
+        let removed = binding.clone();
+        if !is_restorable {
+            let is_replaced =
+                |other: &&mut Binding| other.name == name && other.branch_id == removed.branch_id;
+            self.bindings.iter_mut().filter(is_replaced).for_each(|other| other.purge = None);
+        }
+        removed
     }
 }
 
