@@ -21,6 +21,8 @@ use tokio::time;
 use super::{OpenedSnapshot, Tenant, Worker};
 use crate::model::{CommitAttempt, END_OF_TIME, Interval, Pages, Tag, is_transient};
 
+const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(5);
+
 struct Transaction {
     attributes: TimelineAttributes,
     discards: Vec<PageRange>,
@@ -202,7 +204,14 @@ impl Worker {
             }
             Err(error) if error.code == ErrorCode::OutcomeUnknown => {
                 self.workload.count_event("commits_with_unknown_outcome");
-                assert!(model.faults.is_caused_by_faults(error, interval), "tag={tag}: {error:?}");
+                // Without a fault, only a concurrent purge of the tenant explains it, and not a delay.
+                if !model.faults.is_caused_by_faults(error, interval) {
+                    assert!(
+                        interval.end < interval.start + MAX_FAILOVER_DURATION,
+                        "tag={tag}: {error:?}"
+                    );
+                    model.accesses.push((interval, false));
+                }
                 return interval;
             }
             Err(error) if is_transient(error) => self.workload.count_event("refused_commits"),
