@@ -57,6 +57,10 @@ while the fault mix was still growing.
 | Lookups skip the quorum round | 4 of 60 (0 of 40 before the scripted "stale leader" sequence) |
 | Garbage collection ignores leases | 5 in mode `model`; 0 in mode `faults`, where an outage excuses a lapsed lease |
 
+Six of them are kept as patches in `crates/simulator/planted-bugs/`. With the final fault mix, of 100 seeds that pass unpatched,
+they failed 78 (no fsync), 55 (wiped replica), 3 (rolled-back replica), 12 (early trim), 33 (read does not wait) and 78 (unfenced
+commit).
+
 Wrong guess: that independent random faults would be enough. The first 30 seeds injected 1,047 faults and not one commit ended
 with an unknown outcome, because a write is in flight for a few percent of the time. Most faults now start within 10 ms of a
 write, and two planted bugs needed scripted sequences.
@@ -68,10 +72,16 @@ write, and two planted bugs needed scripted sequences.
 | A fork at timestamp t contained a commit sent after t. The quorum time aged each follower's report from its arrival, so it trailed by the network delay. | 26 of the first 30 seeds, without faults | Bound each report by its request and its arrival, and use the leader's clock if it lies within the bounds |
 | That fix clamped to the upper bound, so one fast clock advanced the time by a round trip and ended TTLs early | 1 of 600 seeds | Fall back to the lower bound when the reports contradict the leader's clock |
 | A retained timestamp in a tenant's first second was refused after 128 more commits, because the time index thinned away the creation entry | 2 of the first 200 seeds | Keep that entry |
+| An identity file that was corrupted before its group was founded made the peers believe that the group existed, so they waited forever | 1 of 800 seeds | Ignore a corrupt identity in a directory without data |
+| A commit applied just before its tenant was purged answered `OutcomeUnknown`, which the client retried for 10 s and then reported as an unavailable partition | 2 of 3,800 seeds | Answer without a tenant update, which the client does not retry |
 
 It also showed a limit of the design. With one log replica unreachable and another's clock behind, no majority vouches for the
 time, so the catalog's time stops, and what is committed meanwhile is dated too early. Two of three replicas are faulty then. The
 checks of time excuse a backward jump that can overlap other faults, and the last phase tests a wrong clock alone.
+
+The founding fix has a limit too. If the WAL's header is corrupt as well, the directory may have held data, and one corrupt and two
+empty disks look the same whether or not the group ever existed. Waiting is right then, so the seeds that inject faults from the
+founding on flip no bits.
 
 ## Cost
 

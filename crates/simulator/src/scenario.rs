@@ -82,7 +82,7 @@ impl Scenario {
         let max_page_count = if has_large_pages { 80 } else { choose_value(&[6, 20, 50], random) };
         let think_millis =
             if has_large_pages { 1500 } else { choose_value(&[100, 300, 1000], random) };
-        Self {
+        let mut scenario = Self {
             controller_count: 3,
             log_node_count,
             log_replica_count,
@@ -107,6 +107,12 @@ impl Scenario {
                 Mode::Model => Vec::new(),
                 Mode::Faults => scale_weights(&FAULT_WEIGHTS, &[0, 0, 1, 1, 4], random),
             },
+        };
+        // Before a group is founded its other disks are empty, so one corrupt disk leaves no intact
+        // one. That cannot be told from the loss of all data, and waits for the operator's override.
+        if scenario.first_fault_time.is_zero() {
+            scenario.fault_weights.retain(|&(fault, _)| fault != Fault::BitFlip);
         }
+        scenario
     }
 }
