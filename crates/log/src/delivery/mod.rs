@@ -79,8 +79,9 @@ impl Delivery {
     fn get_queue(&self, node_id: NodeId) -> Arc<NodeQueue> {
         let queue = self.queues.read().get(&node_id).cloned();
         queue.unwrap_or_else(|| {
+            let queue = self.queues.write().entry(node_id).or_default().clone();
             self.queue_added.notify_one();
-            self.queues.write().entry(node_id).or_default().clone()
+            queue
         })
     }
 }
@@ -126,4 +127,37 @@ pub(crate) async fn run_delivery(
         }
     };
     tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery));
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        pin::pin,
+        task::{Context, Wake, Waker},
+    };
+
+    use super::*;
+
+    /// Records what a task would see if another thread ran it as soon as it is woken.
+    #[derive(Default)]
+    struct QueueObserver {
+        delivery: Delivery,
+        queue_counts: Mutex<Vec<usize>>,
+    }
+
+    impl Wake for QueueObserver {
+        fn wake(self: Arc<Self>) {
+            self.queue_counts.lock().push(self.delivery.queues.read().len());
+        }
+    }
+
+    #[test]
+    fn insert_a_queue_before_the_notification() {
+        let observer = Arc::<QueueObserver>::default();
+        let waker = Waker::from(observer.clone());
+        let mut notification = pin!(observer.delivery.queue_added.notified());
+        assert!(notification.as_mut().poll(&mut Context::from_waker(&waker)).is_pending());
+        observer.delivery.get_queue(NodeId(1));
+        assert_eq!(*observer.queue_counts.lock(), [1]);
+    }
 }
