@@ -55,24 +55,7 @@ pub(crate) struct OsAsyncReader(mpsc::Sender<Read>);
 impl OsAsyncReader {
     /// Spawns the task that drives the reads. It ends when the reader is dropped.
     pub fn new(queue_depth: usize) -> io::Result<Self> {
-        let descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        // SAFETY: an `OwnedFd` stays open and unchanged while the `AsyncFd` owns it.
-        let completion_signal =
-            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
-        let mut context: c_ulong = 0;
-        // SAFETY: `context` is zero, as the call requires, and outlives it.
-        let result = unsafe { libc::syscall(libc::SYS_io_setup, queue_depth, &raw mut context) };
-        check_result(result).map_err(|error| {
-            let message = format!("cannot reserve {queue_depth} of sysctl fs.aio-max-nr: {error}");
-            io::Error::new(error.kind(), message)
-        })?;
-        let driver = Driver {
-            context,
-            completion_signal,
-            slots: (0..queue_depth).map(|_| None).collect(),
-            free_indexes: (0..queue_depth).collect(),
-            events: vec![IoEvent::default(); queue_depth],
-        };
+        let driver = Driver::new(queue_depth)?;
         let (sender, receiver) = mpsc::channel(MAX_WAITING_READS);
         tokio::spawn(driver.run_reads(receiver));
         Ok(Self(sender))
@@ -112,6 +95,27 @@ struct Driver {
 }
 
 impl Driver {
+    fn new(queue_depth: usize) -> io::Result<Self> {
+        let descriptor = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
+        // SAFETY: an `OwnedFd` stays open and unchanged while the `AsyncFd` owns it.
+        let completion_signal =
+            unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?;
+        let mut context: c_ulong = 0;
+        // SAFETY: `context` is zero, as the call requires, and outlives it.
+        let result = unsafe { libc::syscall(libc::SYS_io_setup, queue_depth, &raw mut context) };
+        check_result(result).map_err(|error| {
+            let message = format!("cannot reserve {queue_depth} of sysctl fs.aio-max-nr: {error}");
+            io::Error::new(error.kind(), message)
+        })?;
+        Ok(Self {
+            context,
+            completion_signal,
+            slots: (0..queue_depth).map(|_| None).collect(),
+            free_indexes: (0..queue_depth).collect(),
+            events: vec![IoEvent::default(); queue_depth],
+        })
+    }
+
     async fn run_reads(mut self, mut receiver: mpsc::Receiver<Read>) {
         let mut reads = Vec::new();
         loop {
@@ -186,7 +190,12 @@ impl Driver {
                 timeout,
             )
         };
-        for index in 0..check_result(result).expect("io_getevents cannot fail without waiting") {
+        let event_count = match check_result(result) {
+            // Linux returns EINTR in place of 0 events while a signal is pending, even without a wait.
+            Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
+            result => result.expect("the arguments of io_getevents are valid"),
+        };
+        for index in 0..event_count {
             let IoEvent { data, result, .. } = self.events[index];
             let length =
                 usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32));
@@ -258,5 +267,28 @@ mod tests {
             });
         }
         tasks.join_all().await;
+    }
+
+    #[tokio::test]
+    async fn reap_no_completions_while_signals_arrive() {
+        extern "C" fn ignore_signal(_: libc::c_int) {}
+        // SAFETY: the handler does nothing, and nothing else in the process uses SIGURG.
+        let thread_id = unsafe {
+            libc::signal(libc::SIGURG, ignore_signal as *const () as libc::sighandler_t);
+            libc::pthread_self()
+        };
+        let mut driver = Driver::new(4).unwrap();
+        std::thread::scope(|scope| {
+            let sender = scope.spawn(|| {
+                for _ in 0..100_000 {
+                    // SAFETY: the target thread outlives the scope.
+                    assert_eq!(unsafe { libc::pthread_kill(thread_id, libc::SIGURG) }, 0);
+                }
+            });
+            while !sender.is_finished() {
+                driver.reap_completions();
+            }
+        });
+        assert_eq!(driver.free_indexes.len(), 4);
     }
 }
