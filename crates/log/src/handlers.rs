@@ -152,14 +152,12 @@ async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<Appe
     if let Some((_, owner)) = release_lock {
         partition.locks.release_lock(owner);
     }
-    let update = known_lsn.map(|known_lsn| {
+    // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
+    let update = known_lsn.and_then(|known_lsn| {
         let state = partition.machine.0.read();
-        let tenant = state.catalog.get_tenant(tenant_id);
-        tenant.map(|tenant| state.create_update(tenant_id, tenant, known_lsn)).ok_or_else(|| {
-            error!(OutcomeUnknown, "the tenant was purged while the record was applied")
-        })
+        Some(state.create_update(tenant_id, state.catalog.get_tenant(tenant_id)?, known_lsn))
     });
-    Ok(AppendResponse { outcome, update: update.transpose()? })
+    Ok(AppendResponse { outcome, update })
 }
 
 async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<SnapshotResponse> {
