@@ -11,7 +11,7 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
-use super::{Delivery, NodeQueue};
+use super::{Delivery, NodeQueue, trimmer::PRESSURE_BACKLOG_SHARE};
 use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -183,8 +183,11 @@ impl Sender {
             .collect();
         repairs.sort_by_key(|(_, _, cursor)| cursor.repair_requested_at);
         for (key, segment, cursor) in repairs.into_iter().take(MAX_REPAIRS_PER_ROUND) {
-            if cursor.repair_requested_at.replace(Instant::now()).is_none() {
-                // Hold the backlog, so that the copy can be brought up to date from it.
+            // Hold the backlog while it has room, so that the copy can be brought up to date from it
+            // even if the repair takes longer than `replica_stall_timeout`.
+            if cursor.repair_requested_at.replace(Instant::now()).is_none()
+                || catalog.get_backlog_share(key.tenant_id) < PRESSURE_BACKLOG_SHARE
+            {
                 cursor.progressed_at = Instant::now();
             }
             let sources = segment

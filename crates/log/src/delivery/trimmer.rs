@@ -15,7 +15,7 @@ const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
 pub(super) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, a stalled replica is left behind after `PRESSURE_STALL_TIMEOUT`, so
 /// that it does not stop the tenant's writes.
-const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
+pub(super) const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
 const PRESSURE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A replica's durable LSN, and how long it has made no progress.
