@@ -80,15 +80,14 @@ impl TenantViews {
         for position in evicted_pages {
             cache.remove(&(tenant_id, position));
         }
-        if self.index_bytes.load(Ordering::Relaxed) > self.max_index_bytes {
-            self.evict_largest_indexes();
-        }
+        self.enforce_budget();
     }
 
     pub fn add_written_pages(&self, view: &SharedTenantView, timelines: Vec<WrittenPages>) {
         self.modify_view(view, |view| {
             timelines.into_iter().for_each(|pages| view.changes.add_written_pages(pages))
         });
+        self.enforce_budget();
     }
 
     fn modify_view<T>(
@@ -104,7 +103,11 @@ impl TenantViews {
         output
     }
 
-    fn evict_largest_indexes(&self) {
+    /// Evicts the largest indexes if all together exceed the budget.
+    fn enforce_budget(&self) {
+        if self.index_bytes.load(Ordering::Relaxed) <= self.max_index_bytes {
+            return;
+        }
         let Some(_guard) = self.eviction_lock.try_lock() else { return };
         let mut views: Vec<_> = self.views.read().values().cloned().collect();
         views.sort_by_cached_key(|view| view.read().changes.get_size_bytes());
