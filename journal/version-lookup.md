@@ -65,3 +65,20 @@ and a cache shard smaller than the block would never have held it. Blocks now en
 a cold read takes 0.83 to 0.95 ms, with 4.9 disk reads instead of 4.0. The price is that a page with
 `n` runs in a layer can need up to `n / 4096 + 1` index blocks, though never more than its reader has
 ancestors plus one.
+
+## Disk reads of edited pages differ between depths
+
+`bench depth` drops the caches and then reads the same 64 edited pages. At full scale it counted 1.12 disk reads per page at depth 0
+and 2.02 at depths 30 and 1,000, which misses "the same at every depth". We repeated it with smaller sibling and history shapes
+(`--siblings 100 --commits 1000 --deleting-chain-length 10 --rounds 15`), one run each on a busy machine:
+
+| Entries per index block | Edited pages at depth 0, 30, 1,000 | Root's pages | Cold p50 of root's pages |
+|---|---|---|---|
+| 128 (the default) | 3.05, 2.02, 2.02 | 2.02 to 2.07 | 0.46 to 0.48 ms |
+| 4,096 | 1.33, 1.20, 1.41 | 1.53 to 1.60 | 0.49 to 0.54 ms |
+
+The deep reads cost the same in both default runs, one index block and one data block. It is depth 0 that varies, and in both
+directions. Our reading, not confirmed by a trace: it depends on where flushes fell. If the root's versions lie in a layer of their
+own, 64 pages share one index block; if a newer layer also has the page, the read searches two. Larger index blocks even this out
+only because neighbouring reads share them. They did not lower p99, slowed the reads of scattered pages, and make each miss cache 32
+times more index, so the default stays.
