@@ -131,3 +131,19 @@ took 1,028 ms. With 400 seeds, about 6% of failovers needed a second term, and e
 | 150 to 300 ms | Refused by `openraft`, as too close to the heartbeat interval | | | |
 
 These are virtual times. The price is that a leader that stalls for 475 ms, instead of 550 ms, can be replaced.
+
+## The first failover run
+
+With `--tenants 20 --data-megabytes 400 --rate 100 --fault-seconds 4 --lifetime-scale 0.6`, one run of a development build
+on a shared 32-core machine at a load average of about 30 verified 11,282 jobs without an error:
+
+| Fault | Worst second's p99 page read | Worst second's p99 commit | Longest commit gap |
+|---|---|---|---|
+| None | 15 ms | 57 ms | 61 ms |
+| Storage node killed, paused | 20 ms, 20 ms | 79 ms, 83 ms | 97 ms, 101 ms |
+| Log leader killed, paused | 8 ms, 100 ms | 442 ms, 405 ms | 659 ms, 619 ms |
+| Controller killed, paused | 50 ms, 50 ms | 89 ms, 71 ms | 120 ms, 113 ms |
+| Storage node lost: 18 segments, 232 MB, restored in 2.5 s | 50 ms | 47 ms | 75 ms |
+
+The controller runs were as slow before their fault as during it, and the run without a fault also misses the commit
+limit, so this run cannot show whether the 20 ms limits hold.
