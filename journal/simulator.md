@@ -74,6 +74,7 @@ write, and two planted bugs needed scripted sequences.
 | A retained timestamp in a tenant's first second was refused after 128 more commits, because the time index thinned away the creation entry | 2 of the first 200 seeds | Keep that entry |
 | An identity file that was corrupted before its group was founded made the peers believe that the group existed, so they waited forever | 1 of 800 seeds | Ignore a corrupt identity in a directory without data |
 | A commit applied just before its tenant was purged answered `OutcomeUnknown`, which the client retried for 10 s and then reported as an unavailable partition | 2 of 3,800 seeds | Answer without a tenant update, which the client does not retry |
+| One replica returned a truncated page's old content. A read that resumed after a cache miss had passed the layer's first LSN, so it skipped the layer without applying its discards. | 1 of 6,000 seeds | Decide whether to skip a layer by the LSN at which its search began |
 
 It also showed a limit of the design. With one log replica unreachable and another's clock behind, no majority vouches for the
 time, so the catalog's time stops, and what is committed meanwhile is dated too early. Two of three replicas are faulty then. The
