@@ -84,6 +84,10 @@ The founding fix has a limit too. If the WAL's header is corrupt as well, the di
 empty disks look the same whether or not the group ever existed. Waiting is right then, so the seeds that inject faults from the
 founding on flip no bits.
 
+One failure is open, in 1 of 10,000 seeds. Nothing scrubs a Raft replica's WAL, so a flipped bit stayed unnoticed for 40 s, until
+the replica became leader with another member cut off and read the entry. It then stopped as corrupt, and the group had no majority
+until the other member returned. No data was lost. A periodic read of the WAL would close the window.
+
 ## Cost
 
 A seed covers about 55 s of virtual time without faults and 90 s with them, and takes about 1.7 s and 3 s of one core in the
