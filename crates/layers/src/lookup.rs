@@ -84,7 +84,9 @@ impl Chain {
             match layer {
                 _ if self.is_complete => break,
                 Layer::Memory(layer) => self.search_memory_layer(layer, ancestry),
-                Layer::File(layer) if layer.summary.min_lsn > self.max_lsn => {}
+                // Not `max_lsn`: a resumed search may have passed the layer's first LSN, and must still
+                // apply the layer's discards.
+                Layer::File(layer) if layer.summary.min_lsn > self.layer_start_lsn => {}
                 Layer::File(layer) => self.search_file_layer(files, reader, layer, ancestry)?,
             }
             self.searched_layer_count += 1;

@@ -93,6 +93,27 @@ fn keep_truncated_pages_zero_after_growth() {
     assert_eq!((statistics.version_count, statistics.discard_count), (11, 0));
 }
 
+/// The page spans many index blocks, so the read misses the cache after the layer's oldest delta.
+#[test]
+fn apply_discards_when_a_read_resumes_within_a_layer() {
+    let (mut model, _) = create_tenant(1);
+    let mut replica =
+        Replica::new(1, StoreOptions { max_index_block_entries: 16, ..StoreOptions::default() });
+    let sibling_ids: Vec<_> = (0..2000).map(|_| fork_at_head(&mut model, ROOT_ID)).collect();
+    let child_id = fork_at_head(&mut model, sibling_ids[100]);
+    replica.catch_up(&model);
+    replica.flush_all(&model).unwrap();
+    for id in [child_id].into_iter().chain(sibling_ids) {
+        model.edit_pages(id, [0]);
+    }
+    let discards = std::iter::once(0..1).collect();
+    let head = model.apply_commit(child_id, ModelCommit { discards, ..ModelCommit::default() });
+    replica.catch_up(&model);
+    replica.flush_all(&model).unwrap();
+    replica.restart_store(false).unwrap();
+    replica.check_position(&model, head).unwrap();
+}
+
 #[test]
 fn collect_a_chain_of_deleted_parents() {
     let (mut model, mut replica) = create_tenant(20);
