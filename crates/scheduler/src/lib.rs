@@ -1,0 +1,29 @@
+//! Divides shared resources between tenants. This crate performs no I/O and reads no clock.
+//!
+//! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
+//! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
+
+mod fair_queue;
+mod fair_semaphore;
+mod token_bucket;
+
+pub use fair_queue::{FairQueue, Priority, QueueFull, QueueLimits};
+pub use fair_semaphore::{FairSemaphore, Permit, PermitRequest, SemaphoreConfig};
+pub use token_bucket::TokenBucket;
+
+/// Whether a node protects tenants from each other.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Isolation {
+    #[default]
+    Enabled,
+    /// Queues are first in, first out, and no rate or connection quota applies. It gains nothing,
+    /// and lets one tenant stall all others. Use it only as the control run of a benchmark
+    /// (journal/quotas.md).
+    Disabled,
+}
+
+impl Isolation {
+    pub fn is_enabled(self) -> bool {
+        self == Self::Enabled
+    }
+}
