@@ -125,7 +125,7 @@ impl CommitBuilder {
                 request_id: None,
                 idempotency_key: None,
                 record: Record::Commit(commit.clone()),
-                release_lock: lock.as_ref().map(|lock| (timeline_id, lock.0.owner)),
+                release_lock: lock.as_ref().map(|lock| lock.0.owner),
                 known_lsn: Some(view.read().known_lsn),
             })
         })

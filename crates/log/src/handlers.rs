@@ -149,7 +149,7 @@ async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<Appe
         record,
     });
     let outcome = partition.group.propose(command).await??;
-    if let Some((_, owner)) = release_lock {
+    if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
     }
     // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.

@@ -48,7 +48,7 @@ pub struct AppendRecord {
     pub idempotency_key: Option<IdempotencyKey>,
     pub record: Record,
     /// The leader releases this branch lock once the catalog has accepted the record.
-    pub release_lock: Option<(TimelineId, LockOwner)>,
+    pub release_lock: Option<LockOwner>,
     /// Requests a [`TenantUpdate`] since this LSN.
     pub known_lsn: Option<Lsn>,
 }

@@ -58,10 +58,10 @@ async fn replace_replicas(partition: &Partition, delivery: &Delivery, key: Segme
         let is_ready = match &change {
             PlacementChange::AddReplica(_) => true,
             PlacementChange::KeepReplicas(node_ids) => {
-                let complete_replicas = node_ids
+                node_ids.iter().for_each(|&node_id| pin_cursor(delivery, key, &segment, node_id));
+                node_ids
                     .iter()
-                    .filter(|&&node_id| check_replica(delivery, key, &segment, node_id));
-                complete_replicas.count() == node_ids.len()
+                    .all(|&node_id| is_replica_complete(delivery, key, &segment, node_id))
             }
         };
         let command =
@@ -84,12 +84,21 @@ async fn replace_replicas(partition: &Partition, delivery: &Delivery, key: Segme
     }
 }
 
-/// Returns whether the replica holds the segment durably, with every record that has left the backlog.
-/// Keeps its reports coming.
-fn check_replica(delivery: &Delivery, key: SegmentKey, segment: &Segment, node_id: NodeId) -> bool {
+/// Keeps the replica's reports coming.
+fn pin_cursor(delivery: &Delivery, key: SegmentKey, segment: &Segment, node_id: NodeId) {
     let queue = delivery.get_queue(node_id);
-    let mut cursors = queue.cursors.lock();
-    let cursor = cursors.track_segment(key, segment.last_write_lsn);
-    cursor.is_pinned = true;
-    cursor.durable_lsn >= segment.trimmed_lsn.max(Lsn(1))
+    queue.cursors.lock().track_segment(key, segment.last_write_lsn).is_pinned = true;
+}
+
+/// Returns whether the replica holds the segment durably, with every record that has left the backlog.
+fn is_replica_complete(
+    delivery: &Delivery,
+    key: SegmentKey,
+    segment: &Segment,
+    node_id: NodeId,
+) -> bool {
+    let queue = delivery.get_queue(node_id);
+    let cursors = queue.cursors.lock();
+    let min_durable_lsn = segment.trimmed_lsn.max(Lsn(1));
+    cursors.by_segment.get(&key).is_some_and(|cursor| cursor.durable_lsn >= min_durable_lsn)
 }

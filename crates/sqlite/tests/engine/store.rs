@@ -165,7 +165,7 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
         }
         _ => RecordOutcome::Done,
     };
-    request.release_lock.map(|(_, owner)| state.locks.remove(&owner));
+    request.release_lock.map(|owner| state.locks.remove(&owner));
     Ok(AppendResponse { outcome, update: request.known_lsn.map(|lsn| state.get_update(lsn)) })
 }
 
