@@ -1,4 +1,4 @@
-//! Tokens, authentication, and the public form of errors.
+//! Tokens, authentication, the certificate for clients, and the public form of errors.
 //!
 //! Invariants:
 //! - The tenant ID of a request with a tenant token comes from the token, never from its URL.
@@ -6,10 +6,12 @@
 //! - This crate checks signature, expiry and tenant. The catalog checks scope and revocation.
 
 mod authenticator;
+mod certificate;
 mod directory_mirror;
 mod public_error;
 mod token;
 
 pub use authenticator::{Access, Authenticator, parse_bearer_token};
+pub use certificate::PublicCertificate;
 pub use public_error::{get_http_status, get_public_code};
 pub use token::{TenantGrant, TokenSigner};

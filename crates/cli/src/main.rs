@@ -6,6 +6,7 @@ mod memory;
 mod node_command;
 mod node_options;
 mod process;
+mod tls_options;
 mod up_command;
 
 use std::process::ExitCode;

@@ -18,6 +18,8 @@ use crate::{memory, node_options::NodeOptions, process};
 pub async fn run_node(options: NodeOptions) -> Result<()> {
     if options.role != NodeRole::Query {
         process::abort_on_panic();
+    } else {
+        options.tls.check_listen_address(&options.http_listen).await?;
     }
     let stop_signal = process::listen_for_stop_signal()?;
     tokio::spawn(async {
@@ -56,13 +58,20 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             .await?;
         }
         NodeRole::Query => {
+            let certificate = options.tls.open_certificate()?;
             let http_listener = TcpNetwork::bind_listener(&options.http_listen).await?;
-            let direct_url = format_direct_url(http_listener.local_addr()?, &address);
+            let scheme = if certificate.is_some() { "https" } else { "http" };
+            let direct_url = format_direct_url(scheme, http_listener.local_addr()?, &address);
             config.descriptor.public_url = options.public_url.clone().or(Some(direct_url));
             let page_cache_bytes = options.get_page_cache_bytes();
             let public_url = options.public_url;
-            let query_config =
-                QueryConfig { http_listener, public_url, join_secret, page_cache_bytes };
+            let query_config = QueryConfig {
+                http_listener,
+                certificate,
+                public_url,
+                join_secret,
+                page_cache_bytes,
+            };
             start_node(environment, listener, config, async |context, router| {
                 start_query_node(context, query_config, router).await
             })
@@ -74,11 +83,11 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
 }
 
 /// A listener on all interfaces is reached at the node's advertised host.
-fn format_direct_url(http_address: SocketAddr, advertised_address: &str) -> String {
+fn format_direct_url(scheme: &str, http_address: SocketAddr, advertised_address: &str) -> String {
     match advertised_address.rsplit_once(':') {
         Some((host, _)) if http_address.ip().is_unspecified() => {
-            format!("http://{host}:{}", http_address.port())
+            format!("{scheme}://{host}:{}", http_address.port())
         }
-        _ => format!("http://{http_address}"),
+        _ => format!("{scheme}://{http_address}"),
     }
 }

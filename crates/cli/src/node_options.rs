@@ -14,6 +14,8 @@ use pagefork_replication::ReplicationConfig;
 use pagefork_rpc::JoinSecret;
 use pagefork_storage::{StorageConfig, StorageFlags};
 
+use crate::tls_options::TlsOptions;
+
 type ReplicationAdjustment = Arc<dyn Fn(&mut ReplicationConfig) + Send + Sync>;
 
 const MIN_MEMORY_BUDGET: ByteSize = ByteSize::mib(16);
@@ -78,6 +80,8 @@ pub struct NodeOptions {
     #[arg(long, value_name = "URL", help_heading = "Query node")]
     pub public_url: Option<String>,
 
+    #[command(flatten)]
+    pub tls: TlsOptions,
     #[command(flatten)]
     controller: ControllerOptions,
     #[command(flatten, next_help_heading = "Storage node")]

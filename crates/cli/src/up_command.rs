@@ -11,12 +11,13 @@ use anyhow::{Context, Result};
 use pagefork_launcher::{ClusterDescription, LocalCluster, LocalClusterConfig, RoleConfig};
 use pagefork_node::{NODE_ROLES, get_role_name};
 
-use crate::{node_options::parse_memory_budget, process};
+use crate::{node_options::parse_memory_budget, process, tls_options::TlsOptions};
 
 const EXAMPLES: &str = "\
 Examples:
   pagefork up
   pagefork up --data-dir /tmp/cluster --listen 127.0.0.1:0 --query-nodes 2
+  pagefork up --listen 0.0.0.0:7700 --tls-cert fullchain.pem --tls-key key.pem
 
 Once it serves, it writes DIR/cluster.json with the URLs, the admin token and each node's command.
 A node that exits is reported and stays down. SIGINT or SIGTERM stops every node.";
@@ -49,10 +50,14 @@ pub struct UpCommand {
     /// only those nodes held.
     #[arg(long)]
     force_recovery: bool,
+    #[command(flatten)]
+    tls: TlsOptions,
 }
 
 impl UpCommand {
     pub async fn run(self) -> Result<()> {
+        self.tls.check_listen_address(&self.listen).await?;
+        self.tls.open_certificate()?;
         let mut stop_signal = pin!(process::listen_for_stop_signal()?);
         let cluster = tokio::select! {
             cluster = LocalCluster::start(self.create_config()?) => cluster?,
@@ -87,12 +92,14 @@ impl UpCommand {
                 self.force_recovery.then(|| "--force-recovery".to_owned()),
             ),
         };
+        let mut query = create_role_config(self.query_nodes);
+        query.extra_arguments.extend(self.tls.format_arguments()?);
         Ok(LocalClusterConfig {
             listen_address: self.listen,
             controller: create_role_config(self.controller_nodes),
             log: create_role_config(self.log_nodes),
             storage: create_role_config(self.storage_nodes),
-            query: create_role_config(self.query_nodes),
+            query,
             ..LocalClusterConfig::new(binary_path, self.data_directory)
         })
     }

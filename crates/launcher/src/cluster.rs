@@ -64,7 +64,7 @@ impl LocalCluster {
         let credentials = Credentials::open_or_create(&config.data_directory)?;
         OsFileSystem.create_directory(&config.data_directory.join("logs"))?;
 
-        let query_urls = topology.list_query_urls();
+        let query_urls = topology.list_query_urls(&config);
         let description = ClusterDescription {
             url: query_urls[0].clone(),
             query_urls,

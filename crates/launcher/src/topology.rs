@@ -130,8 +130,10 @@ impl Topology {
         Ok(())
     }
 
-    pub fn list_query_urls(&self) -> Vec<String> {
-        self.nodes.iter().filter_map(TopologyNode::get_public_url).collect()
+    pub fn list_query_urls(&self, config: &LocalClusterConfig) -> Vec<String> {
+        let has_tls = config.query.extra_arguments.iter().any(|argument| argument == "--tls-cert");
+        let scheme = if has_tls { "https" } else { "http" };
+        self.nodes.iter().filter_map(|node| node.get_public_url(scheme)).collect()
     }
 
     /// Returns the nodes with `id` and `pid` set to 0. The paths in `config` must be absolute.
@@ -199,12 +201,12 @@ impl TopologyNode {
         format!("{}-{}", get_role_name(self.role), self.number)
     }
 
-    fn get_public_url(&self) -> Option<String> {
+    fn get_public_url(&self, scheme: &str) -> Option<String> {
         let mut address = self.http_address?;
         if address.ip().is_unspecified() {
             address.set_ip(INTERNAL_HOST);
         }
-        Some(format!("http://{address}"))
+        Some(format!("{scheme}://{address}"))
     }
 
     /// A port that the launcher picked is kept across runs while it is free, so that URLs stay valid.

@@ -6,11 +6,12 @@ mod readiness;
 mod rest;
 mod server;
 mod timeout_body;
+mod tls;
 
 use std::sync::Arc;
 
 use axum::http::Uri;
-use pagefork_auth::Authenticator;
+use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_client::Client;
 use pagefork_hrana::{HranaConfig, create_hrana_router};
 use pagefork_membership::NodeContext;
@@ -27,6 +28,8 @@ const PAGE_CACHE_BUDGET_DIVISOR: u64 = 2;
 
 pub struct QueryConfig {
     pub http_listener: TcpListener,
+    /// `None` serves clients without TLS.
+    pub certificate: Option<PublicCertificate>,
     /// The base of every `url` in a response. `None` uses each request's `Host` header, which is
     /// right for a wildcard listener and for port mappings, but not behind a TLS proxy.
     pub public_url: Option<String>,
@@ -43,7 +46,8 @@ pub async fn start_query_node(
 ) -> Result<()> {
     let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } =
         context;
-    let QueryConfig { http_listener, public_url, join_secret, page_cache_bytes } = config;
+    let QueryConfig { http_listener, certificate, public_url, join_secret, page_cache_bytes } =
+        config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
     let mut registry = Registry::default();
@@ -62,11 +66,21 @@ pub async fn start_query_node(
         join_secret,
     };
     let readiness = Readiness::start(cluster.clone());
-    let state =
-        RestState { environment, cluster, client, authenticator, public_url, registry, readiness };
+    let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor("http/1.1"));
+    let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
+    let state = RestState {
+        environment,
+        cluster,
+        client,
+        authenticator,
+        public_url,
+        url_prefix,
+        registry,
+        readiness,
+    };
     let routes =
         rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
-    tokio::spawn(server::serve_http(http_listener, routes, http_metrics));
+    tokio::spawn(server::serve_http(http_listener, tls_acceptor, routes, http_metrics));
     Ok(())
 }
 
@@ -78,7 +92,7 @@ fn normalize_public_url(url: &str) -> Result<String> {
     ensure!(
         is_valid,
         InvalidArgument,
-        "public_url={url:?} must have the form http[s]://HOST[:PORT][/PATH], without credentials"
+        "public_url must have the form http[s]://HOST[:PORT][/PATH], without credentials"
     );
     Ok(url.trim_end_matches('/').to_owned())
 }

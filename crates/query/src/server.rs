@@ -20,9 +20,10 @@ use tokio::{
     sync::Semaphore,
 };
 use tokio_io_timeout::TimeoutWriter;
+use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use crate::timeout_body::TimeoutBody;
+use crate::{timeout_body::TimeoutBody, tls::accept_stream};
 
 /// Further connections wait in the listen backlog.
 const MAX_CONNECTIONS: usize = 32_768;
@@ -55,6 +56,7 @@ impl HttpMetrics {
 
 pub(crate) async fn serve_http(
     mut listener: TcpListener,
+    tls_acceptor: Option<TlsAcceptor>,
     router: Router,
     metrics: Arc<HttpMetrics>,
 ) {
@@ -63,10 +65,11 @@ pub(crate) async fn serve_http(
     let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     while let Ok(permit) = permits.clone().acquire_owned().await {
         let (stream, peer_address) = Listener::accept(&mut listener).await;
-        let (router, metrics) = (router.clone(), metrics.clone());
+        let (tls_acceptor, router, metrics) =
+            (tls_acceptor.clone(), router.clone(), metrics.clone());
         tokio::spawn(async move {
             metrics.connections.inc();
-            if let Err(error) = serve_connection(stream, &router, &metrics).await {
+            if let Err(error) = serve_connection(stream, tls_acceptor, &router, &metrics).await {
                 tracing::debug!(%peer_address, %error, "HTTP connection failed");
             }
             metrics.connections.dec();
@@ -77,6 +80,7 @@ pub(crate) async fn serve_http(
 
 async fn serve_connection(
     stream: TcpStream,
+    tls_acceptor: Option<TlsAcceptor>,
     router: &Router,
     metrics: &HttpMetrics,
 ) -> Result<(), axum::BoxError> {
@@ -91,7 +95,7 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     });
-    let mut stream = TimeoutWriter::new(stream);
+    let mut stream = TimeoutWriter::new(accept_stream(stream, tls_acceptor).await?);
     stream.set_timeout(Some(STALL_TIMEOUT));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())

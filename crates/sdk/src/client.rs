@@ -1,4 +1,4 @@
-use std::{sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
@@ -62,11 +62,17 @@ impl RawResponse {
 impl ApiClient {
     /// `url` is a query node's base URL. An empty `token` sends no `Authorization` header.
     pub fn new(url: &str, token: &str) -> Result<Self> {
-        let pool = Arc::new(ConnectionPool::new(url)?);
+        let pool = Arc::new(ConnectionPool::new(url, None)?);
         let authorization = create_authorization(token)?;
         let state =
             ClientState { pool, authorization, idempotency_key: None, timeout: DEFAULT_TIMEOUT };
         Ok(Self(Arc::new(state)))
+    }
+
+    /// Returns a client with its own connections, which trusts only the PEM certificates in `path`.
+    pub fn with_ca_file(&self, path: &Path) -> Result<Self> {
+        let pool = Arc::new(ConnectionPool::new(self.get_url(), Some(path))?);
+        Ok(Self(Arc::new(ClientState { pool, ..(*self.0).clone() })))
     }
 
     pub fn with_token(&self, token: &str) -> Result<Self> {

@@ -7,6 +7,7 @@ use std::{
     error::Error,
     future::poll_fn,
     io,
+    path::Path,
     pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
@@ -68,17 +69,19 @@ pub(crate) struct ConnectionPool {
 }
 
 impl ConnectionPool {
-    pub fn new(url: &str) -> Result<Self> {
+    pub fn new(url: &str, ca_file: Option<&Path>) -> Result<Self> {
         let create_error = || {
+            // User information or a query may hold a token.
+            let url = if url.contains(['@', '?']) { "(hidden)" } else { url };
             ApiError::InvalidRequest(format!(
-                "url={url:?} is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]"
+                "url={url:?} is invalid, expected http[s]://HOST[:PORT] without credentials"
             ))
         };
         let uri: Uri = url.parse().map_err(|_| create_error())?;
         let authority = uri.authority().ok_or_else(create_error)?;
         let (default_port, tls_connector) = match uri.scheme_str() {
             Some("http") => (80, None),
-            Some("https") => (443, Some(create_tls_connector())),
+            Some("https") => (443, Some(create_tls_connector(ca_file)?)),
             _ => return Err(create_error()),
         };
         // Fails for user information too, which would otherwise be ignored.
@@ -149,14 +152,23 @@ impl ConnectionPool {
     }
 }
 
-/// Trusts the operating system's certificates, or those of `SSL_CERT_FILE` and `SSL_CERT_DIR`.
-fn create_tls_connector() -> TlsConnector {
+/// Trusts `ca_file`, or else `SSL_CERT_FILE` and `SSL_CERT_DIR`, or else the operating system's roots.
+fn create_tls_connector(ca_file: Option<&Path>) -> Result<TlsConnector> {
+    let loaded = match ca_file {
+        Some(_) => rustls_native_certs::load_certs_from_paths(ca_file, None),
+        None => rustls_native_certs::load_native_certs(),
+    };
     let mut roots = RootCertStore::empty();
-    roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+    roots.add_parsable_certificates(loaded.certs);
+    if let Some(path) = ca_file.filter(|_| roots.is_empty()) {
+        let cause =
+            loaded.errors.first().map_or("it holds no PEM certificate".into(), ToString::to_string);
+        return Err(ApiError::InvalidRequest(format!("cannot use CA file {path:?}: {cause}")));
+    }
     let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions");
-    Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into()
+    Ok(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into())
 }
 
 fn convert_error(error: hyper::Error) -> ApiError {

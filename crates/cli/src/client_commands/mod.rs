@@ -10,7 +10,7 @@ mod sql_splitter;
 mod tenant;
 mod token;
 
-use std::{io, process::ExitCode};
+use std::{io, path::PathBuf, process::ExitCode};
 
 use anyhow::{Result, anyhow, ensure};
 use clap::{Args, Subcommand};
@@ -69,6 +69,9 @@ pub struct ClientOptions {
     /// The admin token or a tenant's token. Prefer the variable: other users can see arguments.
     #[arg(long, global = true, env = "PAGEFORK_TOKEN", hide_env_values = true)]
     token: Option<String>,
+    /// Trust these PEM certificates for an https URL [default: SSL_CERT_FILE, or the system's]
+    #[arg(long, global = true, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
     /// Print one JSON document instead of a table.
     #[arg(long, global = true)]
     json: bool,
@@ -86,7 +89,10 @@ impl ClientOptions {
             "no token is set. Set PAGEFORK_TOKEN to a tenant's token or to the admin token, which \
              `pagefork up` writes to cluster.json in its data directory"
         );
-        let client = ApiClient::new(self.url.trim(), token)?;
+        let mut client = ApiClient::new(self.url.trim(), token)?;
+        if let Some(ca_file) = &self.ca_file {
+            client = client.with_ca_file(ca_file)?;
+        }
         let mut output = Output::new(self.json);
         let result = command(&client, &mut output).await;
         let flush_result = io::Write::flush(&mut output.writer);
@@ -128,6 +134,16 @@ fn is_closed_pipe(error: &io::Error) -> bool {
 
 fn get_advice(error: &ApiError) -> Option<&'static str> {
     Some(match (error, error.get_code().unwrap_or_default()) {
+        (ApiError::Connect { cause, .. }, _) if cause.contains("CaUsedAsEndEntity") => {
+            "create the server's certificate with `-addext basicConstraints=CA:FALSE`"
+        }
+        (ApiError::Connect { cause, .. }, _) if cause.contains("certificate") => {
+            "use a host name that the server's certificate lists, and pass its CA in --ca-file or \
+             SSL_CERT_FILE"
+        }
+        (ApiError::Connect { cause, .. }, _) if cause.contains("corrupt message") => {
+            "the server does not use TLS; set PAGEFORK_URL to an http:// URL"
+        }
         (ApiError::Connect { .. }, _) => {
             "start a cluster with `pagefork up`, or set PAGEFORK_URL to a running query node"
         }

@@ -47,6 +47,8 @@ pub(crate) struct RestState {
     pub authenticator: Authenticator,
     /// Without a trailing slash.
     pub public_url: Option<String>,
+    /// `http://` or `https://`, for a `url` whose host comes from the request.
+    pub url_prefix: &'static str,
     pub registry: Registry,
     pub readiness: Readiness,
 }

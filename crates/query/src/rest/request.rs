@@ -113,7 +113,7 @@ impl RequestContext {
             Some(public_url) => [public_url.as_str(), &path].concat(),
             None => {
                 let host = self.get_host().expect("RestRequest validates the Host header");
-                ["http://", host, &path].concat()
+                [self.state.url_prefix, host, &path].concat()
             }
         }
     }
