@@ -7,6 +7,7 @@ use utoipa::ToSchema;
 pub enum Engine {
     #[default]
     Sqlite,
+    Postgres,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -16,6 +17,9 @@ pub struct CreateTenantRequest {
     pub name: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub engine: Option<Engine>,
+    /// The major version for the engine `postgres`. The default is the newest that is installed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postgres_version: Option<u8>,
     /// How long history and deleted branches are kept. The default is three days.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub retention_seconds: Option<u64>,
@@ -56,6 +60,9 @@ pub struct Tenant {
     pub id: u64,
     pub name: String,
     pub engine: Engine,
+    /// The major version, for the engine `postgres`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub postgres_version: Option<u8>,
     pub page_size: u32,
     pub retention_seconds: u64,
     pub default_ttl_seconds: Option<u64>,

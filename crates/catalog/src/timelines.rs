@@ -181,6 +181,7 @@ impl Tenant {
         BranchInfo {
             id: branch.id,
             name: branch.name.to_string(),
+            engine: self.engine,
             timeline_id,
             parent: branch.parent_name.as_deref().map(str::to_owned),
             fork_lsn: timeline.link.fork_lsn,

@@ -30,7 +30,7 @@ const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let CreateTenant { request_key, name, engine, settings } = request;
-        let layout = controller.config.tenant_layout;
+        let layout = engine.get_layout(controller.config.tenant_layout);
         let change = DirectoryChange::Create { engine, layout, settings };
         controller.change_directory(request_key, name, change).await
     });

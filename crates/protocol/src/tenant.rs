@@ -9,6 +9,24 @@ use serde::{Deserialize, Serialize};
 pub enum Engine {
     #[default]
     Sqlite,
+    Postgres {
+        major_version: u8,
+    },
+}
+
+impl Engine {
+    /// Returns the layout of a new tenant: segments of the same size as in `default_layout`, and
+    /// for PostgreSQL its block size as the page size.
+    pub fn get_layout(self, default_layout: TenantLayout) -> TenantLayout {
+        let page_size = match self {
+            Self::Sqlite => default_layout.page_size,
+            Self::Postgres { .. } => 8192,
+        };
+        let segment_bytes =
+            u64::from(default_layout.page_size) * u64::from(default_layout.pages_per_segment);
+        let page_count = segment_bytes.div_ceil(page_size.into());
+        TenantLayout { page_size, pages_per_segment: page_count.try_into().unwrap_or(u32::MAX) }
+    }
 }
 
 /// The settings that can change after a tenant is created.
@@ -71,6 +89,7 @@ pub struct TimelineAttributes {
 pub struct BranchInfo {
     pub id: BranchId,
     pub name: String,
+    pub engine: Engine,
     pub timeline_id: TimelineId,
     /// The name of the branch that it was forked or last reset from, as of that time.
     pub parent: Option<String>,

@@ -13,6 +13,7 @@ Every command but `usage` requires the admin token.
 
 Examples:
   pagefork tenant create acme --retention 7d
+  pagefork tenant create shop --engine postgres
   pagefork tenant update acme --default-ttl 1h
   pagefork tenant usage acme --json
   pagefork tenant delete acme && pagefork tenant undelete acme";
@@ -34,9 +35,12 @@ pub enum TenantCommand {
     Create {
         /// ASCII letters, digits, '-', '_' and '.'.
         tenant: String,
-        /// The database engine.
+        /// The database engine: sqlite or postgres.
         #[arg(long, default_value = "sqlite", value_parser = parse_engine)]
         engine: pagefork_sdk::Engine,
+        /// PostgreSQL's major version [default: the newest that the query node has].
+        #[arg(long, value_name = "N")]
+        postgres_version: Option<u8>,
         /// How long history and deleted branches are kept, such as 3600 or 7d [default: 3d].
         #[arg(long, alias = "retention-seconds", value_name = "DURATION", value_parser = parse_seconds)]
         retention: Option<u64>,
@@ -93,10 +97,11 @@ fn parse_engine(name: &str) -> serde_json::Result<pagefork_sdk::Engine> {
 impl TenantCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         match self {
-            Self::Create { tenant, engine, retention, default_ttl } => {
+            Self::Create { tenant, engine, postgres_version, retention, default_ttl } => {
                 let request = CreateTenantRequest {
                     name: tenant,
                     engine: Some(engine),
+                    postgres_version,
                     retention_seconds: retention,
                     default_ttl_seconds: default_ttl,
                 };

@@ -27,10 +27,22 @@ pub(super) async fn create_tenant(
     RestRequest { context, body, .. }: RestRequest<(), CreateTenantRequest>,
 ) -> RestResult<(StatusCode, Json<CreatedTenant>)> {
     context.require_admin(None)?;
-    let CreateTenantRequest { name, engine, retention_seconds, default_ttl_seconds } = body;
+    let CreateTenantRequest {
+        name,
+        engine,
+        postgres_version,
+        retention_seconds,
+        default_ttl_seconds,
+    } = body;
     validate_tenant_name(&name)?;
     let engine = match engine.unwrap_or_default() {
+        Engine::Sqlite if postgres_version.is_some() => {
+            return Err(error!(InvalidArgument, "postgres_version needs engine=postgres").into());
+        }
         Engine::Sqlite => tenant::Engine::Sqlite,
+        Engine::Postgres => {
+            return Err(error!(InvalidArgument, "this node does not serve engine=postgres").into());
+        }
     };
     let retention_seconds =
         retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
@@ -142,6 +154,10 @@ fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> 
         url: context.format_branch_url(&name, MAIN_BRANCH),
         name,
         engine: convert_engine(info.engine),
+        postgres_version: match info.engine {
+            tenant::Engine::Sqlite => None,
+            tenant::Engine::Postgres { major_version } => Some(major_version),
+        },
         page_size: info.layout.page_size,
         retention_seconds: info.settings.retention_seconds,
         default_ttl_seconds: info.settings.default_ttl_seconds,
@@ -153,5 +169,6 @@ fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> 
 fn convert_engine(engine: tenant::Engine) -> Engine {
     match engine {
         tenant::Engine::Sqlite => Engine::Sqlite,
+        tenant::Engine::Postgres { .. } => Engine::Postgres,
     }
 }
