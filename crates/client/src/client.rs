@@ -89,10 +89,10 @@ impl Client {
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
         let lock = BranchLock::new(self.clone(), branch.tenant_id);
+        self.0.renewals.add_lock(&lock.0);
         let request = LockRequest { owner: lock.0.owner, timeout };
         let snapshot = self.request_snapshot(branch, Position::Head, Some(request)).await?;
         lock.0.timeline_id.get_or_init(|| snapshot.get_info().timeline.id);
-        self.0.renewals.add_lock(&lock.0);
         Ok((snapshot, lock))
     }
 

@@ -1,4 +1,4 @@
-//! Keeps long-lived locks and snapshots valid. Those that end within one sweep, which is nearly all
+//! Keeps long-lived locks, lock waits and snapshots valid. Those that end within one sweep, which is nearly all
 //! of them, cost no task, timer or request.
 
 use std::{
@@ -61,7 +61,7 @@ async fn renew_lock(lock: Weak<LockState>) {
         else {
             return;
         };
-        let timeline_id = *lock.timeline_id.get().expect("only granted locks are renewed");
+        let timeline_id = lock.timeline_id.get().copied();
         let request = RenewLock { tenant_id: lock.tenant_id, timeline_id, owner: lock.owner };
         let partition_id = lock.tenant_id.get_partition_id();
         if let Err(error) = lock.client.0.cluster.submit_to_partition(partition_id, &request).await

@@ -44,9 +44,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             .map_or_else(Vec::new, |segment| segment.replicas.to_vec()))
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
-        find_led_partition(&node, request.tenant_id)?
-            .locks
-            .renew_lock((request.tenant_id, request.timeline_id), request.owner)
+        let locks = &find_led_partition(&node, request.tenant_id)?.locks;
+        match request.timeline_id {
+            Some(timeline_id) => locks.renew_lock((request.tenant_id, timeline_id), request.owner),
+            None => locks.renew_wait(request.owner),
+        }
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ReleaseLock| {
         find_led_partition(&node, request.tenant_id)

@@ -1,4 +1,7 @@
 //! Advisory branch locks, granted first come, first served.
+//!
+//! Invariant: a waiter has a lease too, and a grant does not extend it. However many waiters a failed
+//! client leaves, they delay other writers for at most one `LOCK_LEASE_DURATION` after its failure.
 
 use std::collections::{VecDeque, hash_map::Entry};
 
@@ -28,7 +31,19 @@ struct Locks {
 struct Lock {
     holder: LockOwner,
     expires_at: Instant,
-    waiters: VecDeque<(LockOwner, oneshot::Sender<()>)>,
+    waiters: VecDeque<Waiter>,
+}
+
+struct Waiter {
+    owner: LockOwner,
+    expires_at: Instant,
+    grant: oneshot::Sender<()>,
+}
+
+impl Lock {
+    fn find_waiter_index(&self, owner: LockOwner) -> usize {
+        self.waiters.iter().position(|waiter| waiter.owner == owner).expect("the owner waits")
+    }
 }
 
 impl LockTable {
@@ -56,6 +71,21 @@ impl LockTable {
             LockTimeout,
             "the branch lock has passed to another transaction"
         );
+        Ok(())
+    }
+
+    /// Extends the lease of a waiter, which may have been granted the lock meanwhile.
+    pub fn renew_wait(&self, owner: LockOwner) -> Result<()> {
+        let Locks { by_key, keys } = &mut *self.0.lock();
+        let lock = (keys.get(&owner).and_then(|key| by_key.get_mut(key)))
+            .ok_or_else(|| error!(LockTimeout, "owner={owner} does not wait for a branch lock"))?;
+        let expires_at = Instant::now() + LOCK_LEASE_DURATION;
+        if lock.holder == owner {
+            lock.expires_at = expires_at;
+        } else {
+            let index = lock.find_waiter_index(owner);
+            lock.waiters[index].expires_at = expires_at;
+        }
         Ok(())
     }
 
@@ -109,19 +139,20 @@ impl Locks {
         if self.try_lock(key, owner) {
             return Ok(None);
         }
-        let waiters = &mut self.by_key.get_mut(&key).expect("another owner holds the lock").waiters;
+        let lock = self.by_key.get_mut(&key).expect("another owner holds the lock");
         ensure!(
-            waiters.len() < MAX_WAITER_COUNT,
+            lock.waiters.len() < MAX_WAITER_COUNT,
             LockTimeout,
             "{MAX_WAITER_COUNT} transactions already wait for the branch's write lock"
         );
-        let (sender, receiver) = oneshot::channel();
+        let (grant, receiver) = oneshot::channel();
+        let waiter = Waiter { owner, expires_at: Instant::now() + LOCK_LEASE_DURATION, grant };
         if self.keys.insert(owner, key).is_some() {
             // A retried request keeps its position in the queue.
-            waiters.iter_mut().find(|(waiter, _)| *waiter == owner).expect("the owner waits").1 =
-                sender;
+            let index = lock.find_waiter_index(owner);
+            lock.waiters[index] = waiter;
         } else {
-            waiters.push_back((owner, sender));
+            lock.waiters.push_back(waiter);
         }
         Ok(Some(receiver))
     }
@@ -134,15 +165,20 @@ impl Locks {
         };
         let lock = entry.get_mut();
         if lock.holder != owner {
-            let index = lock.waiters.iter().position(|(waiter, _)| *waiter == owner);
-            lock.waiters.remove(index.expect("the owner waits"));
-        } else if let Some((waiter, sender)) = lock.waiters.pop_front() {
-            (lock.holder, lock.expires_at) = (waiter, Instant::now() + LOCK_LEASE_DURATION);
-            // A waiter that has just timed out releases the lock itself.
-            let _ = sender.send(());
-        } else {
-            entry.remove();
+            lock.waiters.remove(lock.find_waiter_index(owner));
+            return;
         }
+        while let Some(waiter) = lock.waiters.pop_front() {
+            if waiter.expires_at > Instant::now() {
+                (lock.holder, lock.expires_at) = (waiter.owner, waiter.expires_at);
+                // A waiter that has just timed out releases the lock itself.
+                let _ = waiter.grant.send(());
+                return;
+            }
+            // This cancels the wait. A client that is still running requests the lock again.
+            self.keys.remove(&waiter.owner);
+        }
+        entry.remove();
     }
 }
 
@@ -172,6 +208,7 @@ mod tests {
         time::advance(LOCK_LEASE_DURATION / 2).await;
         table.renew_lock(KEY, 3).unwrap();
         time::advance(LOCK_LEASE_DURATION / 2).await;
+        table.renew_wait(4).unwrap();
         table.release_expired_locks();
         assert_eq!(fourth.try_recv(), Err(oneshot::error::TryRecvError::Empty));
         time::advance(LOCK_LEASE_DURATION / 2).await;

@@ -101,12 +101,13 @@ pub enum TimelineEvent {
     Removed(TimelineId),
 }
 
-/// Extends a held lock by [`LOCK_LEASE_DURATION`], or takes it again if it is free after a leader
-/// change.
+/// Extends a held lock, or the wait for one, by [`LOCK_LEASE_DURATION`]. Takes a held lock again if it
+/// is free after a leader change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenewLock {
     pub tenant_id: TenantId,
-    pub timeline_id: TimelineId,
+    /// `None` while `owner` waits for the lock.
+    pub timeline_id: Option<TimelineId>,
     pub owner: LockOwner,
 }
 define_request!(211, RenewLock => ());

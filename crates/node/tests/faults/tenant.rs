@@ -4,12 +4,13 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, Client, CommitBuilder, Snapshot};
+use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
     record::{Fork, Record},
     tenant::{Position, Principal, TimelineAttributes},
 };
-use pagefork_simulated_platform::SeededRandom;
+use pagefork_simulated_platform::{Host, SeededRandom};
 use pagefork_types::{MAIN_BRANCH, PageNumber, Result, TenantId};
 use rand::{Rng, SeedableRng};
 
@@ -19,7 +20,7 @@ const PAGE_COUNT: u32 = 1 << 16;
 
 pub struct TestTenant {
     id: TenantId,
-    client: Client,
+    pub client: Client,
     /// The acknowledged version of each page.
     versions: BTreeMap<PageNumber, u32>,
 }
@@ -32,22 +33,30 @@ fn generate_page(page_number: PageNumber, version: u32) -> Bytes {
     page.into()
 }
 
+pub fn create_client(host: &Host, cluster: Cluster) -> Client {
+    let host = Arc::new(host.clone());
+    let environment = Environment { clock: host.clone(), random: host, ..Environment::from_os() };
+    Client::new(environment, cluster, 1 << 20, &mut Default::default())
+}
+
 impl TestTenant {
     pub async fn create(cluster: &TestCluster, index: u128) -> Self {
         let request = create_request(index, &format!("tenant-{index}"));
         let id = cluster.submit_request(&request).await.unwrap().id;
-        let host = Arc::new(cluster.query_host.clone());
-        let environment =
-            Environment { clock: host.clone(), random: host, ..Environment::from_os() };
-        let client =
-            Client::new(environment, cluster.cluster.clone(), 1 << 20, &mut Default::default());
+        let client = create_client(&cluster.query_host, cluster.cluster.clone());
         Self { id, client, versions: BTreeMap::new() }
     }
 
+    pub fn get_main_address(&self) -> BranchAddress {
+        BranchAddress {
+            tenant_id: self.id,
+            principal: Principal::Admin,
+            name: MAIN_BRANCH.to_owned(),
+        }
+    }
+
     pub async fn open_head(&self) -> Result<Snapshot> {
-        let (principal, name) = (Principal::Admin, MAIN_BRANCH.to_owned());
-        let address = BranchAddress { tenant_id: self.id, principal, name };
-        self.client.open_snapshot(&address, Position::Head).await
+        self.client.open_snapshot(&self.get_main_address(), Position::Head).await
     }
 
     pub async fn commit_pages(

@@ -1,9 +1,19 @@
-//! Fences a writer that was delayed while another committed.
+//! Writers that are delayed, or that fail while they hold or wait for a branch lock.
 
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use pagefork_protocol::{cluster::NodeRole, lookup::LOCK_LEASE_DURATION};
 use pagefork_simulated_platform::run_simulation;
 use pagefork_types::ErrorCode;
+use tokio::time::{self, Instant};
 
-use crate::{cluster::TestCluster, tenant::TestTenant};
+use crate::{
+    cluster::{TestCluster, TestNode},
+    tenant::{TestTenant, create_client},
+};
+
+const LOCK_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[test]
 fn refuse_a_delayed_writer_whichever_log_node_fails_meanwhile() {
@@ -20,5 +30,55 @@ fn refuse_a_delayed_writer_whichever_log_node_fails_meanwhile() {
             node.start_process();
             cluster.wait_until_serving().await;
         }
+    });
+}
+
+#[test]
+fn skip_the_lock_waiters_of_failed_query_nodes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let address = tenant.get_main_address();
+        let (_, lock) = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let nodes = [1, 2, 3].map(|index| TestNode::new(&simulation, NodeRole::Query, index));
+        for node in &nodes {
+            let handle = node.start_process().await.unwrap();
+            let (host, address) = (node.host.clone(), address.clone());
+            node.host.spawn_task(async move {
+                let client = create_client(&host, handle);
+                join_all((0..20).map(|_| client.lock_branch(&address, LOCK_TIMEOUT))).await;
+            });
+        }
+        time::sleep(2 * LOCK_LEASE_DURATION).await;
+
+        nodes[0].host.crash_process();
+        nodes[1].host.pause_process();
+        let log_hosts: Vec<_> = cluster.log_nodes.iter().map(|node| node.host.clone()).collect();
+        simulation.partition_network(std::slice::from_ref(&nodes[2].host), &log_hosts);
+        drop(lock);
+        let start = Instant::now();
+        tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+        let max_wait = LOCK_LEASE_DURATION + Duration::from_millis(200);
+        assert!(start.elapsed() < max_wait, "virtual time: {:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn keep_the_order_of_lock_waiters_for_longer_than_a_lease() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let address = tenant.get_main_address();
+        let grant_times = join_all((0..5).map(async |index| {
+            time::sleep(index * LOCK_LEASE_DURATION).await;
+            let _lock = tenant.client.lock_branch(&address, LOCK_TIMEOUT).await.unwrap();
+            let grant_time = Instant::now();
+            time::sleep(LOCK_LEASE_DURATION.mul_f64(2.5)).await;
+            grant_time
+        }))
+        .await;
+        let is_exclusive =
+            |earlier: &Instant, later: &Instant| *earlier + 2 * LOCK_LEASE_DURATION < *later;
+        assert!(grant_times.is_sorted_by(is_exclusive), "{grant_times:?}");
     });
 }
