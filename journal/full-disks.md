@@ -25,9 +25,18 @@ its next segment when the current one is half full, so half a segment is always 
 needed. Storage nodes report with their status, and the leader refuses page writes to a segment unless two replicas have
 space. One full disk stops nothing.
 
-The refusal is `Unavailable` and not `StorageFull`. An earlier attempt of the same request may be in the log, and only a
-retryable error keeps the client's "outcome unknown" state. The price is that the caller sees the refusal after the 10 s
-of retries.
+## The error code
+
+An earlier attempt of the same request may be in the log, so the leader's refusal covers only the attempt that it answers.
+
+| Option | Result |
+|---|---|
+| `Unavailable`, which the client retries (the first version) | Safe, but the caller waited for the 10 s of retries and got a 503 |
+| The leader looks the request ID up before it refuses (reasoned) | Misses an attempt that is proposed but not applied, or still in the network |
+| **`StorageFull`, which the client takes as final only if every other attempt was definitely refused** | A 507 after one round trip. Otherwise it retries as before, and ends with the real outcome or `OutcomeUnknown` |
+
+Only the client knows how many attempts it has made, so the decision is its own. A leader that is the only node without space
+still answers `Unavailable`, because it is about to hand over leadership.
 
 ## Limits
 

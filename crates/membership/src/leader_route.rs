@@ -57,8 +57,9 @@ impl LeaderRoute {
                     Some(attempt) = attempts.next() => attempt,
                     () = time::sleep_until(wake_time) => break,
                 };
+                let is_outcome_open = may_be_applied || !attempts.is_empty();
                 match result {
-                    Err(error) if is_retryable(&error) => {
+                    Err(error) if is_retryable(&error, is_outcome_open) => {
                         pending_addresses.retain(|pending_address| *pending_address != address);
                         may_be_applied |= error.code == ErrorCode::OutcomeUnknown;
                         if let ErrorCode::NotLeader { leader_address: Some(leader_address) } =
@@ -77,10 +78,8 @@ impl LeaderRoute {
                         }
                         last_error = Some(error);
                     }
-                    // A disk or a node can fail before the leader recognizes the request as a retry.
-                    Err(error)
-                        if is_node_failure(&error) && (may_be_applied || !attempts.is_empty()) =>
-                    {
+                    // A node can fail before the leader recognizes the request as a retry.
+                    Err(error) if error.code == ErrorCode::Internal && is_outcome_open => {
                         return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
                     }
                     result => {
@@ -103,13 +102,11 @@ impl LeaderRoute {
     }
 }
 
-fn is_node_failure(error: &Error) -> bool {
-    matches!(error.code, ErrorCode::StorageFull | ErrorCode::Internal)
-}
-
-fn is_retryable(error: &Error) -> bool {
-    matches!(
-        error.code,
-        ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::OutcomeUnknown
-    )
+/// `StorageFull` refuses only one attempt, so it is final only if no other attempt can be applied.
+fn is_retryable(error: &Error, is_outcome_open: bool) -> bool {
+    match error.code {
+        ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => true,
+        ErrorCode::StorageFull => is_outcome_open,
+        _ => false,
+    }
 }

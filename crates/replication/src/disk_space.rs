@@ -65,19 +65,26 @@ impl Node {
 }
 
 impl GroupState {
+    /// Fails with `StorageFull` if no quorum has space, and with `Unavailable` if only this leader lacks
+    /// it and is about to transfer leadership.
     pub fn check_disk_space(&self) -> Result<()> {
         let replica = self.get_replica()?;
-        let low_ids = replica.low_space_peers.0.lock().clone();
+        let mut low_ids = replica.low_space_peers.0.lock().clone();
+        low_ids.extend(self.node.is_space_low().then_some(replica.id));
         let has_quorum = low_ids.is_empty()
-            || (replica.get_active_membership()).is_some_and(|membership| {
+            || (replica.get_active_membership()).is_none_or(|membership| {
                 is_quorum(membership.membership(), |id| !low_ids.contains(&id))
             });
+        let (group_id, min_free_bytes) = (self.id, self.node.config.min_free_disk_bytes);
         ensure!(
-            has_quorum && !self.node.is_space_low(),
+            has_quorum,
+            StorageFull,
+            "the disks of group {group_id} are full, with less than {min_free_bytes} bytes free; reads and deletions still work"
+        );
+        ensure!(
+            !low_ids.contains(&replica.id),
             Unavailable,
-            "the disks of group {} are full, with less than {} bytes free; reads and deletions still work",
-            self.id,
-            self.node.config.min_free_disk_bytes
+            "the disk of the leader of group {group_id} has less than {min_free_bytes} bytes free"
         );
         Ok(())
     }

@@ -30,8 +30,8 @@ const STATUS_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One replicated state machine.
 ///
-/// After `NotLeader`, `Unavailable` or `TooLarge`, a command is certainly not applied. Every other
-/// failure is `OutcomeUnknown`.
+/// After `NotLeader`, `Unavailable`, `StorageFull` or `TooLarge`, a command is certainly not applied.
+/// Every other failure is `OutcomeUnknown`.
 pub struct Group<S: StateMachine> {
     pub(crate) proposer: Arc<Proposer<S>>,
 }

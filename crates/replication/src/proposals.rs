@@ -82,10 +82,10 @@ impl<S: StateMachine> Proposer<S> {
             "the command has {size} bytes, limit {MAX_COMMAND_BYTES}"
         );
         self.group.get_leader_term()?;
-        self.group.node.wal.check_writable()?;
         if !S::may_use_disk_reserve(&command) {
             self.group.check_disk_space()?;
         }
+        self.group.node.wal.check_writable()?;
         let (responder, receiver) = oneshot::channel();
         let queue = &mut *self.queue.lock();
         ensure!(

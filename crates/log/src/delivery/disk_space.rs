@@ -20,7 +20,7 @@ impl Delivery {
         }
     }
 
-    /// Fails with `Unavailable`, which keeps a client aware of an earlier attempt that may be applied.
+    /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
     pub fn check_disk_space(
         &self,
         catalog: &Catalog,
@@ -41,7 +41,7 @@ impl Delivery {
             let writable_count = replicas.iter().filter(|id| !low_node_ids.contains(id)).count();
             ensure!(
                 writable_count >= MIN_DURABLE_REPLICA_COUNT.min(replicas.len()),
-                Unavailable,
+                StorageFull,
                 "the disks of the storage nodes of segment {key} are full; reads and deletions still work"
             );
         }

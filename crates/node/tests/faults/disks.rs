@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
 use pagefork_types::ErrorCode;
-use tokio::time;
+use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
@@ -19,6 +19,9 @@ const PAGES_PER_COMMIT: u32 = 16;
 /// All tenants together then have written 96 MiB, more than a log or storage node holds in memory.
 const MAX_COMMIT_COUNT: u32 = 256;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
+/// Both in virtual time.
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(500);
+const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(2);
 
 /// Leaves `free_bytes` on `full_nodes`, and writes until every tenant is refused.
 async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_bytes: u64) {
@@ -36,8 +39,10 @@ async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_b
 
     join_all(tenants.iter_mut().map(async |tenant| {
         for start in (0..MAX_COMMIT_COUNT).map(|index| index * PAGES_PER_COMMIT) {
+            let start_time = Instant::now();
             if let Err(error) = tenant.write_pages(start..start + PAGES_PER_COMMIT, 1).await {
-                assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+                assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+                assert!(start_time.elapsed() < MAX_REFUSAL_DELAY, "{:?}", start_time.elapsed());
                 return;
             }
             time::sleep(COMMIT_INTERVAL).await;
@@ -54,6 +59,7 @@ async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_b
     }
 
     full_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+    time::sleep(MAX_RESUMPTION_DELAY).await;
     for tenant in &mut tenants {
         tenant.write_pages(0..PAGES_PER_COMMIT, 2).await.unwrap();
     }
@@ -81,6 +87,35 @@ fn refuse_only_writes_while_most_storage_disks_are_full() {
         run_simulation(1, async |simulation| {
             let cluster = TestCluster::start(&simulation).await;
             check_full_disks(&cluster, &cluster.storage_nodes[..node_count], free_bytes).await;
+        });
+    }
+}
+
+#[test]
+fn report_no_refusal_of_a_commit_that_was_applied_before_the_disks_filled() {
+    for (is_log_full, fault_seconds) in [(true, 5), (true, 30), (false, 5), (false, 30)] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            let base = tenant.open_head().await.unwrap();
+            let full_nodes = if is_log_full { &cluster.log_nodes } else { &cluster.storage_nodes };
+            for node in &cluster.log_nodes {
+                simulation.block_link(&node.host, &cluster.query_host);
+            }
+            let lose_response = async {
+                time::sleep(COMMIT_INTERVAL).await;
+                full_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(0));
+                time::sleep(Duration::from_secs(2)).await;
+                simulation.reset_connections(&cluster.query_host);
+                simulation.heal_network();
+                time::sleep(Duration::from_secs(fault_seconds)).await;
+                full_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+            };
+            let (result, ()) =
+                tokio::join!(biased; tenant.commit_pages(base.clone(), 0..1, 1), lose_response);
+            let expected = if fault_seconds == 5 { Ok(()) } else { Err(ErrorCode::OutcomeUnknown) };
+            assert_eq!(result.map_err(|error| error.code), expected);
+            assert!(tenant.open_head().await.unwrap().get_info().lsn > base.get_info().lsn);
         });
     }
 }
