@@ -33,6 +33,12 @@ pub struct HttpStream {
     store: SqlStore,
 }
 
+impl HttpStream {
+    pub fn release_lock(&mut self) {
+        self.stream.release_lock();
+    }
+}
+
 pub struct HttpRequest {
     pub target: Target,
     pub endpoint: Endpoint,

@@ -46,6 +46,8 @@ pub struct HranaConfig {
     /// The address at which other nodes reach this one.
     pub address: String,
     pub join_secret: JoinSecret,
+    /// Bounds requests, responses and stored SQL. One tenant may use half of it.
+    pub memory_budget_bytes: u64,
 }
 
 struct Service {
@@ -70,7 +72,8 @@ struct Target {
 /// Returns the routes under `/db/`, and adds to `rpc_router` those by which query nodes forward
 /// requests to each other. Requires a Tokio runtime.
 pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum::Router {
-    let HranaConfig { engine, authenticator, cluster, address, join_secret } = config;
+    let HranaConfig { engine, authenticator, cluster, address, join_secret, memory_budget_bytes } =
+        config;
     let service = Arc::new(Service {
         engine,
         authenticator,
@@ -78,7 +81,7 @@ pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum
         address,
         baton_cipher: BatonCipher::new(&join_secret),
         stream_limiter: Limiter::new(limits::STREAM_LIMIT),
-        memory_limiter: Limiter::new(limits::MEMORY_LIMIT),
+        memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
         pinned_streams: Arc::default(),
         forwarded_replies: ForwardedReplies::default(),
     });
@@ -92,7 +95,7 @@ pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum
 async fn run_sweeps(service: Arc<Service>) {
     loop {
         time::sleep(SWEEP_INTERVAL).await;
-        service.pinned_streams.remove_expired_streams();
+        service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
         service.forwarded_replies.remove_abandoned_replies();
     }
 }

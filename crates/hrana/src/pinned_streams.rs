@@ -14,7 +14,8 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::limits::{
-    MAX_IDLE_PINNED_STREAMS, PINNED_STREAM_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT,
+    LOCK_IDLE_TIMEOUT, MAX_IDLE_PINNED_STREAMS, PINNED_STREAM_IDLE_TIMEOUT,
+    TRANSACTION_IDLE_TIMEOUT,
 };
 
 /// Admits the next request of a stream.
@@ -111,13 +112,16 @@ impl<T> PinnedStreams<T> {
     }
 
     /// Drops the streams that have timed out, and each tenant's least recently used streams outside
-    /// a transaction beyond [`MAX_IDLE_PINNED_STREAMS`].
-    pub fn remove_expired_streams(&self) {
+    /// a transaction beyond [`MAX_IDLE_PINNED_STREAMS`]. Passes each transaction that has been idle
+    /// for [`LOCK_IDLE_TIMEOUT`] to `release_lock`.
+    pub fn remove_expired_streams(&self, release_lock: impl Fn(&mut T)) {
         let now = Instant::now();
         let (mut expired_ids, mut evictable_streams) = (Vec::new(), Vec::new());
         let mut entries = self.0.lock();
-        for (&stream_id, entry) in entries.iter() {
-            let EntryState::Idle { is_in_transaction, since, .. } = entry.state else { continue };
+        for (&stream_id, entry) in entries.iter_mut() {
+            let EntryState::Idle { ref mut stream, is_in_transaction, since } = entry.state else {
+                continue;
+            };
             let timeout = if is_in_transaction {
                 TRANSACTION_IDLE_TIMEOUT
             } else {
@@ -127,6 +131,8 @@ impl<T> PinnedStreams<T> {
                 expired_ids.push(stream_id);
             } else if !is_in_transaction {
                 evictable_streams.push((entry.tenant_id, Reverse(since), stream_id));
+            } else if now >= since + LOCK_IDLE_TIMEOUT {
+                release_lock(stream);
             }
         }
         evictable_streams.sort_unstable();
@@ -181,7 +187,7 @@ mod tests {
     }
 
     fn has_stream(streams: &Streams, ticket: StreamTicket) -> bool {
-        streams.remove_expired_streams();
+        streams.remove_expired_streams(|()| {});
         streams.0.lock().contains_key(&ticket.stream_id)
     }
 

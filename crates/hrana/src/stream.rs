@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     Service, Target,
-    limits::Permit,
+    limits::{LOCK_IDLE_TIMEOUT, Permit},
     output::{JsonBuffer, Output, get_primary_code},
     request::{Batch, SqlOperation, Statement, StepOutcome},
     sql_store::SqlStore,
@@ -23,6 +23,7 @@ pub struct Stream {
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
     admission: Admission,
+    has_released_lock: bool,
     _permit: Permit,
 }
 
@@ -57,6 +58,7 @@ impl Stream {
             state_before_transaction: None,
             abort_reason,
             admission: Admission::Admitted,
+            has_released_lock: false,
         })
     }
 
@@ -88,6 +90,26 @@ impl Stream {
             false => self.session.export_state(),
         };
         Checkpoint { state, is_in_transaction, abort_reason: self.abort_reason.clone() }
+    }
+
+    /// Lets other writers go first until the next statement.
+    pub fn release_lock(&mut self) {
+        self.session.release_lock();
+        self.has_released_lock = true;
+    }
+
+    /// Aborts the transaction if another writer has committed since [`Self::release_lock`].
+    async fn restore_lock(&mut self, next_sql: &str) -> SqlResult<()> {
+        if parse_transaction_end(next_sql) != Some(TransactionEnd::Rollback)
+            && !self.session.restore_lock().await?
+        {
+            let reason = format!(
+                "another transaction committed after it was idle for {LOCK_IDLE_TIMEOUT:?}"
+            );
+            self.abort_transaction(reason).await;
+        }
+        self.has_released_lock = false;
+        Ok(())
     }
 
     pub async fn abort_transaction(&mut self, reason: String) {
@@ -140,7 +162,7 @@ impl Stream {
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<ExecutionSummary> {
         let sql = store.resolve_sql(&statement.source)?;
-        if !self.begin_statement(sql)? {
+        if !self.begin_statement(sql).await? {
             visitor.visit_columns(&[]);
             return Ok(ExecutionSummary::default());
         }
@@ -155,7 +177,7 @@ impl Stream {
     }
 
     async fn execute_sequence(&mut self, sql: &str) -> SqlResult<()> {
-        if !self.begin_statement(sql)? {
+        if !self.begin_statement(sql).await? {
             return Ok(());
         }
         // Earlier statements of a sequence that fails may have committed.
@@ -166,8 +188,11 @@ impl Stream {
     }
 
     /// Returns whether the session must run `sql`.
-    fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
+    async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
         self.check_admission()?;
+        if self.has_released_lock {
+            Box::pin(self.restore_lock(sql)).await?;
+        }
         if let Some(reason) = &self.abort_reason {
             let message = format!("the transaction was aborted and must be rolled back: {reason}");
             let transaction_end = parse_transaction_end(sql);

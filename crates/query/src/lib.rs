@@ -23,8 +23,10 @@ use tokio::net::TcpListener;
 
 use crate::{readiness::Readiness, rest::RestState, server::HttpMetrics};
 
-/// Half of the memory budget caches pages. The rest is left for SQLite and for requests.
-const PAGE_CACHE_BUDGET_DIVISOR: u64 = 2;
+/// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
+const PAGE_CACHE_SHARE: u64 = 12;
+const SQLITE_SHARE: u64 = 12;
+const REQUEST_SHARE: u64 = 5;
 
 pub struct QueryConfig {
     pub http_listener: TcpListener,
@@ -52,9 +54,11 @@ pub async fn start_query_node(
 
     let mut registry = Registry::default();
     let http_metrics = HttpMetrics::register(&mut registry);
-    let cache_bytes = page_cache_bytes.unwrap_or(memory_budget_bytes / PAGE_CACHE_BUDGET_DIVISOR);
+    let get_share_bytes = |share| memory_budget_bytes / 32 * share;
+    let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));
     let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
-    let engine_config = EngineConfig::new(data_directory.join("tmp"), memory_budget_bytes);
+    let engine_config =
+        EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE));
     let authenticator =
         Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
 
@@ -64,6 +68,7 @@ pub async fn start_query_node(
         cluster: cluster.clone(),
         address,
         join_secret,
+        memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
     let readiness = Readiness::start(cluster.clone());
     let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor("http/1.1"));

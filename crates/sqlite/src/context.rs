@@ -2,18 +2,20 @@
 
 use std::{
     cell::{Cell, RefCell},
-    path::Path,
     ptr::NonNull,
     sync::Arc,
 };
 
+use pagefork_types::TenantId;
+
 use crate::{
     SqlError, counters::CounterBaseline, database_file::DatabaseFile, engine::EngineState,
-    memory::MemoryAccount, sandbox::AuthorizerState,
+    memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
 };
 
 pub(crate) struct Context {
-    pub temporary_directory: Arc<Path>,
+    pub tenant_id: TenantId,
+    pub scratch_space: Arc<ScratchSpace>,
     /// Borrowed only during one VFS callback, or between SQLite calls.
     pub file: RefCell<DatabaseFile>,
     pub authorizer: AuthorizerState,
@@ -38,12 +40,13 @@ pub(crate) struct ContextPointer(NonNull<Context>);
 unsafe impl Send for ContextPointer {}
 
 impl ContextPointer {
-    pub fn allocate(engine: &EngineState) -> Self {
+    pub fn allocate(engine: &EngineState, tenant_id: TenantId) -> Self {
         Self(NonNull::from(Box::leak(Box::new(Context {
-            temporary_directory: engine.temporary_directory.clone(),
+            tenant_id,
+            scratch_space: engine.scratch_space.clone(),
             file: RefCell::default(),
             authorizer: AuthorizerState::default(),
-            memory: MemoryAccount::new(engine.memory_budget.clone()),
+            memory: engine.scratch_space.memory_budget.create_account(tenant_id),
             error: RefCell::new(None),
             counter_baseline: Cell::default(),
         }))))

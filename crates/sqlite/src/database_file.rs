@@ -6,15 +6,18 @@
 //!   size from its header.
 //! - Two positions with the same nonzero `engine_tag` have the same schema and file format.
 
-use std::{ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, TimelineId, error};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error};
 use rusqlite::ffi;
 
-use crate::{SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, read_ahead::ReadAhead};
+use crate::{
+    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, read_ahead::ReadAhead,
+    spill_file::ScratchSpace,
+};
 
 const HEADER_BYTES: usize = 100;
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
@@ -72,15 +75,16 @@ impl Transaction {
     pub fn new(
         snapshot: Snapshot,
         write_access: Option<WriteAccess>,
-        temporary_directory: Arc<Path>,
+        scratch_space: Arc<ScratchSpace>,
     ) -> Self {
         let page_size = snapshot.get_info().layout.page_size as usize;
+        let tenant_id = snapshot.get_tenant_id();
         let mut transaction = Self {
             snapshot,
             write_access,
             busy_timeout: Duration::ZERO,
             read_ahead: ReadAhead::default(),
-            dirty_pages: DirtyPages::new(temporary_directory, page_size),
+            dirty_pages: DirtyPages::new(scratch_space, tenant_id, page_size),
             size_bytes: 0,
             visible_page_count: 0,
             is_writer: false,
@@ -95,6 +99,10 @@ impl Transaction {
     /// After a commit, describes the position of that commit.
     pub fn get_info(&self) -> &SnapshotInfo {
         self.snapshot.get_info()
+    }
+
+    pub fn get_tenant_id(&self) -> TenantId {
+        self.snapshot.get_tenant_id()
     }
 
     pub fn get_size_bytes(&self) -> u64 {

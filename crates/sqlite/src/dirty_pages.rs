@@ -1,32 +1,40 @@
 //! The pages that a transaction has written. Memory holds a bounded number of them. The others are
 //! in a sparse unlinked file, each at its offset in the database.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_client::CommitBuilder;
-use pagefork_types::PageNumber;
+use pagefork_types::{PageNumber, TenantId};
 use roaring::RoaringBitmap;
 
-use crate::{SqlResult, coroutine, spill_file::SpillFile};
+use crate::{
+    Permit, SqlResult, coroutine,
+    memory::charge_buffer,
+    spill_file::{ScratchSpace, SpillFile},
+};
 
 const MAX_MEMORY_BYTES: usize = 2 << 20;
 /// The most consecutive pages in one system call.
 const MAX_PAGES_PER_TRANSFER: usize = 64;
 
 pub(crate) struct DirtyPages {
-    directory: Arc<Path>,
+    space: Arc<ScratchSpace>,
+    tenant_id: TenantId,
     page_size: usize,
     /// Takes precedence over `file`.
     memory: BTreeMap<PageNumber, Bytes>,
+    memory_permit: Permit,
     file: Option<SpillFile>,
     spilled_pages: RoaringBitmap,
 }
 
 impl DirtyPages {
-    pub fn new(directory: Arc<Path>, page_size: usize) -> Self {
+    pub fn new(space: Arc<ScratchSpace>, tenant_id: TenantId, page_size: usize) -> Self {
         Self {
-            directory,
+            memory_permit: space.memory_budget.create_permit(tenant_id),
+            space,
+            tenant_id,
             page_size,
             memory: BTreeMap::new(),
             file: None,
@@ -53,6 +61,7 @@ impl DirtyPages {
     }
 
     pub fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> SqlResult<()> {
+        charge_buffer(&mut self.memory_permit, self.memory.len() * self.page_size)?;
         self.memory.insert(page_number, page);
         if self.memory.len() * self.page_size > MAX_MEMORY_BYTES {
             self.spill_pages()?;
@@ -63,6 +72,7 @@ impl DirtyPages {
     pub fn clear(&mut self) {
         self.truncate(0);
         self.file = None;
+        self.memory_permit.shrink_to(0);
     }
 
     /// Forgets the pages from `page_count` on.
@@ -93,8 +103,11 @@ impl DirtyPages {
     fn spill_pages(&mut self) -> SqlResult<()> {
         coroutine::leave_worker()?;
         if self.file.is_none() {
-            self.file = Some(SpillFile::create(&self.directory)?);
+            self.file = Some(self.space.create_file(self.tenant_id)?);
         }
+        let page_count = self.spilled_pages.len() + self.memory.len() as u64;
+        let file = self.file.as_mut().expect("the file exists");
+        file.reserve_space(page_count * self.page_size as u64)?;
         let mut buffer = Vec::new();
         for run in split_into_runs(self.memory.keys().copied()) {
             buffer.clear();

@@ -1,7 +1,4 @@
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{path::PathBuf, sync::Arc};
 
 use pagefork_client::{BranchAddress, Client};
 use pagefork_protocol::tenant::Position;
@@ -9,15 +6,14 @@ use pagefork_types::{Error, Result};
 
 use crate::{
     Session, SessionState, coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool,
-    scheduler::Scheduler, vfs,
+    scheduler::Scheduler, spill_file::ScratchSpace, vfs,
 };
 
 #[derive(Clone, Debug)]
 pub struct EngineConfig {
     /// Holds unlinked spill files. It is created if it is missing.
     pub temporary_directory: PathBuf,
-    /// Bounds the heap memory that SQLite uses for all connections. Idle and large ones together
-    /// stay within half of it.
+    /// Bounds SQLite's heap and the buffers of transactions. One tenant may use half of it.
     pub memory_budget_bytes: u64,
     /// Bounds the memory of idle connections.
     pub pool_bytes: u64,
@@ -42,8 +38,7 @@ pub struct SqliteEngine(pub(crate) Arc<EngineState>);
 
 pub(crate) struct EngineState {
     pub client: Client,
-    pub temporary_directory: Arc<Path>,
-    pub memory_budget: Arc<MemoryBudget>,
+    pub scratch_space: Arc<ScratchSpace>,
     pub connections: ConnectionPool,
     pub stacks: StackPool,
     pub scheduler: Scheduler,
@@ -58,11 +53,10 @@ impl SqliteEngine {
         })?;
         Ok(Self(Arc::new(EngineState {
             client,
-            temporary_directory: config.temporary_directory.into(),
-            memory_budget: Arc::new(MemoryBudget::new(
-                config.memory_budget_bytes as usize,
-                config.max_connection_bytes,
-            )),
+            scratch_space: ScratchSpace::new(
+                config.temporary_directory,
+                MemoryBudget::new(config.memory_budget_bytes as usize, config.max_connection_bytes),
+            ),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
             scheduler: Scheduler::new(std::thread::available_parallelism()?.get()),

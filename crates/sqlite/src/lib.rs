@@ -17,6 +17,7 @@ mod database_file;
 mod dirty_pages;
 mod engine;
 mod error;
+mod limiter;
 mod memory;
 mod pool;
 mod pragma;
@@ -33,6 +34,7 @@ mod vfs;
 
 pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};
+pub use limiter::{Limit, Limiter, Permit};
 pub use session::{Session, SessionState};
 pub use statement::{Row, RowVisitor};
 pub use value::{Arguments, Column, ExecutionSummary, StatementDescription, Value};

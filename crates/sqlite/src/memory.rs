@@ -1,51 +1,67 @@
-//! Bounds the heap memory of SQLite, for one connection and for all connections of an engine.
+//! Charges SQLite's heap and a transaction's buffers to their tenant.
 //!
-//! Large connections may use only half of the budget, so they cannot make a small one fail.
-//!
-//! Invariant: the budget's `reserved_bytes` is the sum of its accounts' and at most `max_bytes`.
+//! Large accounts leave a quarter of the tenant's limit free, so they cannot make a small one fail.
 
 use std::{
-    cell::Cell,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+    cell::{Cell, RefCell},
+    sync::Arc,
 };
 
-use pagefork_types::error;
+use pagefork_types::TenantId;
 use rusqlite::ffi;
 
-use crate::{SqlError, SqlResult};
+use crate::{Limit, Limiter, Permit, SqlError, SqlResult};
 
 /// Holds the 2 MiB pager caches of a scan, a sort and a temporary index, beside the schema.
-const MAX_SMALL_CONNECTION_BYTES: usize = 8 << 20;
+const MAX_SMALL_ACCOUNT_BYTES: usize = 8 << 20;
 /// An account reserves multiples of this, so that most allocations touch no shared counter.
 const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
 pub(crate) struct MemoryBudget {
-    reserved_bytes: AtomicUsize,
-    max_bytes: usize,
-    max_connection_bytes: usize,
+    limiter: Arc<Limiter>,
+    max_tenant_bytes: usize,
+    max_account_bytes: usize,
 }
 
 impl MemoryBudget {
-    pub fn new(max_bytes: usize, max_connection_bytes: usize) -> Self {
-        Self { reserved_bytes: AtomicUsize::new(0), max_bytes, max_connection_bytes }
+    pub fn new(max_bytes: usize, max_account_bytes: usize) -> Self {
+        let max_tenant_bytes = max_bytes / 2;
+        let limit = Limit {
+            unit: "bytes of SQL memory",
+            per_tenant: max_tenant_bytes,
+            per_node: max_bytes,
+        };
+        Self { limiter: Limiter::new(limit), max_tenant_bytes, max_account_bytes }
+    }
+
+    pub fn create_permit(&self, tenant_id: TenantId) -> Permit {
+        self.limiter.create_empty_permit(tenant_id)
+    }
+
+    pub fn create_account(&self, tenant_id: TenantId) -> MemoryAccount {
+        MemoryAccount {
+            permit: RefCell::new(self.create_permit(tenant_id)),
+            allocated_bytes: Cell::new(0),
+            max_bytes: self.max_account_bytes,
+            headroom_bytes: self.max_tenant_bytes / 4,
+        }
     }
 }
 
-/// The memory of one connection.
+/// Makes `permit` cover a buffer of `size_bytes`. A buffer below one step costs no shared counter.
+pub(crate) fn charge_buffer(permit: &mut Permit, size_bytes: usize) -> SqlResult<()> {
+    Ok(permit.grow_to(size_bytes - size_bytes % RESERVATION_STEP_BYTES)?)
+}
+
+/// The heap memory of one connection.
 pub(crate) struct MemoryAccount {
-    budget: Arc<MemoryBudget>,
+    permit: RefCell<Permit>,
     allocated_bytes: Cell<usize>,
-    reserved_bytes: Cell<usize>,
+    max_bytes: usize,
+    headroom_bytes: usize,
 }
 
 impl MemoryAccount {
-    pub fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self { budget, allocated_bytes: Cell::new(0), reserved_bytes: Cell::new(0) }
-    }
-
     pub fn get_allocated_bytes(&self) -> usize {
         self.allocated_bytes.get()
     }
@@ -53,7 +69,7 @@ impl MemoryAccount {
     /// Has no effect if it fails.
     pub fn charge_bytes(&self, added_bytes: usize) -> SqlResult<()> {
         let allocated_bytes = self.allocated_bytes.get() + added_bytes;
-        if allocated_bytes > self.reserved_bytes.get() {
+        if allocated_bytes > self.permit.borrow().get_amount() {
             self.grow_reservation(allocated_bytes.next_multiple_of(RESERVATION_STEP_BYTES))?;
         }
         self.allocated_bytes.set(allocated_bytes);
@@ -63,50 +79,30 @@ impl MemoryAccount {
     pub fn refund_bytes(&self, removed_bytes: usize) {
         let allocated_bytes = self.allocated_bytes.get() - removed_bytes;
         self.allocated_bytes.set(allocated_bytes);
-        if self.reserved_bytes.get() - allocated_bytes > 2 * RESERVATION_STEP_BYTES {
-            self.shrink_reservation(allocated_bytes.next_multiple_of(RESERVATION_STEP_BYTES));
+        let mut permit = self.permit.borrow_mut();
+        if permit.get_amount() - allocated_bytes > 2 * RESERVATION_STEP_BYTES {
+            permit.shrink_to(allocated_bytes.next_multiple_of(RESERVATION_STEP_BYTES));
         }
     }
 
     #[cold]
     fn grow_reservation(&self, reserved_bytes: usize) -> SqlResult<()> {
-        let MemoryBudget { max_bytes, max_connection_bytes, .. } = *self.budget;
-        if reserved_bytes > max_connection_bytes {
+        let create_error = |message| SqlError::from_result_code(ffi::SQLITE_NOMEM, message);
+        if reserved_bytes > self.max_bytes {
             let message =
-                format!("the statement needs more than {max_connection_bytes} bytes of memory");
-            return Err(SqlError::from_result_code(ffi::SQLITE_NOMEM, message));
+                format!("the statement needs more than {} bytes of memory", self.max_bytes);
+            return Err(create_error(message));
         }
-        let is_large = reserved_bytes > MAX_SMALL_CONNECTION_BYTES;
-        let limit_bytes = if is_large { max_bytes / 2 } else { max_bytes };
-        let increase = reserved_bytes - self.reserved_bytes.get();
-        let add_increase = |total| Some(total + increase).filter(|&total| total <= limit_bytes);
-        if self.budget.reserved_bytes.fetch_update(Relaxed, Relaxed, add_increase).is_ok() {
-            self.reserved_bytes.set(reserved_bytes);
-            Ok(())
-        } else if is_large {
-            let message = format!(
-                "the statement needs at least {reserved_bytes} bytes of memory, which would take \
-                 SQL on this query node past {limit_bytes} bytes, half of its memory budget"
-            );
-            Err(SqlError::from_result_code(ffi::SQLITE_NOMEM, message))
-        } else {
-            Err(error!(
-                Unavailable,
-                "SQL uses this query node's memory budget of {max_bytes} bytes"
-            )
-            .into())
+        let mut permit = self.permit.borrow_mut();
+        if reserved_bytes <= MAX_SMALL_ACCOUNT_BYTES {
+            return Ok(permit.grow_to(reserved_bytes)?);
         }
-    }
-
-    fn shrink_reservation(&self, reserved_bytes: usize) {
-        let decrease = self.reserved_bytes.replace(reserved_bytes) - reserved_bytes;
-        self.budget.reserved_bytes.fetch_sub(decrease, Relaxed);
-    }
-}
-
-impl Drop for MemoryAccount {
-    fn drop(&mut self) {
-        self.shrink_reservation(0);
+        permit.grow_leaving(reserved_bytes, self.headroom_bytes).map_err(|cause| {
+            let cause = cause.message;
+            create_error(format!(
+                "the statement needs at least {reserved_bytes} bytes, but {cause}"
+            ))
+        })
     }
 }
 
@@ -117,20 +113,20 @@ mod tests {
     use super::*;
 
     #[test]
-    fn refuse_small_connections_only_when_the_budget_is_full() {
+    fn refuse_small_accounts_only_at_the_limit_of_their_tenant() {
         const MIB: usize = 1 << 20;
-        let budget = Arc::new(MemoryBudget::new(24 * MIB, usize::MAX));
-        let [large, first, second] = [(); 3].map(|()| MemoryAccount::new(budget.clone()));
+        let budget = MemoryBudget::new(32 * MIB, usize::MAX);
+        let [large, small, other] = [1, 1, 2].map(|id| budget.create_account(TenantId(id)));
         large.charge_bytes(12 * MIB).unwrap();
         assert!(matches!(large.charge_bytes(1), Err(SqlError::Sql { code: "SQLITE_NOMEM", .. })));
-        first.charge_bytes(8 * MIB).unwrap();
-        second.charge_bytes(4 * MIB).unwrap();
-        let Err(SqlError::Store(error)) = second.charge_bytes(1) else { panic!("no store error") };
-        assert_eq!(error.code, ErrorCode::Unavailable);
+        small.charge_bytes(4 * MIB).unwrap();
+        let Err(SqlError::Store(error)) = small.charge_bytes(1) else { panic!("no store error") };
+        assert_eq!(error.code, ErrorCode::QuotaExceeded);
+        other.charge_bytes(8 * MIB).unwrap();
 
-        first.refund_bytes(MIB);
-        second.charge_bytes(MIB).unwrap();
-        drop((large, first, second));
-        assert_eq!(budget.reserved_bytes.load(Relaxed), 0);
+        large.refund_bytes(MIB);
+        small.charge_bytes(MIB).unwrap();
+        drop((large, small));
+        assert_eq!(budget.create_permit(TenantId(1)).get_tenant_usage(), 0);
     }
 }

@@ -1,36 +1,76 @@
-//! An unlinked file that leaves part of its volume free, so that an endless statement fails before
-//! it stops other transactions, or other nodes on the same disk.
+//! The memory and disk space for what a transaction writes outside SQLite's heap.
+//!
+//! Spill files leave part of their volume free, so that an endless statement fails before it stops
+//! other nodes on the same disk. Those of one tenant leave as much free as they hold, so that it fails
+//! before it stops other tenants.
 
-use std::{fs::File, io, os::unix::fs::FileExt, path::Path};
+use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+
+use pagefork_types::TenantId;
+
+use crate::{Limit, Limiter, Permit, SqlResult, memory::MemoryBudget};
 
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
 const RESERVED_VOLUME_DIVISOR: u64 = 16;
-/// The free space is checked after this many written bytes.
-const CHECK_INTERVAL_BYTES: usize = 4 << 20;
+/// A file is charged, and the free space is checked, in steps of this size.
+const CHARGE_STEP_BYTES: u64 = 4 << 20;
+/// Bounds the file descriptors.
+const FILE_LIMIT: Limit = Limit { unit: "temporary files", per_tenant: 1024, per_node: 8192 };
+/// Only counts. The volume's free space is the limit.
+const DISK_LIMIT: Limit =
+    Limit { unit: "bytes of temporary files", per_tenant: usize::MAX, per_node: usize::MAX };
 
+pub(crate) struct ScratchSpace {
+    directory: PathBuf,
+    pub memory_budget: MemoryBudget,
+    file_limiter: Arc<Limiter>,
+    disk_limiter: Arc<Limiter>,
+}
+
+impl ScratchSpace {
+    pub fn new(directory: PathBuf, memory_budget: MemoryBudget) -> Arc<Self> {
+        let [file_limiter, disk_limiter] = [FILE_LIMIT, DISK_LIMIT].map(Limiter::new);
+        Arc::new(Self { directory, memory_budget, file_limiter, disk_limiter })
+    }
+
+    // Never inlined: `tempfile` uses thread-local storage.
+    #[inline(never)]
+    pub fn create_file(&self, tenant_id: TenantId) -> SqlResult<SpillFile> {
+        Ok(SpillFile {
+            _file_permit: self.file_limiter.acquire_permit(tenant_id, 1)?,
+            disk_permit: self.disk_limiter.create_empty_permit(tenant_id),
+            file: tempfile::tempfile_in(&self.directory)?,
+        })
+    }
+}
+
+/// An unlinked file.
 pub(crate) struct SpillFile {
     file: File,
-    unchecked_bytes: usize,
+    disk_permit: Permit,
+    _file_permit: Permit,
 }
 
 impl SpillFile {
-    // Never inlined: `tempfile` uses thread-local storage.
-    #[inline(never)]
-    pub fn create(directory: &Path) -> io::Result<Self> {
-        Ok(Self { file: tempfile::tempfile_in(directory)?, unchecked_bytes: 0 })
-    }
-
     pub fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
         self.file.read_exact_at(buffer, offset)
     }
 
-    pub fn write_all_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.unchecked_bytes += bytes.len();
-        if self.unchecked_bytes >= CHECK_INTERVAL_BYTES {
-            self.unchecked_bytes = 0;
-            let volume = rustix::fs::fstatvfs(&self.file)?;
-            check_free_space(volume.f_bavail * volume.f_frsize, volume.f_blocks * volume.f_frsize)?;
+    /// Precedes the writes after which the file occupies `size_bytes` on disk.
+    pub fn reserve_space(&mut self, size_bytes: u64) -> SqlResult<()> {
+        if size_bytes > self.disk_permit.get_amount() as u64 {
+            let volume = rustix::fs::fstatvfs(&self.file).map_err(io::Error::from)?;
+            check_free_space(
+                volume.f_bavail * volume.f_frsize,
+                volume.f_blocks * volume.f_frsize,
+                self.disk_permit.get_tenant_usage() as u64,
+            )?;
+            self.disk_permit.grow_to(size_bytes.next_multiple_of(CHARGE_STEP_BYTES) as usize)?;
         }
+        Ok(())
+    }
+
+    pub fn write_all_at(&mut self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.file.write_all_at(bytes, offset)
     }
 
@@ -39,13 +79,14 @@ impl SpillFile {
     }
 }
 
-fn check_free_space(available_bytes: u64, volume_bytes: u64) -> io::Result<()> {
+fn check_free_space(available_bytes: u64, volume_bytes: u64, tenant_bytes: u64) -> io::Result<()> {
     let reserved_bytes = MAX_RESERVED_BYTES.min(volume_bytes / RESERVED_VOLUME_DIVISOR);
-    if available_bytes >= reserved_bytes {
+    if available_bytes >= reserved_bytes + tenant_bytes {
         return Ok(());
     }
     let message = format!(
-        "the query node's disk has {available_bytes} bytes free, and keeps {reserved_bytes} in reserve"
+        "the query node's disk has {available_bytes} bytes free; it keeps {reserved_bytes} in reserve, \
+         and for other tenants as many as the {tenant_bytes} that this tenant's temporary files hold"
     );
     Err(io::Error::new(io::ErrorKind::StorageFull, message))
 }
@@ -55,11 +96,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn reserve_a_sixteenth_of_the_volume_up_to_one_gibibyte() {
-        for (reserved_bytes, volume_bytes) in [(1 << 20, 16 << 20), (1 << 30, 1 << 40)] {
-            check_free_space(reserved_bytes, volume_bytes).unwrap();
-            let error = check_free_space(reserved_bytes - 1, volume_bytes).unwrap_err();
-            assert_eq!(error.kind(), io::ErrorKind::StorageFull);
+    fn reserve_part_of_the_volume_and_as_much_as_the_tenant_holds() {
+        for (min_available_bytes, volume_bytes, tenant_bytes) in
+            [(1 << 20, 16 << 20, 0), (1 << 30, 1 << 40, 0), (5 << 30, 1 << 40, 4 << 30)]
+        {
+            check_free_space(min_available_bytes, volume_bytes, tenant_bytes).unwrap();
+            let result = check_free_space(min_available_bytes - 1, volume_bytes, tenant_bytes);
+            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
         }
     }
 }

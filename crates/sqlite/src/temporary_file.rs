@@ -1,22 +1,31 @@
 //! Journals, temporary databases and sorter runs: in memory while small, else in an unlinked file.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
-use crate::{SqlResult, coroutine, spill_file::SpillFile};
+use pagefork_types::TenantId;
+
+use crate::{
+    Permit, SqlResult, coroutine,
+    memory::charge_buffer,
+    spill_file::{ScratchSpace, SpillFile},
+};
 
 const MAX_MEMORY_BYTES: u64 = 1 << 20;
 
 pub(crate) struct TemporaryFile {
-    directory: Arc<Path>,
+    space: Arc<ScratchSpace>,
+    tenant_id: TenantId,
     /// The whole content, until `file` exists.
     memory: Vec<u8>,
+    memory_permit: Permit,
     file: Option<SpillFile>,
     size_bytes: u64,
 }
 
 impl TemporaryFile {
-    pub fn new(directory: Arc<Path>) -> Self {
-        Self { directory, memory: Vec::new(), file: None, size_bytes: 0 }
+    pub fn new(space: Arc<ScratchSpace>, tenant_id: TenantId) -> Self {
+        let memory_permit = space.memory_budget.create_permit(tenant_id);
+        Self { space, tenant_id, memory_permit, memory: Vec::new(), file: None, size_bytes: 0 }
     }
 
     pub fn get_size_bytes(&self) -> u64 {
@@ -39,8 +48,11 @@ impl TemporaryFile {
         let end = offset + bytes.len() as u64;
         if self.file.is_some() || end > MAX_MEMORY_BYTES {
             coroutine::leave_worker()?;
-            self.spill_to_file()?.write_all_at(bytes, offset)?;
+            let file = self.spill_to_file()?;
+            file.reserve_space(end)?;
+            file.write_all_at(bytes, offset)?;
         } else {
+            charge_buffer(&mut self.memory_permit, end as usize)?;
             self.memory.resize(self.size_bytes.max(end) as usize, 0);
             self.memory[offset as usize..end as usize].copy_from_slice(bytes);
         }
@@ -62,9 +74,10 @@ impl TemporaryFile {
         let file = match self.file.take() {
             Some(file) => file,
             None => {
-                let mut file = SpillFile::create(&self.directory)?;
+                let mut file = self.space.create_file(self.tenant_id)?;
                 file.write_all_at(&self.memory, 0)?;
                 self.memory = Vec::new();
+                self.memory_permit.shrink_to(0);
                 file
             }
         };

@@ -103,7 +103,7 @@ unsafe extern "C" fn open_file(
             return ffi::SQLITE_CANTOPEN;
         };
         let temporary_file = if name.is_null() || flags & ffi::SQLITE_OPEN_MAIN_JOURNAL != 0 {
-            Some(TemporaryFile::new(context.temporary_directory.clone()))
+            Some(TemporaryFile::new(context.scratch_space.clone(), context.tenant_id))
         } else if CStr::from_ptr(name) == DATABASE_NAME {
             None
         } else {

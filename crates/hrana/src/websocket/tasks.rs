@@ -10,7 +10,7 @@ use super::responder::Responder;
 use crate::{
     Service, Target,
     cursor::{Chunk, ChunkReader, Cursor},
-    limits::TRANSACTION_IDLE_TIMEOUT,
+    limits::{LOCK_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::{JsonBuffer, Output},
     request::{Operation, Request, parse_json},
     sql_store::SqlStore,
@@ -78,13 +78,19 @@ pub async fn run_stream_jobs(
     }
 }
 
-/// Aborts a transaction that stays idle for too long.
+/// Releases the lock of an idle transaction, and later aborts it.
 async fn receive_job(
     stream: &mut Stream,
     jobs: &mut mpsc::UnboundedReceiver<StreamJob>,
 ) -> Option<StreamJob> {
     if !stream.session.is_autocommit() {
-        if let Ok(job) = time::timeout(TRANSACTION_IDLE_TIMEOUT, jobs.recv()).await {
+        if let Ok(job) = time::timeout(LOCK_IDLE_TIMEOUT, jobs.recv()).await {
+            return job;
+        }
+        stream.release_lock();
+        if let Ok(job) =
+            time::timeout(TRANSACTION_IDLE_TIMEOUT - LOCK_IDLE_TIMEOUT, jobs.recv()).await
+        {
             return job;
         }
         stream.abort_transaction(format!("it was idle for {TRANSACTION_IDLE_TIMEOUT:?}")).await;

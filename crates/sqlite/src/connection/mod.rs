@@ -71,7 +71,7 @@ impl Connection {
     ) -> SqlResult<Box<Self>> {
         let mut connection = Box::new(Self {
             database: DatabaseHandle(ptr::null_mut()),
-            context: ContextPointer::allocate(engine),
+            context: ContextPointer::allocate(engine, transaction.get_tenant_id()),
             statements: StatementCache::new(),
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),

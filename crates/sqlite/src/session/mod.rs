@@ -6,6 +6,7 @@
 //! - The snapshot changes only while SQLite has read nothing in the transaction.
 
 mod actions;
+mod idle_lock;
 mod transactions;
 
 use std::{

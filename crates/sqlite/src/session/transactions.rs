@@ -20,7 +20,7 @@ use crate::{
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Session {
-    fn get_busy_timeout(&self) -> Duration {
+    pub(super) fn get_busy_timeout(&self) -> Duration {
         Duration::from_millis(self.state.get_busy_timeout_millis().into())
     }
 
@@ -82,7 +82,7 @@ impl Session {
             branch: branch.clone(),
             lock,
         });
-        Ok(Some(Transaction::new(snapshot, write_access, engine.temporary_directory.clone())))
+        Ok(Some(Transaction::new(snapshot, write_access, engine.scratch_space.clone())))
     }
 
     pub(super) async fn attach_connection(

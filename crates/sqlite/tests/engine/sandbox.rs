@@ -91,7 +91,7 @@ impl RowVisitor for SuspendingVisitor {
 async fn refuse_large_statements_past_the_engine_budget_and_serve_small_ones() {
     const LARGE_SQL: &str = "SELECT randomblob(20000000)";
     let store = TestStore::start().await;
-    let engine = store.create_engine(|config| config.memory_budget_bytes = 64 << 20);
+    let engine = store.create_engine(|config| config.memory_budget_bytes = 80 << 20);
     let open_session = || engine.open_session(create_address("main"), Position::Head);
     let mut statements = JoinSet::new();
     for mut session in [(); 8].map(|()| open_session()) {
@@ -99,7 +99,7 @@ async fn refuse_large_statements_past_the_engine_budget_and_serve_small_ones() {
             session.execute(LARGE_SQL, Arguments::default(), &mut SuspendingVisitor).await
         });
     }
-    // Half of the budget holds one of them.
+    // The tenant's limit for large statements holds one of them.
     for _ in 0..7 {
         let result = timeout(TEST_TIMEOUT, statements.join_next()).await.unwrap().unwrap().unwrap();
         assert!(matches!(result, Err(SqlError::Sql { code: "SQLITE_NOMEM", .. })), "{result:?}");
