@@ -244,8 +244,10 @@ mod tests {
         let cache = create_cache();
         read_pages(&cache, 1, 0..2000);
         read_pages(&cache, 1, 0..2000);
-        read_pages(&cache, 1, 2000..2000 + 2 * CAPACITY_PAGES);
-        assert_eq!(read_pages(&cache, 1, 0..2000), 0);
+        for scan_index in 1..10 {
+            read_pages(&cache, 1, scan_index * CAPACITY_PAGES..(scan_index + 1) * CAPACITY_PAGES);
+            assert_eq!(read_pages(&cache, 1, 0..2000), 0);
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -38,8 +38,10 @@ pub const REQUEST_OVERHEAD_BYTES: usize = 16 * 1024;
 pub const STREAM_LIMIT: Limit =
     Limit { unit: "open streams and WebSockets", per_tenant: 4096, per_node: 32_768 };
 
+/// At any budget, a tenant can hold the largest request together with the largest response.
 pub fn create_memory_limit(memory_budget_bytes: u64) -> Limit {
-    let per_node = memory_budget_bytes as usize;
+    let per_node =
+        (memory_budget_bytes as usize).max(2 * (2 * MAX_REQUEST_BYTES + MAX_RESPONSE_BYTES));
     Limit {
         unit: "bytes of requests, responses and stored SQL",
         per_tenant: per_node / 2,
