@@ -29,7 +29,8 @@ const MIN_SHARD_BYTES: u64 = 1 << 20;
 const MAX_SHARD_COUNT: u64 = 128;
 /// A partition that is not accessed for one whole interval is idle.
 const ACTIVITY_INTERVAL: Duration = Duration::from_secs(60);
-/// One in this many eviction steps examines a protected page, so that an old working set ages out.
+/// While most pages are protected, one in this many eviction steps examines a protected page, so that
+/// an old working set ages out.
 const PROTECTED_STEP_PERIOD: u32 = 8;
 
 pub(crate) type PageKey = (TenantId, PagePosition);
@@ -185,7 +186,8 @@ impl Partition {
         loop {
             self.step_count = self.step_count.wrapping_add(1);
             let examines_protected = self.probationary.len() * 4 < self.protected.len()
-                || self.step_count.is_multiple_of(PROTECTED_STEP_PERIOD);
+                || self.probationary.len() < self.protected.len()
+                    && self.step_count.is_multiple_of(PROTECTED_STEP_PERIOD);
             let oldest = examines_protected.then(|| self.protected.pop_front()).flatten();
             let (position, mut entry) = (oldest.or_else(|| self.probationary.pop_front()))
                 .expect("the partition has a page");
