@@ -5,6 +5,7 @@
 
 mod branch;
 mod cluster;
+mod quota;
 mod tenant;
 mod token;
 
@@ -13,6 +14,7 @@ use std::fmt;
 pub use branch::*;
 pub use cluster::*;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+pub use quota::*;
 use serde::{Deserialize, Deserializer, Serialize};
 pub use tenant::*;
 pub use token::*;

@@ -2,6 +2,8 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::{Quota, QuotaUpdate};
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "lowercase")]
 pub enum Engine {
@@ -26,6 +28,9 @@ pub struct CreateTenantRequest {
     /// The TTL of a fork that does not state one.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub default_ttl_seconds: Option<u64>,
+    /// An absent field has its default.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quota: Option<QuotaUpdate>,
 }
 
 impl CreateTenantRequest {
@@ -44,6 +49,8 @@ pub struct UpdateTenantRequest {
     #[serde(default, deserialize_with = "crate::deserialize_nullable")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub default_ttl_seconds: Option<Option<u64>>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub quota: Option<QuotaUpdate>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
@@ -66,6 +73,7 @@ pub struct Tenant {
     pub page_size: u32,
     pub retention_seconds: u64,
     pub default_ttl_seconds: Option<u64>,
+    pub quota: Quota,
     /// The last position of the tenant's log.
     pub last_lsn: u64,
     #[schema(value_type = String, format = DateTime)]

@@ -42,6 +42,7 @@ impl Tenant {
             lsn: position.lsn,
             attributes: position.attributes,
             is_writable: is_head && has_permission(request.principal, branch, Permission::Write),
+            is_protected: matches!(branch.state, BranchState::Protected),
         })
     }
 

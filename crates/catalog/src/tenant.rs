@@ -86,6 +86,7 @@ pub(crate) fn validate_duration(name: &str, seconds: u64, min_seconds: u64) -> R
 
 fn validate_settings(settings: &TenantSettings) -> Result<()> {
     validate_duration("retention_seconds", settings.retention_seconds, 0)?;
+    settings.quota.validate_values()?;
     settings
         .default_ttl_seconds
         .map_or(Ok(()), |seconds| validate_duration("default_ttl_seconds", seconds, 1))
@@ -267,6 +268,7 @@ impl Tenant {
             default_ttl_seconds: update
                 .default_ttl_seconds
                 .unwrap_or(self.settings.default_ttl_seconds),
+            quota: self.settings.quota.apply_update(&update.quota),
         };
         validate_settings(&settings)?;
         self.settings = settings;

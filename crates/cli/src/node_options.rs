@@ -12,6 +12,7 @@ use pagefork_node::{NODE_ROLES, NodeConfig, get_role_name};
 use pagefork_protocol::cluster::{NodeDescriptor, NodeRole};
 use pagefork_replication::ReplicationConfig;
 use pagefork_rpc::JoinSecret;
+use pagefork_scheduler::Isolation;
 use pagefork_storage::{StorageConfig, StorageFlags};
 
 use crate::tls_options::TlsOptions;
@@ -67,6 +68,11 @@ pub struct NodeOptions {
     // Off by default because it can lose data; see "Rejoin safety" in journal/replication.md.
     #[arg(long)]
     force_recovery: bool,
+    /// Turns off fair scheduling and the rate and connection quotas, for the control run of a
+    /// benchmark. Pass it to every node.
+    // Off by default: it gains nothing, and one tenant can stall all others (journal/quotas.md).
+    #[arg(long)]
+    no_isolation: bool,
 
     /// The address of the REST and SQL endpoints.
     #[arg(
@@ -140,6 +146,7 @@ impl NodeOptions {
             cluster_id: u64::from_le_bytes(*key.first_chunk().expect("a key has 32 bytes")),
             data_directory: std::path::absolute(&self.data_directory)?,
             memory_budget_bytes: self.memory_budget,
+            isolation: if self.no_isolation { Isolation::Disabled } else { Isolation::Enabled },
         })
     }
 

@@ -16,6 +16,7 @@ use crate::{
     BranchLock, Snapshot,
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
+    quota::{Quotas, TenantQuota},
     renewal::Renewals,
     request_ids::RequestIds,
     snapshot::SnapshotState,
@@ -46,6 +47,7 @@ pub(crate) struct ClientState {
     pub views: TenantViews,
     pub storage_reader: StorageReader,
     pub renewals: Arc<Renewals>,
+    quotas: Quotas,
     request_ids: Mutex<FxHashMap<PartitionId, Arc<RequestIds>>>,
 }
 
@@ -61,6 +63,7 @@ impl Client {
         tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         Self(Arc::new(ClientState {
+            quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
             storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),
             cluster,
@@ -70,6 +73,12 @@ impl Client {
             renewals,
             request_ids: Mutex::default(),
         }))
+    }
+
+    /// Returns the handle that engines charge for SQL CPU and connections. The client itself charges
+    /// page reads, commits and branch operations.
+    pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
+        self.0.quotas.get_tenant_quota(tenant_id)
     }
 
     /// Opens a snapshot. At `Position::Head` it contains every commit acknowledged before the call.

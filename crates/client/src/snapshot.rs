@@ -6,6 +6,7 @@ use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
     storage::{MAX_PAGES_PER_READ, ReadPages},
 };
+use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
 
 use crate::{
@@ -43,6 +44,11 @@ impl Snapshot {
 
     pub fn get_info(&self) -> &SnapshotInfo {
         &self.0.info
+    }
+
+    /// Returns the priority of work on this snapshot within its tenant.
+    pub fn get_priority(&self) -> Priority {
+        Priority::from_protection(self.0.info.is_protected)
     }
 
     /// Returns the page if that needs no request to a storage node.

@@ -44,6 +44,13 @@ impl LocalClusterConfig {
         }
     }
 
+    /// Turns off fair scheduling and the rate and connection quotas on every node.
+    pub fn disable_isolation(&mut self) {
+        for role_config in [&mut self.log, &mut self.storage, &mut self.query] {
+            role_config.extra_arguments.push("--no-isolation".to_owned());
+        }
+    }
+
     pub(crate) fn get_role_config(&self, role: NodeRole) -> &RoleConfig {
         match role {
             NodeRole::Controller => &self.controller,

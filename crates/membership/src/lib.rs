@@ -11,6 +11,7 @@ use std::path::PathBuf;
 pub use cluster::Cluster;
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;
+use pagefork_scheduler::Isolation;
 
 /// What a log, storage or query node starts from.
 ///
@@ -23,4 +24,5 @@ pub struct NodeContext {
     pub address: String,
     pub data_directory: PathBuf,
     pub memory_budget_bytes: u64,
+    pub isolation: Isolation,
 }

@@ -10,6 +10,7 @@ use pagefork_membership::{Cluster, NodeContext, join_cluster};
 use pagefork_platform::{Environment, Listener};
 use pagefork_protocol::cluster::NodeDescriptor;
 use pagefork_rpc::Router;
+use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
 
 use crate::{identity::IdentityFile, readiness::GetCachedMap};
@@ -23,6 +24,7 @@ pub struct NodeConfig {
     pub cluster_id: u64,
     pub data_directory: PathBuf,
     pub memory_budget_bytes: u64,
+    pub isolation: Isolation,
 }
 
 /// Starts a log, storage or query node, and returns the result of `start_role` once the node serves
@@ -34,7 +36,14 @@ pub async fn start_node<T>(
     start_role: impl AsyncFnOnce(NodeContext, &mut Router) -> Result<T>,
 ) -> Result<T> {
     let identity_file = IdentityFile::open(&environment, &config).await?;
-    let NodeConfig { descriptor, join_addresses, data_directory, memory_budget_bytes, .. } = config;
+    let NodeConfig {
+        descriptor,
+        join_addresses,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+        ..
+    } = config;
     let address = descriptor.address.clone();
     let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
     // Only now, so that a mistyped option of a node that never joined can be corrected.
@@ -42,8 +51,14 @@ pub async fn start_node<T>(
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
-    let context =
-        NodeContext { environment, cluster, address, data_directory, memory_budget_bytes };
+    let context = NodeContext {
+        environment,
+        cluster,
+        address,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+    };
     let role = start_role(context, &mut router).await?;
     tokio::spawn(router.serve(listener));
     Ok(role)

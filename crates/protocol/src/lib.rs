@@ -6,6 +6,7 @@
 pub mod cluster;
 pub mod directory;
 pub mod lookup;
+pub mod quota;
 pub mod record;
 pub mod retention;
 pub mod storage;

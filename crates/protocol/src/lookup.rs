@@ -64,6 +64,8 @@ pub struct SnapshotInfo {
     pub attributes: TimelineAttributes,
     /// Whether the principal may commit to the branch.
     pub is_writable: bool,
+    /// Work on a protected branch precedes the tenant's other work.
+    pub is_protected: bool,
 }
 
 /// What changed in a tenant after a client's `known_lsn`.

@@ -3,6 +3,8 @@
 use pagefork_types::{BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId};
 use serde::{Deserialize, Serialize};
 
+use crate::quota::{Quota, QuotaUpdate};
+
 /// The engine that interprets a tenant's pages. Log and storage nodes only store this value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -35,11 +37,16 @@ pub struct TenantSettings {
     pub retention_seconds: u64,
     /// The TTL of a fork that does not state one.
     pub default_ttl_seconds: Option<u64>,
+    pub quota: Quota,
 }
 
 impl Default for TenantSettings {
     fn default() -> Self {
-        Self { retention_seconds: 3 * 24 * 60 * 60, default_ttl_seconds: None }
+        Self {
+            retention_seconds: 3 * 24 * 60 * 60,
+            default_ttl_seconds: None,
+            quota: Quota::default(),
+        }
     }
 }
 
@@ -48,6 +55,7 @@ impl Default for TenantSettings {
 pub struct TenantSettingsUpdate {
     pub retention_seconds: Option<u64>,
     pub default_ttl_seconds: Option<Option<u64>>,
+    pub quota: Box<QuotaUpdate>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

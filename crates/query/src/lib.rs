@@ -46,7 +46,7 @@ pub async fn start_query_node(
     config: QueryConfig,
     router: &mut Router,
 ) -> Result<()> {
-    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } =
+    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes, .. } =
         context;
     let QueryConfig { http_listener, certificate, public_url, join_secret, page_cache_bytes } =
         config;

@@ -47,6 +47,12 @@ impl TokenBucket {
         self.balance
     }
 
+    /// Replaces the balance, as far as the burst allows.
+    pub fn set_balance(&mut self, balance: f64, now: Instant) {
+        (self.balance, self.updated_at) = (0.0, now);
+        self.add_tokens(balance);
+    }
+
     /// Returns the time until the debt is repaid.
     pub fn get_delay(&mut self, now: Instant) -> Duration {
         let seconds = -self.get_balance(now) / self.tokens_per_second;

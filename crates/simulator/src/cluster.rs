@@ -52,6 +52,7 @@ pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
             cluster_id: 1,
             data_directory: "/data".into(),
             memory_budget_bytes: scenario.size_unit_bytes * scenario.memory_budget_units,
+            isolation: Default::default(),
         };
         Node { host, role, start_error: Arc::default(), config, scenario: scenario.clone() }
     };

@@ -35,6 +35,7 @@ async fn start_process(host: &Host, role: NodeRole) -> Option<NodeContext> {
         cluster_id: 1,
         data_directory: "/data".into(),
         memory_budget_bytes: 256 << 20,
+        isolation: Default::default(),
     };
     let start = async move {
         if role == NodeRole::Controller {

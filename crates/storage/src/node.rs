@@ -103,7 +103,7 @@ pub async fn start_storage_node(
     mut config: StorageConfig,
     router: &mut Router,
 ) -> Result<StorageNode> {
-    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes } =
+    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes, .. } =
         context;
     config.store.cache_bytes = config.cache_bytes.unwrap_or(memory_budget_bytes / 2);
     let has_replicas = cluster.get_map().storage_replica_count > 1;

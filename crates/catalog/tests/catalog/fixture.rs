@@ -76,7 +76,7 @@ impl Fixture {
 
     pub fn create_tenant(&mut self) -> Result<RecordOutcome> {
         let settings =
-            TenantSettings { retention_seconds: RETENTION.as_secs(), default_ttl_seconds: None };
+            TenantSettings { retention_seconds: RETENTION.as_secs(), ..Default::default() };
         self.append_record(Record::CreateTenant {
             engine: Engine::Sqlite,
             layout: LAYOUT,

@@ -1,6 +1,9 @@
-use anyhow::Result;
+use anyhow::{Context, Result};
+use bytesize::ByteSize;
 use clap::{ArgGroup, Subcommand};
-use pagefork_sdk::{ApiClient, CreateTenantRequest, UndeleteTenantRequest, UpdateTenantRequest};
+use pagefork_sdk::{
+    ApiClient, CreateTenantRequest, QuotaUpdate, UndeleteTenantRequest, UpdateTenantRequest,
+};
 use serde_json::json;
 
 use super::{
@@ -15,11 +18,26 @@ Examples:
   pagefork tenant create acme --retention 7d
   pagefork tenant create shop --engine postgres
   pagefork tenant update acme --default-ttl 1h
+  pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
   pagefork tenant usage acme --json
   pagefork tenant delete acme && pagefork tenant undelete acme";
 
-const TENANT_FIELDS: &[&str] =
-    &["name", "id", "engine", "retention_seconds", "default_ttl_seconds", "created_at", "url"];
+const TENANT_FIELDS: &[&str] = &[
+    "name",
+    "id",
+    "engine",
+    "retention_seconds",
+    "default_ttl_seconds",
+    "created_at",
+    "url",
+    "quota/read_pages_per_second",
+    "quota/write_bytes_per_second",
+    "quota/branch_ops_per_second",
+    "quota/sql_cpu_millis_per_second",
+    "quota/max_connections",
+    "quota/max_branches",
+    "quota/max_storage_bytes",
+];
 const USAGE_FIELDS: &[&str] = &[
     "logical_bytes",
     "physical_bytes",
@@ -47,6 +65,9 @@ pub enum TenantCommand {
         /// The TTL of a fork that does not state one.
         #[arg(long, alias = "default-ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
         default_ttl: Option<u64>,
+        /// Quotas that differ from the defaults, such as max_storage_bytes=10GiB.
+        #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = parse_quota)]
+        quota: Vec<(String, u64)>,
     },
     /// List the tenants.
     List {
@@ -71,6 +92,10 @@ pub enum TenantCommand {
         /// Remove the default TTL.
         #[arg(long, group = "changes", conflicts_with = "default_ttl")]
         no_default_ttl: bool,
+        /// The quotas to change, such as branch_ops_per_second=100. `tenant show` lists their names.
+        #[arg(long, value_name = "NAME=VALUE", value_delimiter = ',', value_parser = parse_quota)]
+        #[arg(group = "changes")]
+        quota: Vec<(String, u64)>,
     },
     /// Show a tenant's sizes and cumulative counters.
     Usage { tenant: String },
@@ -94,16 +119,32 @@ fn parse_engine(name: &str) -> serde_json::Result<pagefork_sdk::Engine> {
     serde_json::from_value(name.into())
 }
 
+fn parse_quota(text: &str) -> Result<(String, u64)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    let (name, value) = (name.trim(), value.trim());
+    let number = match value.parse() {
+        Err(_) if name.contains("bytes") => value.parse().ok().map(|ByteSize(bytes)| bytes),
+        result => result.ok(),
+    };
+    let number = number.context("expected a whole number, or for bytes a size such as 10GiB")?;
+    Ok((name.to_owned(), number))
+}
+
+fn create_quota_update(values: Vec<(String, u64)>) -> Result<QuotaUpdate> {
+    serde_json::from_value(values.into_iter().collect()).context("invalid --quota")
+}
+
 impl TenantCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         match self {
-            Self::Create { tenant, engine, postgres_version, retention, default_ttl } => {
+            Self::Create { tenant, engine, postgres_version, retention, default_ttl, quota } => {
                 let request = CreateTenantRequest {
                     name: tenant,
                     engine: Some(engine),
                     postgres_version,
                     retention_seconds: retention,
                     default_ttl_seconds: default_ttl,
+                    quota: Some(create_quota_update(quota)?),
                 };
                 let fields = [TENANT_FIELDS, &["token_id", "token"]].concat();
                 output.print_object(&client.create_tenant(&request).await?, &fields)?;
@@ -116,10 +157,11 @@ impl TenantCommand {
             Self::Show { tenant } => {
                 output.print_object(&client.get_tenant(&tenant).await?, TENANT_FIELDS)?;
             }
-            Self::Update { tenant, retention, default_ttl, no_default_ttl } => {
+            Self::Update { tenant, retention, default_ttl, no_default_ttl, quota } => {
                 let request = UpdateTenantRequest {
                     retention_seconds: retention,
                     default_ttl_seconds: create_update(default_ttl, no_default_ttl),
+                    quota: Some(create_quota_update(quota)?),
                 };
                 output
                     .print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;

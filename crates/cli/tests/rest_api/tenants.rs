@@ -21,7 +21,7 @@ async fn create_get_update_and_list_tenants() {
     let tenant = admins[1].get_tenant("beta").await.unwrap();
     assert_eq!((tenant.retention_seconds, tenant.default_ttl_seconds), (3 * 86_400, Some(600)));
 
-    let update = UpdateTenantRequest { retention_seconds: Some(60), default_ttl_seconds: None };
+    let update = UpdateTenantRequest { retention_seconds: Some(60), ..Default::default() };
     let tenant = admins[0].update_tenant("beta", &update).await.unwrap();
     assert_eq!((tenant.retention_seconds, tenant.default_ttl_seconds), (60, Some(600)));
     send_request(&admins[0], "PATCH", "/v1/tenants/beta", r#"{"default_ttl_seconds": null}"#).await;

@@ -43,6 +43,7 @@ impl TestNode {
             cluster_id: 1,
             data_directory: "/data".into(),
             memory_budget_bytes: 64 << 20,
+            isolation: Default::default(),
         };
         Self { host: simulation.add_host(&name), config }
     }

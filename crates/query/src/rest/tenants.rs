@@ -6,6 +6,7 @@ use pagefork_api::{
 use pagefork_auth::Access;
 use pagefork_protocol::{
     directory::{CreateTenant, DeleteTenant, DirectoryEntry, ListTenants, RestoreTenant},
+    quota::Quota,
     record::{Record, RecordOutcome},
     tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
 };
@@ -33,6 +34,7 @@ pub(super) async fn create_tenant(
         postgres_version,
         retention_seconds,
         default_ttl_seconds,
+        quota,
     } = body;
     validate_tenant_name(&name)?;
     let engine = match engine.unwrap_or_default() {
@@ -46,7 +48,9 @@ pub(super) async fn create_tenant(
     };
     let retention_seconds =
         retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
-    let settings = TenantSettings { retention_seconds, default_ttl_seconds };
+    let quota = Quota::default().apply_update(&quota.unwrap_or_default().list_values());
+    quota.validate_values()?;
+    let settings = TenantSettings { retention_seconds, default_ttl_seconds, quota };
     let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
@@ -96,10 +100,14 @@ pub(super) async fn update_tenant(
     RestRequest { context, path: name, body, .. }: RestRequest<String, UpdateTenantRequest>,
 ) -> RestResult<Json<Tenant>> {
     context.require_admin(Some(&name))?;
-    let UpdateTenantRequest { retention_seconds, default_ttl_seconds } = body;
-    let update = TenantSettingsUpdate { retention_seconds, default_ttl_seconds };
+    let UpdateTenantRequest { retention_seconds, default_ttl_seconds, quota } = body;
+    let quota = quota.unwrap_or_default().list_values().into();
+    let update = TenantSettingsUpdate { retention_seconds, default_ttl_seconds, quota };
     match context.append_record(&name, Record::UpdateTenant(update)).await? {
-        RecordOutcome::Tenant(info) => Ok(Json(describe_tenant(&context, name, *info))),
+        RecordOutcome::Tenant(info) => {
+            context.state.client.get_tenant_quota(info.id).refresh_grant().await;
+            Ok(Json(describe_tenant(&context, name, *info)))
+        }
         outcome => Err(create_outcome_error(&outcome).into()),
     }
 }
@@ -161,6 +169,7 @@ fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> 
         page_size: info.layout.page_size,
         retention_seconds: info.settings.retention_seconds,
         default_ttl_seconds: info.settings.default_ttl_seconds,
+        quota: info.settings.quota.list_values().into(),
         last_lsn: info.last_lsn.0,
         created_at: convert_to_api_time(info.created_at),
     }

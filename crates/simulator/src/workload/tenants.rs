@@ -31,7 +31,7 @@ impl Worker {
             request_key: self.random.random(),
             name: name.to_owned(),
             engine: Engine::Sqlite,
-            settings: TenantSettings { retention_seconds, default_ttl_seconds: None },
+            settings: TenantSettings { retention_seconds, ..Default::default() },
         };
         let (interval, result) = self.submit_to_controller(&request).await;
         let id = result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")).id;

@@ -149,6 +149,7 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
         timeline,
         lsn,
         attributes: state.versions[&lsn].attributes,
+        is_protected: false,
         is_writable,
     };
     Ok(SnapshotResponse { snapshot, update: state.get_update(request.known_lsn) })

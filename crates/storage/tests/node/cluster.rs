@@ -155,8 +155,14 @@ impl TestCluster {
             let cluster =
                 Cluster::new(RpcClient::new(environment.network.clone()), Vec::new(), map);
             let (data_directory, memory_budget_bytes) = ("/data".into(), MEMORY_BUDGET_BYTES);
-            let context =
-                NodeContext { environment, cluster, address, data_directory, memory_budget_bytes };
+            let context = NodeContext {
+                environment,
+                cluster,
+                address,
+                data_directory,
+                memory_budget_bytes,
+                isolation: Default::default(),
+            };
             let mut router = Router::default();
             start_storage_node(context, config, &mut router).await.unwrap();
             tokio::spawn(router.serve(listener));

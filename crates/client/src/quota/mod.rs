@@ -1,0 +1,255 @@
+//! Enforces a tenant's rate and connection quotas on this node, before work enters a shared queue.
+//!
+//! The partition leader holds the tenant's token buckets. This node spends from local copies of
+//! its share, and reports what it spent in the background. Only the first use of a tenant, and a
+//! connection beyond the grant, wait for the leader. While the leader is unreachable, the last grant
+//! stays in force.
+
+mod connections;
+mod metrics;
+mod reporter;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport};
+use pagefork_scheduler::{Priority, TokenBucket};
+use pagefork_types::{Result, TenantId, error};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::{
+    sync::Notify,
+    time::{self, Instant},
+};
+
+pub use self::connections::ConnectionPermit;
+pub(crate) use self::reporter::Quotas;
+use self::{connections::ConnectionCounts, reporter::ReportQueue};
+
+const BURST_DURATION: Duration = Duration::from_secs(1);
+/// New work is refused if it would wait longer than this for the tenant's earlier work.
+const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(1);
+/// Bounds one delay, well below the catalog's timeout for a stage. The debt remains.
+const MAX_DELAY: Duration = Duration::from_secs(30);
+/// Without a grant within this time, the default quota applies until one arrives.
+const FIRST_GRANT_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// One tenant's quota on this node. Clones share their state.
+#[derive(Clone)]
+pub struct TenantQuota(Arc<SharedState>);
+
+struct SharedState {
+    tenant_id: TenantId,
+    report_queue: Arc<ReportQueue>,
+    state: Mutex<QuotaState>,
+    /// Notified after each report, and when a connection closes.
+    state_changed: Notify,
+}
+
+struct QuotaState {
+    quota: Quota,
+    buckets: PerRate<TokenBucket>,
+    /// When the last admitted work of low priority will have been paid for.
+    low_priority_deadlines: PerRate<Instant>,
+    unreported_usage: UsageCounters,
+    /// The limits that were in force when `unreported_usage` began.
+    unreported_rate_limits: PerRate<u64>,
+    connections: ConnectionCounts,
+    is_storage_full: bool,
+    /// Whether the first report has ended or timed out.
+    is_initialized: bool,
+    is_report_queued: bool,
+    reported_at: Instant,
+}
+
+impl TenantQuota {
+    fn new(tenant_id: TenantId, report_queue: Arc<ReportQueue>) -> Self {
+        let (quota, now) = (Quota::default(), Instant::now());
+        let rate_limits = PerRate::from_fn(|rate| quota.get_rate_limit(rate));
+        let state = QuotaState {
+            quota,
+            buckets: PerRate::from_fn(|rate| {
+                TokenBucket::new(rate_limits[rate], BURST_DURATION, now)
+            }),
+            low_priority_deadlines: PerRate([now; 4]),
+            unreported_usage: UsageCounters::default(),
+            unreported_rate_limits: rate_limits,
+            connections: ConnectionCounts::default(),
+            is_storage_full: false,
+            is_initialized: false,
+            is_report_queued: false,
+            reported_at: now,
+        };
+        let (state, state_changed) = (Mutex::new(state), Notify::new());
+        Self(Arc::new(SharedState { tenant_id, report_queue, state, state_changed }))
+    }
+
+    /// Charges new work, and waits until the tenant has paid for it. `cost` may be 0 for work that is
+    /// charged afterwards.
+    ///
+    /// Fails at once with `QuotaExceeded`, and charges nothing, if the tenant's earlier work takes
+    /// more than a second to pay for. A single sequential client is therefore only slowed.
+    pub async fn admit_work(&self, rate: Rate, cost: u64, priority: Priority) -> Result<()> {
+        self.admit_work_within(rate, cost, priority, MAX_ADMISSION_DELAY).await
+    }
+
+    /// Charges a part of admitted work, and waits until the tenant has paid for it.
+    pub async fn throttle_work(&self, rate: Rate, cost: u64, priority: Priority) {
+        let result = self.admit_work_within(rate, cost, priority, Duration::MAX).await;
+        result.expect("no delay exceeds Duration::MAX");
+    }
+
+    /// Charges finished work. The tenant's next work waits for it.
+    pub fn charge_work(&self, rate: Rate, cost: u64) {
+        let mut state = self.lock_for_use();
+        state.buckets[rate].charge(cost, Instant::now());
+        state.unreported_usage.used[rate] += cost;
+    }
+
+    /// Returns whether the tenant had reached `max_storage_bytes` at the last report.
+    pub fn is_storage_full(&self) -> bool {
+        self.0.state.lock().is_storage_full
+    }
+
+    /// Fetches the tenant's current quota from the leader.
+    pub async fn refresh_grant(&self) {
+        self.0.state.lock().is_initialized = false;
+        self.wait_for_first_grant().await;
+    }
+
+    pub(crate) async fn admit_work_within(
+        &self,
+        rate: Rate,
+        cost: u64,
+        priority: Priority,
+        max_delay: Duration,
+    ) -> Result<()> {
+        self.wait_for_first_grant().await;
+        let (mut delay, mut limit) = self.reserve_tokens(rate, cost, priority, max_delay)?;
+        // A long delay is taken in steps, so that a raised quota shortens it.
+        while !delay.is_zero() {
+            let step = delay.min(MAX_ADMISSION_DELAY);
+            Box::pin(time::sleep(step)).await;
+            self.0.report_queue.metrics.record_delay(rate, step);
+            let mut state = self.lock_for_use();
+            state.unreported_usage.throttled_micros += step.as_micros() as u64;
+            let previous_limit = std::mem::replace(&mut limit, state.quota.get_rate_limit(rate));
+            delay = (delay - step).mul_f64((previous_limit as f64 / limit as f64).min(1.0));
+        }
+        Ok(())
+    }
+
+    /// Returns the delay of the work, and the limit from which it was computed.
+    fn reserve_tokens(
+        &self,
+        rate: Rate,
+        cost: u64,
+        priority: Priority,
+        max_delay: Duration,
+    ) -> Result<(Duration, u64)> {
+        let (mut state, now) = (self.lock_for_use(), Instant::now());
+        // Work of high priority overtakes the work of low priority that is still waiting.
+        let overtaken_duration = match priority {
+            Priority::High => state.low_priority_deadlines[rate].saturating_duration_since(now),
+            Priority::Low => Duration::ZERO,
+        };
+        let overtaken_duration = overtaken_duration.min(MAX_ADMISSION_DELAY);
+        if state.buckets[rate].get_delay(now).saturating_sub(overtaken_duration) > max_delay {
+            let name = rate.get_quota_name();
+            self.record_refusal(&mut state, name);
+            let value = state.quota.list_values()[rate as usize];
+            return Err(error!(
+                QuotaExceeded,
+                "the tenant exceeds its quota {name}={value}; retry later"
+            ));
+        }
+        let delay = state.buckets[rate].charge(cost, now);
+        state.unreported_usage.used[rate] += cost;
+        if priority == Priority::Low {
+            state.low_priority_deadlines[rate] = now + delay;
+        }
+        let delay = delay.saturating_sub(overtaken_duration).min(MAX_DELAY);
+        Ok((delay, state.quota.get_rate_limit(rate)))
+    }
+
+    fn record_refusal(&self, state: &mut QuotaState, quota_name: &'static str) {
+        state.unreported_usage.refusal_count += 1;
+        self.0.report_queue.metrics.record_refusal(quota_name);
+    }
+
+    async fn wait_for_first_grant(&self) {
+        if self.0.state.lock().is_initialized {
+            return;
+        }
+        let wait_for_report = async {
+            loop {
+                let state_changed = self.0.state_changed.notified();
+                if self.0.state.lock().is_initialized {
+                    return;
+                }
+                self.request_urgent_report();
+                state_changed.await;
+            }
+        };
+        if Box::pin(time::timeout(FIRST_GRANT_TIMEOUT, wait_for_report)).await.is_err() {
+            self.0.state.lock().is_initialized = true;
+        }
+    }
+
+    fn request_urgent_report(&self) {
+        drop(self.lock_for_use());
+        self.0.report_queue.mark_urgent();
+    }
+
+    /// Locks the state, and includes the tenant in the next report.
+    fn lock_for_use(&self) -> MutexGuard<'_, QuotaState> {
+        let mut state = self.0.state.lock();
+        if !std::mem::replace(&mut state.is_report_queued, true) {
+            self.0.report_queue.add_tenant(self.0.tenant_id);
+        }
+        state
+    }
+
+    fn take_report(&self) -> UsageReport {
+        let state = &mut *self.0.state.lock();
+        state.is_report_queued = false;
+        state.reported_at = Instant::now();
+        let rate_limits = PerRate::from_fn(|rate| state.quota.get_rate_limit(rate));
+        UsageReport {
+            tenant_id: self.0.tenant_id,
+            usage: std::mem::take(&mut state.unreported_usage),
+            rate_limits: std::mem::replace(&mut state.unreported_rate_limits, rate_limits),
+            open_connection_count: state.connections.open_count,
+            requested_connection_count: state.connections.take_peak_count(),
+        }
+    }
+
+    /// `grant` is `None` if the report failed, or the tenant does not exist.
+    fn apply_grant(&self, grant: Option<QuotaGrant>) {
+        let (mut guard, now) = (self.0.state.lock(), Instant::now());
+        let state = &mut *guard;
+        state.is_initialized = true;
+        state.connections.apply_grant(grant.as_ref(), state.quota.max_connections);
+        if let Some(QuotaGrant { quota, balances, shares, is_storage_full, .. }) = grant {
+            (state.quota, state.is_storage_full) = (quota, is_storage_full);
+            for rate in Rate::ALL {
+                let (limit, share) = (quota.get_rate_limit(rate), f64::from(shares[rate]));
+                let unreported_cost = state.unreported_usage.used[rate];
+                let previous_limit = &mut state.unreported_rate_limits[rate];
+                if unreported_cost == 0 || limit > *previous_limit {
+                    *previous_limit = limit;
+                }
+                let unreported_cost =
+                    unreported_cost as f64 * limit as f64 / *previous_limit as f64;
+                let local_limit = ((limit as f64 * share) as u64).max(1);
+                let balance = f64::from(balances[rate]) * local_limit as f64 / limit as f64;
+                state.buckets[rate] = TokenBucket::new(local_limit, BURST_DURATION, now);
+                state.buckets[rate].set_balance(balance - unreported_cost, now);
+            }
+        }
+        let needs_report = state.connections.needs_report();
+        drop(guard);
+        if needs_report {
+            drop(self.lock_for_use());
+        }
+        self.0.state_changed.notify_waiters();
+    }
+}
