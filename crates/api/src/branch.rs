@@ -121,3 +121,13 @@ pub struct BranchList {
     /// `null` on the last page.
     pub next_cursor: Option<String>,
 }
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(default, deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct DeleteBranchOptions {
+    /// Deletes permanently. If no live branch has the name, purges the last deleted one.
+    pub purge: bool,
+    /// With `purge`, purges this entry of the list of deleted branches, and no live branch.
+    pub timeline_id: Option<u64>,
+}

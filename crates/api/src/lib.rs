@@ -3,16 +3,22 @@
 //! Requests refuse unknown fields. Responses accept them, so that an old client works with a newer
 //! server. The doc comments are the descriptions in `/openapi.json`.
 
+mod audit;
 mod branch;
 mod cluster;
+mod history;
+mod keys;
 mod quota;
 mod tenant;
 mod token;
 
 use std::fmt;
 
+pub use audit::*;
 pub use branch::*;
 pub use cluster::*;
+pub use history::*;
+pub use keys::*;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub use quota::*;
 use serde::{Deserialize, Deserializer, Serialize};

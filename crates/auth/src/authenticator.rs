@@ -1,20 +1,26 @@
 //! Turns a token and a tenant name into a tenant ID and a principal.
 
-use std::sync::Arc;
+use std::{path::Path, sync::Arc, time::Duration};
 
 use pagefork_membership::Cluster;
-use pagefork_platform::Clock;
-use pagefork_protocol::{lookup::GetBranch, tenant::Principal};
+use pagefork_platform::{Clock, Environment};
+use pagefork_protocol::{
+    keys::{ChangeTokenKeys, TokenKeys},
+    lookup::GetBranch,
+    tenant::Principal,
+};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{
-    Error, ErrorCode, MAIN_BRANCH, Result, TenantId, Timestamp, ensure, error, validate_tenant_name,
+    Error, ErrorCode, MAIN_BRANCH, Result, TenantId, Timestamp, TokenId, error,
+    validate_tenant_name,
 };
 use quick_cache::sync::Cache;
 
 use crate::{
     TokenSigner,
     directory_mirror::DirectoryMirror,
-    token::{Claims, Grant},
+    key_mirror::KeyMirror,
+    token::{Grant, VerifiedToken, parse_key_id},
 };
 
 /// About 400 bytes each. Only tokens with a valid signature are cached.
@@ -25,8 +31,15 @@ const MAX_CACHED_TOKENS: usize = 65_536;
 pub struct Access {
     pub tenant_id: TenantId,
     pub principal: Principal,
-    /// A connection that outlives its first request must stop serving at this time.
+    /// The token's own expiry time. A connection uses [`Authenticator::wait_until_invalid`] instead.
     pub expires_at: Option<Timestamp>,
+}
+
+/// Who a token was issued to.
+#[derive(Clone, Copy, Debug)]
+pub enum Actor {
+    Admin { key_id: u64 },
+    Token { tenant_id: TenantId, token_id: TokenId },
 }
 
 /// Returns the token in the value of an `Authorization` header.
@@ -35,32 +48,37 @@ pub fn parse_bearer_token(header_value: &[u8]) -> Option<&str> {
     scheme.eq_ignore_ascii_case("bearer").then(|| token.trim())
 }
 
-/// One per process. Clones share the token cache and the directory mirror.
+/// One per process. Clones share the token cache and the mirrors.
 #[derive(Clone)]
 pub struct Authenticator(Arc<AuthenticatorState>);
 
 struct AuthenticatorState {
-    signer: TokenSigner,
+    keys: Arc<KeyMirror>,
     clock: Arc<dyn Clock>,
     cluster: Cluster,
     directory: Arc<DirectoryMirror>,
-    verified_tokens: Cache<String, Arc<Claims>>,
+    verified_tokens: Cache<String, Arc<VerifiedToken>>,
 }
 
 impl Authenticator {
-    /// Requires a Tokio runtime.
-    pub fn new(secret: &JoinSecret, clock: Arc<dyn Clock>, cluster: Cluster) -> Self {
+    /// Keeps a copy of the tenant directory in `data_directory`.
+    pub async fn start(
+        secret: &JoinSecret,
+        environment: &Environment,
+        cluster: Cluster,
+        data_directory: &Path,
+    ) -> Self {
         Self(Arc::new(AuthenticatorState {
-            signer: TokenSigner::new(secret),
-            clock,
-            directory: DirectoryMirror::start(cluster.clone()),
+            keys: KeyMirror::start(secret.clone(), cluster.clone()),
+            clock: environment.clock.clone(),
+            directory: DirectoryMirror::start(environment, cluster.clone(), data_directory).await,
             cluster,
             verified_tokens: Cache::new(MAX_CACHED_TOKENS),
         }))
     }
 
-    pub fn get_signer(&self) -> &TokenSigner {
-        &self.0.signer
+    pub fn get_signer(&self) -> Arc<TokenSigner> {
+        self.0.keys.get_signer()
     }
 
     /// A tenant token needs no I/O. The admin token costs one catalog lookup, which confirms that
@@ -86,7 +104,8 @@ impl Authenticator {
         tenant_name: &str,
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
-        let claims = self.verify_token(token)?;
+        self.wait_for_keys(token).await?;
+        let claims = &self.verify_token(token)?.claims;
         let (mut cached_id, principal) = match &claims.grant {
             Grant::Tenant(grant) if grant.tenant_name == tenant_name => {
                 (Some(grant.tenant_id), Principal::Token { id: grant.token_id, scope: grant.scope })
@@ -113,8 +132,9 @@ impl Authenticator {
     }
 
     /// Admits only the admin token. `tenant_name` is the tenant that the request concerns, if any.
+    /// The caller has awaited [`Self::wait_for_keys`].
     pub fn authenticate_admin(&self, token: Option<&str>, tenant_name: Option<&str>) -> Result<()> {
-        match (&self.verify_token(token)?.grant, tenant_name) {
+        match (&self.verify_token(token)?.claims.grant, tenant_name) {
             (Grant::Admin, _) => Ok(()),
             (Grant::Tenant(grant), Some(name)) if grant.tenant_name != name => {
                 Err(create_missing_tenant_error(name))
@@ -128,7 +148,59 @@ impl Authenticator {
         self.verify_token(token).map(drop)
     }
 
-    fn verify_token(&self, token: Option<&str>) -> Result<Arc<Claims>> {
+    /// Waits if the node's keys may be out of date: their lease has ended, or `token` names a newer key.
+    pub async fn wait_for_keys(&self, token: Option<&str>) -> Result<()> {
+        let AuthenticatorState { keys, verified_tokens, .. } = &*self.0;
+        let needs_refresh = token.is_some_and(|token| {
+            !keys.is_current()
+                || !verified_tokens.contains_key(token)
+                    && parse_key_id(token) > Some(keys.get_version())
+        });
+        if needs_refresh { Box::pin(keys.wait_for_refresh()).await } else { Ok(()) }
+    }
+
+    /// Returns the reason when `token` expires or its key is retired. Every connection that outlives
+    /// its first request must close then. Revocation is not covered: the catalog checks it.
+    pub async fn wait_until_invalid(&self, token: &str) -> Error {
+        let mut signers = self.0.keys.subscribe_to_signer();
+        loop {
+            let lifetime = match self.verify_token(Some(token)).map(|token| token.get_end_time()) {
+                Ok(Some(end_time)) => end_time.get_duration_since(self.0.clock.get_time()),
+                Ok(None) => Duration::MAX,
+                Err(error) => return error,
+            };
+            let _ = tokio::time::timeout(lifetime, signers.changed()).await;
+        }
+    }
+
+    /// Returns `None` unless one of the node's keys signed `token`. The token may have expired.
+    pub async fn identify_actor(&self, token: &str) -> Option<Actor> {
+        let token = match self.verify_signature(token) {
+            Ok(token) => token,
+            Err(_) => {
+                self.wait_for_keys(Some(token)).await.ok()?;
+                self.verify_signature(token).ok()?
+            }
+        };
+        Some(match &token.claims.grant {
+            Grant::Admin => Actor::Admin { key_id: token.key.id },
+            Grant::Tenant(grant) => {
+                Actor::Token { tenant_id: grant.tenant_id, token_id: grant.token_id }
+            }
+        })
+    }
+
+    pub async fn read_current_keys(&self) -> Result<TokenKeys> {
+        self.0.keys.wait_for_refresh().await?;
+        Ok(self.get_signer().get_keys().clone())
+    }
+
+    /// Returns the keys after `change`. Every query node uses them within five seconds.
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<TokenKeys> {
+        self.0.keys.change_keys(change).await
+    }
+
+    fn verify_token(&self, token: Option<&str>) -> Result<Arc<VerifiedToken>> {
         let token = token.ok_or_else(|| {
             error!(
                 Unauthenticated,
@@ -136,20 +208,20 @@ impl Authenticator {
                  authToken in a libSQL client"
             )
         })?;
-        let claims = match self.0.verified_tokens.get(token) {
-            Some(claims) => claims,
-            None => {
-                let claims = Arc::new(self.0.signer.verify_token(token)?);
-                self.0.verified_tokens.insert(token.to_owned(), claims.clone());
-                claims
-            }
-        };
-        ensure!(
-            claims.get_expiry_time().is_none_or(|time| self.0.clock.get_time() < time),
-            Unauthenticated,
-            "the token has expired"
-        );
-        Ok(claims)
+        let verified_token = self.verify_signature(token)?;
+        verified_token.check_validity(self.0.clock.get_time())?;
+        Ok(verified_token)
+    }
+
+    fn verify_signature(&self, token: &str) -> Result<Arc<VerifiedToken>> {
+        let cached_token = self.0.verified_tokens.get(token);
+        if let Some(token) = cached_token.filter(|it| it.keys_version == self.0.keys.get_version())
+        {
+            return Ok(token);
+        }
+        let verified_token = Arc::new(self.get_signer().verify_token(token)?);
+        self.0.verified_tokens.insert(token.to_owned(), verified_token.clone());
+        Ok(verified_token)
     }
 
     async fn resolve_tenant(&self, name: &str) -> Result<TenantId> {

@@ -3,28 +3,48 @@
 //!
 //! An entry may be stale. That is safe because a tenant ID keeps its name for life, and the catalog
 //! rejects the ID of a deleted tenant.
+//!
+//! Format: a metadata file that holds the directory's version and the map from names to IDs.
 
 use std::{
     collections::HashMap,
+    path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
 
 use pagefork_membership::Cluster;
+use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::{
     cluster::HEARTBEAT_INTERVAL,
     directory::{ResolveTenant, WatchDirectory},
 };
 use pagefork_types::{Result, TenantId};
 use parking_lot::RwLock;
+use tokio::sync::watch;
 
-#[derive(Default)]
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFTENDIR", version: 1 };
+
 pub(crate) struct DirectoryMirror(RwLock<HashMap<String, TenantId>>);
 
 impl DirectoryMirror {
     /// Spawns a task that follows the directory until the mirror is dropped.
-    pub fn start(cluster: Cluster) -> Arc<Self> {
-        let mirror = Arc::default();
-        tokio::spawn(watch_directory(cluster, Arc::downgrade(&mirror)));
+    pub async fn start(
+        environment: &Environment,
+        cluster: Cluster,
+        data_directory: &Path,
+    ) -> Arc<Self> {
+        let path = data_directory.join("tenant-directory");
+        let (file_system, read_path) = (environment.file_system.clone(), path.clone());
+        let (version, tenant_ids) = environment
+            .run_blocking(move || FORMAT.read_file(&*file_system, &read_path))
+            .await
+            .inspect_err(|error| tracing::warn!(%error, "ignoring the cached tenant directory"))
+            .unwrap_or_default()
+            .unwrap_or_default();
+        let mirror = Arc::new(Self(RwLock::new(tenant_ids)));
+        let (version_sender, versions) = watch::channel(version);
+        tokio::spawn(watch_directory(cluster, Arc::downgrade(&mirror), version_sender));
+        tokio::spawn(save_directory(environment.clone(), path, Arc::downgrade(&mirror), versions));
         mirror
     }
 
@@ -44,12 +64,15 @@ impl DirectoryMirror {
     }
 }
 
-async fn watch_directory(cluster: Cluster, mirror: Weak<DirectoryMirror>) {
-    let mut known_version = 0;
+async fn watch_directory(
+    cluster: Cluster,
+    mirror: Weak<DirectoryMirror>,
+    version: watch::Sender<u64>,
+) {
     while let Some(mirror) = mirror.upgrade() {
+        let known_version = *version.borrow();
         match cluster.query_controller(&WatchDirectory { known_version }).await {
             Ok(response) => {
-                known_version = response.version;
                 let mut tenant_ids = mirror.0.write();
                 for (name, tenant_id) in response.changes {
                     match tenant_id {
@@ -57,11 +80,38 @@ async fn watch_directory(cluster: Cluster, mirror: Weak<DirectoryMirror>) {
                         None => tenant_ids.remove(&name),
                     };
                 }
+                version.send_if_modified(|version| {
+                    std::mem::replace(version, response.version) != *version
+                });
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot watch the tenant directory");
                 tokio::time::sleep(HEARTBEAT_INTERVAL).await;
             }
         }
+    }
+}
+
+/// Rewrites the file after a change, at most once per heartbeat interval.
+async fn save_directory(
+    environment: Environment,
+    path: PathBuf,
+    mirror: Weak<DirectoryMirror>,
+    mut versions: watch::Receiver<u64>,
+) {
+    while versions.changed().await.is_ok()
+        && let Some(mirror) = mirror.upgrade()
+    {
+        // Read before the names, which are then at least as new.
+        let version = *versions.borrow_and_update();
+        let (file_system, path) = (environment.file_system.clone(), path.clone());
+        let write_file = move || {
+            let tenant_ids = mirror.0.read().clone();
+            FORMAT.write_file(&*file_system, &path, &(version, tenant_ids))
+        };
+        if let Err(error) = environment.run_blocking(write_file).await {
+            tracing::warn!(%error, "cannot cache the tenant directory");
+        }
+        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
     }
 }

@@ -3,15 +3,18 @@
 //! Invariants:
 //! - The tenant ID of a request with a tenant token comes from the token, never from its URL.
 //! - A token of another tenant gets the same error as a tenant that does not exist.
-//! - This crate checks signature, expiry and tenant. The catalog checks scope and revocation.
+//! - This crate checks signature, key, expiry and tenant. The catalog checks scope and revocation.
 
 mod authenticator;
 mod certificate;
 mod directory_mirror;
+mod key_mirror;
 mod public_error;
+mod redaction;
 mod token;
 
-pub use authenticator::{Access, Authenticator, parse_bearer_token};
+pub use authenticator::{Access, Actor, Authenticator, parse_bearer_token};
 pub use certificate::PublicCertificate;
 pub use public_error::{get_http_status, get_public_code};
+pub use redaction::redact_tokens;
 pub use token::{TenantGrant, TokenSigner};

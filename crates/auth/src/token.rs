@@ -1,7 +1,7 @@
 //! The token format: a JSON Web Token signed with HS256.
 //!
-//! The header's `kid` names the signing key, which is derived from the join secret, and with it the
-//! version of the claims. Key "1" signs `"admin"` or a tenant grant as the claim `grant`:
+//! The header's `kid` is the decimal ID of the key. The claim `grant` is `"admin"` under an admin key,
+//! and a tenant grant under a signing key:
 //!
 //! ```json
 //! {"grant": {"tenant": {"tid": 7, "name": "acme", "id": 42, "scope": {"Read": 5}}}, "exp": 1800000000}
@@ -10,12 +10,15 @@
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
-use pagefork_protocol::tenant::TokenScope;
+use pagefork_protocol::{
+    keys::{KeyKind, TokenKey, TokenKeys},
+    tenant::TokenScope,
+};
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, TenantId, Timestamp, TokenId, ensure, error};
 use serde::{Deserialize, Serialize};
 
-const KEY_ID: &str = "1";
+const RETIRED_KEY_MESSAGE: &str = "the token's key has been rotated and retired; use a new token";
 const MICROS_PER_SECOND: u64 = 1_000_000;
 
 /// What a tenant token permits.
@@ -46,25 +49,60 @@ pub(crate) struct Claims {
 }
 
 impl Claims {
+    fn get_key_kind(&self) -> KeyKind {
+        if self.grant == Grant::Admin { KeyKind::Admin } else { KeyKind::Signing }
+    }
+
     pub fn get_expiry_time(&self) -> Option<Timestamp> {
         self.expiry_seconds.map(|seconds| Timestamp(0) + Duration::from_secs(seconds))
     }
 }
 
-/// Signs and verifies tokens. Equal claims give equal tokens.
-#[derive(Clone)]
+/// A token with a valid signature.
+#[derive(Debug)]
+pub(crate) struct VerifiedToken {
+    pub claims: Claims,
+    pub key: TokenKey,
+    /// The version of the keys that verified it.
+    pub keys_version: u64,
+}
+
+impl VerifiedToken {
+    /// Returns when the token expires or its key retires, whichever is first.
+    pub fn get_end_time(&self) -> Option<Timestamp> {
+        self.claims.get_expiry_time().into_iter().chain(self.key.retires_at).min()
+    }
+
+    pub fn check_validity(&self, now: Timestamp) -> Result<()> {
+        let is_in_future = |time: Option<Timestamp>| time.is_none_or(|time| now < time);
+        ensure!(
+            is_in_future(self.claims.get_expiry_time()),
+            Unauthenticated,
+            "the token has expired"
+        );
+        ensure!(is_in_future(self.key.retires_at), Unauthenticated, "{RETIRED_KEY_MESSAGE}");
+        Ok(())
+    }
+}
+
+/// Returns the ID of the key that `token` names, without verifying anything.
+pub(crate) fn parse_key_id(token: &str) -> Option<u64> {
+    jsonwebtoken::decode_header(token).ok()?.kid?.parse().ok()
+}
+
+/// Signs and verifies tokens with one version of the keys. Equal claims give equal tokens.
 pub struct TokenSigner {
-    encoding_key: EncodingKey,
-    decoding_key: DecodingKey,
+    secret: JoinSecret,
+    keys: TokenKeys,
 }
 
 impl TokenSigner {
-    pub fn new(secret: &JoinSecret) -> Self {
-        let key = secret.derive_key(&format!("token signing key {KEY_ID}"));
-        Self {
-            encoding_key: EncodingKey::from_secret(&key).expect("the key is not empty"),
-            decoding_key: DecodingKey::from_secret(&key).expect("the key is not empty"),
-        }
+    pub fn new(secret: &JoinSecret, keys: TokenKeys) -> Self {
+        Self { secret: secret.clone(), keys }
+    }
+
+    pub fn get_keys(&self) -> &TokenKeys {
+        &self.keys
     }
 
     pub fn create_admin_token(&self) -> String {
@@ -82,28 +120,36 @@ impl TokenSigner {
         (self.sign_claims(&claims), claims.get_expiry_time())
     }
 
+    fn derive_secret(&self, key: &TokenKey) -> [u8; 32] {
+        self.secret.derive_key(&format!("token key {} with salt {}", key.id, key.salt))
+    }
+
     fn sign_claims(&self, claims: &Claims) -> String {
+        let key = self.keys.get_current_key(claims.get_key_kind());
         let header =
-            Header { typ: None, kid: Some(KEY_ID.into()), ..Header::new(Algorithm::HS256) };
-        jsonwebtoken::encode(&header, claims, &self.encoding_key)
+            Header { typ: None, kid: Some(key.id.to_string()), ..Header::new(Algorithm::HS256) };
+        let secret = EncodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+        jsonwebtoken::encode(&header, claims, &secret)
             .expect("HS256 signs any claims with an HMAC key")
     }
 
-    /// Checks the signature only: the result is cached, so the caller checks expiry on every use.
-    pub(crate) fn verify_token(&self, token: &str) -> Result<Claims> {
+    /// Checks the signature only: the result is cached, so the caller checks times on every use.
+    pub(crate) fn verify_token(&self, token: &str) -> Result<VerifiedToken> {
+        let create_error =
+            || error!(Unauthenticated, "the token is malformed or was not issued by this cluster");
+        let key_id =
+            parse_key_id(token).filter(|&id| id <= self.keys.version).ok_or_else(create_error)?;
+        let key = (self.keys.keys.iter().find(|key| key.id == key_id))
+            .ok_or_else(|| error!(Unauthenticated, "{RETIRED_KEY_MESSAGE}"))?;
         let mut validation = Validation::new(Algorithm::HS256);
         validation.required_spec_claims.clear();
         validation.validate_exp = false;
-        let decoded =
-            jsonwebtoken::decode(token, &self.decoding_key, &validation).map_err(|_| {
-                error!(Unauthenticated, "the token is malformed or was not issued by this cluster")
-            })?;
-        ensure!(
-            decoded.header.kid.as_deref() == Some(KEY_ID),
-            Unauthenticated,
-            "the token names an unknown signing key"
-        );
-        Ok(decoded.claims)
+        let secret = DecodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");
+        let claims = (jsonwebtoken::decode::<Claims>(token, &secret, &validation).ok())
+            .map(|decoded| decoded.claims)
+            .filter(|claims| claims.get_key_kind() == key.kind)
+            .ok_or_else(create_error)?;
+        Ok(VerifiedToken { claims, key: key.clone(), keys_version: self.keys.version })
     }
 }
 
@@ -114,7 +160,7 @@ mod tests {
     use super::*;
 
     fn create_signer(character: &str) -> TokenSigner {
-        TokenSigner::new(&JoinSecret::parse(&character.repeat(32)).unwrap())
+        TokenSigner::new(&JoinSecret::parse(&character.repeat(32)).unwrap(), TokenKeys::default())
     }
 
     fn create_grant() -> TenantGrant {
@@ -131,10 +177,13 @@ mod tests {
         let signer = create_signer("a");
         let (token, expires_at) =
             signer.create_tenant_token(create_grant(), Some(Timestamp(1_000_001)));
-        let claims = signer.verify_token(&token).unwrap();
+        let claims = signer.verify_token(&token).unwrap().claims;
         assert_eq!(claims.grant, Grant::Tenant(create_grant()));
         assert_eq!([expires_at, claims.get_expiry_time()], [Some(Timestamp(2_000_000)); 2]);
-        assert_eq!(signer.verify_token(&signer.create_admin_token()).unwrap().grant, Grant::Admin);
+        assert_eq!(
+            signer.verify_token(&signer.create_admin_token()).unwrap().claims.grant,
+            Grant::Admin
+        );
     }
 
     #[test]
@@ -144,7 +193,10 @@ mod tests {
         let tenant_token = signer.create_tenant_token(create_grant(), None).0;
         let (admin_message, _) = admin_token.rsplit_once('.').unwrap();
         let (_, tenant_signature) = tenant_token.rsplit_once('.').unwrap();
+        let mut admin_claims_signer = create_signer("a");
+        admin_claims_signer.keys.keys[1].kind = KeyKind::Admin;
         for token in [
+            admin_claims_signer.create_admin_token(),
             create_signer("b").create_admin_token(),
             format!("{admin_message}.{tenant_signature}"),
             format!("{admin_message}."),

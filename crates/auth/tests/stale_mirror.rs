@@ -9,6 +9,7 @@ use pagefork_platform::Environment;
 use pagefork_protocol::{
     cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo},
     directory::{DirectoryChanges, DirectoryEntry, ResolveTenant, WatchDirectory},
+    keys::{GetTokenKeys, TokenKeys},
     lookup::GetBranch,
 };
 use pagefork_rpc::{JoinSecret, Router, RpcClient};
@@ -29,6 +30,7 @@ fn create_router(mirror_filled: Arc<Notify>) -> Router {
         }
         Ok(DirectoryChanges { version: 1, changes: vec![("acme".into(), Some(DELETED_ID))] })
     });
+    router.add_route((), async |(), GetTokenKeys| Ok(TokenKeys::default()));
     router.add_route((), async |(), ResolveTenant { name }| {
         let (engine, created_at) = Default::default();
         Ok(DirectoryEntry { id: LIVE_ID, name, engine, created_at, restorable_until: None })
@@ -56,7 +58,8 @@ fn create_map(address: String) -> ClusterMap {
 
 /// Returns an authenticator whose mirror holds `DELETED_ID`, and the admin token.
 async fn create_stale_authenticator() -> (Authenticator, String) {
-    let Environment { network, clock, .. } = Environment::from_os();
+    let environment = Environment::from_os();
+    let network = environment.network.clone();
     let listener = network.listen("127.0.0.1:0").await.unwrap();
     let address = listener.get_address().unwrap();
     let mirror_filled = Arc::new(Notify::new());
@@ -64,7 +67,9 @@ async fn create_stale_authenticator() -> (Authenticator, String) {
     let (_map_sender, map) = watch::channel(Arc::new(create_map(address.clone())));
     let cluster = Cluster::new(RpcClient::new(network), vec![address], map);
     let secret = JoinSecret::parse(&"a".repeat(32)).unwrap();
-    let authenticator = Authenticator::new(&secret, clock, cluster);
+    let directory = tempfile::tempdir().unwrap();
+    let authenticator =
+        Authenticator::start(&secret, &environment, cluster, directory.path()).await;
     let token = authenticator.get_signer().create_admin_token();
     mirror_filled.notified().await;
     (authenticator, token)

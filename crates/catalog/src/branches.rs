@@ -195,6 +195,7 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
         check_is_unprotected(branch)?;
+        let had_ttl = matches!(branch.state, BranchState::Expiring { .. });
         let is_restorable = !purge && matches!(branch.state, BranchState::Permanent);
         let restorable_period =
             if is_restorable { self.get_retention_period() } else { Duration::ZERO };
@@ -203,7 +204,53 @@ impl Tenant {
         if !is_restorable {
             self.purge_replaced_timelines(name, branch_id, context);
         }
-        Ok(RecordOutcome::Done)
+        Ok(RecordOutcome::BranchDeleted { had_ttl })
+    }
+
+    pub(crate) fn purge_by_name(
+        &mut self,
+        principal: Principal,
+        name: &str,
+        timeline_id: Option<TimelineId>,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        // A token that cannot list deleted branches must not learn of them here.
+        let is_live_branch_meant =
+            self.live_branches.contains_key(name) || require_tenant_scope(principal).is_err();
+        if timeline_id.is_none() && is_live_branch_meant {
+            return self.delete_branch(principal, name, true, context);
+        }
+        require_tenant_scope(principal)?;
+        let (timeline_id, was_replaced) =
+            self.find_restorable_timeline(name, timeline_id).ok_or_else(|| {
+                error!(BranchNotFound, "branch {name:?} does not exist, or is already purged")
+            })?;
+        let branch_id = self.get_named_timeline(timeline_id).1.id;
+        self.purge_branch(timeline_id, context);
+        if !was_replaced {
+            self.purge_replaced_timelines(name.into(), branch_id, context);
+        }
+        Ok(RecordOutcome::BranchDeleted { had_ttl: false })
+    }
+
+    /// Returns `timeline_id` or else the last timeline that lost `name`, and whether a reset replaced it.
+    fn find_restorable_timeline(
+        &self,
+        name: &str,
+        timeline_id: Option<TimelineId>,
+    ) -> Option<(TimelineId, bool)> {
+        let (first_id, last_id) =
+            timeline_id.map_or((TimelineId(0), TimelineId(u64::MAX)), |id| (id, id));
+        let (_, timeline_id, was_replaced) = (self.restorable_branches)
+            .range((ArcStr::from(name), first_id)..=(ArcStr::from(name), last_id))
+            .filter_map(|&(_, timeline_id)| match self.get_named_timeline(timeline_id).1.state {
+                BranchState::Restorable { was_replaced, deleted_at, .. } => {
+                    Some((deleted_at, timeline_id, was_replaced))
+                }
+                _ => None,
+            })
+            .max()?;
+        Some((timeline_id, was_replaced))
     }
 
     fn purge_replaced_timelines(
@@ -248,18 +295,8 @@ impl Tenant {
         require_tenant_scope(principal)?;
         let new_name = new_name.as_deref().unwrap_or(name);
         validate_branch_name(new_name)?;
-        let (first_id, last_id) =
-            timeline_id.map_or((TimelineId(0), TimelineId(u64::MAX)), |id| (id, id));
-        let (_, timeline_id, was_replaced) = (self.restorable_branches)
-            .range((ArcStr::from(name), first_id)..=(ArcStr::from(name), last_id))
-            .filter_map(|&(_, timeline_id)| match self.get_named_timeline(timeline_id).1.state {
-                BranchState::Restorable { was_replaced, deleted_at, .. } => {
-                    Some((deleted_at, timeline_id, was_replaced))
-                }
-                _ => None,
-            })
-            .max()
-            .ok_or_else(|| {
+        let (timeline_id, was_replaced) =
+            self.find_restorable_timeline(name, timeline_id).ok_or_else(|| {
                 error!(BranchNotFound, "no deleted or replaced branch {name:?} can be restored")
             })?;
         ensure!(

@@ -13,6 +13,7 @@ mod catalog;
 mod command;
 mod commits;
 mod deadlines;
+mod history;
 mod lookups;
 mod placement;
 mod recovery;

@@ -16,7 +16,7 @@ use crate::{
     timelines::BranchState,
 };
 
-const MAX_LIST_LENGTH: u32 = 100_000;
+pub(crate) const MAX_LIST_LENGTH: u32 = 100_000;
 
 impl Tenant {
     pub fn get_last_lsn(&self) -> Lsn {

@@ -33,6 +33,8 @@ pub(crate) struct RetentionState {
     /// The end time and last LSN of each closed epoch that is still retained.
     epochs: VecDeque<(Timestamp, Lsn)>,
     last_closed_lsn: Lsn,
+    /// Commits up to this LSN have left the retention window.
+    cutoff_lsn: Lsn,
     has_open_epoch: bool,
     /// The time of the pending `Deadline::AdvanceRetention`.
     deadline: Option<Timestamp>,
@@ -70,8 +72,22 @@ impl RetentionState {
         }
     }
 
+    pub fn get_cutoff_lsn(&self) -> Lsn {
+        self.cutoff_lsn
+    }
+
+    /// Returns the recorded commits below `end_lsn`, each with the head that it superseded.
+    pub fn list_commits(
+        &self,
+        timeline_id: TimelineId,
+        end_lsn: Lsn,
+    ) -> impl DoubleEndedIterator<Item = (Lsn, (Lsn, TimelineAttributes))> {
+        let commits = self.superseded_heads.range((timeline_id, Lsn::ZERO)..(timeline_id, end_lsn));
+        commits.map(|(&(_, commit_lsn), &head)| (commit_lsn, head))
+    }
+
     /// Returns the first recorded commit after `lsn`, with the head that it superseded.
-    fn find_next_commit(
+    pub fn find_next_commit(
         &self,
         timeline_id: TimelineId,
         lsn: Lsn,
@@ -141,6 +157,7 @@ impl Tenant {
         while let Some((_, cutoff_lsn)) =
             self.retention.epochs.pop_front_if(|(end_time, _)| *end_time + window <= now)
         {
+            self.retention.cutoff_lsn = cutoff_lsn;
             self.advance_cutoff(cutoff_lsn);
         }
         self.schedule_retention(

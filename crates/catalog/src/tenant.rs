@@ -59,6 +59,7 @@ pub struct Tenant {
     pub(crate) retention: RetentionState,
     pub(crate) time_index: TimeIndex,
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
+    token_generation: u16,
     pub(crate) revoked_tokens: OrdSet<TokenId>,
     /// The request hash and outcome for each recent idempotency key.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
@@ -120,6 +121,7 @@ impl Tenant {
             retention: RetentionState::default(),
             time_index: TimeIndex::default(),
             deadlines: OrdSet::new(),
+            token_generation: 0,
             revoked_tokens: OrdSet::new(),
             idempotent_outcomes: OrdMap::new(),
         };
@@ -136,6 +138,7 @@ impl Tenant {
             settings: self.settings.clone(),
             created_at: self.created_at,
             last_lsn: self.last_lsn,
+            token_generation: self.token_generation,
             usage: self.usage.clone(),
         }
     }
@@ -213,6 +216,9 @@ impl Tenant {
             Record::DeleteBranch { name, purge } => {
                 self.delete_branch(principal, &name, purge, context)
             }
+            Record::PurgeBranch { name, timeline_id } => {
+                self.purge_by_name(principal, &name, timeline_id, context)
+            }
             Record::RestoreBranch { name, timeline_id, new_name } => {
                 self.restore_branch(principal, &name, timeline_id, new_name)
             }
@@ -237,6 +243,14 @@ impl Tenant {
                     context.now,
                 )
             }
+            Record::RevokeAllTokens => {
+                require_admin(principal)?;
+                self.token_generation = self.token_generation.checked_add(1).ok_or_else(|| {
+                    error!(TooLarge, "the tenant's tokens have been rotated {} times", u16::MAX)
+                })?;
+                self.revoked_tokens.clear();
+                Ok(RecordOutcome::Tenant(self.get_info().into()))
+            }
             Record::RevokeToken { token_id } => {
                 require_tenant_scope(principal)?;
                 self.revoked_tokens.insert(token_id);
@@ -249,7 +263,10 @@ impl Tenant {
     pub(crate) fn check_admission(&self, principal: Principal) -> Result<()> {
         ensure!(self.lifecycle == Lifecycle::Live, TenantNotFound, "the tenant does not exist");
         match principal {
-            Principal::Token { id, .. } if self.revoked_tokens.contains(&id) => {
+            Principal::Token { id, .. }
+                if id.get_generation() < self.token_generation
+                    || self.revoked_tokens.contains(&id) =>
+            {
                 Err(error!(Unauthenticated, "the token has been revoked"))
             }
             _ => Ok(()),

@@ -57,18 +57,17 @@ impl TimeIndex {
         let (Ok(end) | Err(end)) = self
             .blocks
             .binary_search_by(|(first, _)| first.0.cmp(&time).then(std::cmp::Ordering::Less));
-        let ((Timestamp(mut entry_time), Lsn(mut lsn)), bytes) =
-            self.blocks[end.checked_sub(1)?].clone();
-        for (time_difference, lsn_difference) in
-            codec::decode::<Vec<(u64, u64)>>(&bytes).expect("add_entry encoded the block")
-        {
-            entry_time += time_difference;
-            if entry_time > time.0 {
-                break;
-            }
-            lsn += lsn_difference;
-        }
-        Some(Lsn(lsn))
+        let entries = decode_block(&self.blocks[end.checked_sub(1)?]);
+        entries.take_while(|entry| entry.0 <= time).last().map(|(_, lsn)| lsn)
+    }
+
+    /// Returns the time of the commit at `lsn`, or of a later commit in the same second.
+    pub fn find_time(&self, lsn: Lsn) -> Option<Timestamp> {
+        let (Ok(end) | Err(end)) = self.blocks.binary_search_by(|(first, _)| first.1.cmp(&lsn));
+        let block_entries = (end.saturating_sub(1)..self.blocks.len())
+            .flat_map(|index| decode_block(&self.blocks[index]));
+        let mut entries = block_entries.chain(self.thinned.iter().chain(&self.exact).copied());
+        entries.find(|entry| entry.1 >= lsn).map(|(time, _)| time)
     }
 
     /// Drops entries that precede the last one at or below `cutoff_lsn`.
@@ -96,6 +95,14 @@ impl TimeIndex {
     }
 }
 
+fn decode_block((first, bytes): &(Entry, Arc<[u8]>)) -> impl Iterator<Item = Entry> {
+    let differences: Vec<(u64, u64)> = codec::decode(bytes).expect("add_entry encoded the block");
+    [(0, 0)].into_iter().chain(differences).scan(*first, |entry, (time, lsn)| {
+        *entry = (Timestamp(entry.0.0 + time), Lsn(entry.1.0 + lsn));
+        Some(*entry)
+    })
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -113,6 +120,11 @@ mod tests {
         assert!(index.blocks.len() > 2);
         assert_eq!(index.find_lsn(Timestamp(0)), None);
         assert_eq!(index.find_lsn(Timestamp(times[0])), Some(Lsn::ZERO));
+
+        for (lsn, &time) in (0..).zip(&times) {
+            let found_time = index.find_time(Lsn(lsn)).unwrap().0;
+            assert!((time..time + MICROS_PER_SECOND).contains(&found_time), "lsn={lsn}");
+        }
 
         for cutoff_lsn in [0, 2500, 4990] {
             index.remove_before(Lsn(cutoff_lsn));

@@ -6,6 +6,7 @@
 //! - `state` is deterministic and performs no I/O. The other modules serve requests and propose
 //!   commands.
 
+mod access_service;
 mod directory_service;
 mod membership_service;
 mod state;
@@ -120,6 +121,7 @@ pub async fn start_controller(
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);
+    access_service::add_routes(&controller, router);
     tokio::spawn(run_leader_tasks(controller));
     Ok(())
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::state::{Command, ControllerState};
 
-/// No command is much larger than a tenant name or a node descriptor.
+/// The size of an audit event, and of a command with a tenant name or a node descriptor.
 const APPROXIMATE_COMMAND_BYTES: usize = 256;
 
 pub(crate) struct ControllerStateMachine {
@@ -74,8 +74,11 @@ impl StateMachine for ControllerStateMachine {
     type Snapshot = ControllerState;
     const FORMAT_VERSION: u32 = 1;
 
-    fn get_command_size(_command: &Command) -> usize {
-        APPROXIMATE_COMMAND_BYTES
+    fn get_command_size(command: &Command) -> usize {
+        match command {
+            Command::AppendAuditEvents(batch) => batch.events.len() * APPROXIMATE_COMMAND_BYTES,
+            _ => APPROXIMATE_COMMAND_BYTES,
+        }
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Result<()>> {

@@ -3,7 +3,8 @@
 use pagefork_catalog::{Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode};
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
-    cluster, directory, lookup, record, retention, storage, tenant, verification,
+    audit, cluster, directory, history, keys, lookup, record, retention, storage, tenant,
+    verification,
 };
 use pagefork_types::{
     Lsn, MAIN_BRANCH, NodeId, PageBatch, PageBatchBuilder, TenantId, TenantLayout, TimelineId,
@@ -26,6 +27,8 @@ fn create_page_batch() -> PageBatch {
 
 #[test]
 fn fuzz_every_request_and_response() {
+    fuzz_request::<audit::AppendAuditEvents>();
+    fuzz_request::<audit::ListAuditEvents>();
     fuzz_request::<cluster::SendHeartbeat>();
     fuzz_request::<directory::CreateTenant>();
     fuzz_request::<directory::DeleteTenant>();
@@ -33,6 +36,8 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<directory::ResolveTenant>();
     fuzz_request::<directory::ListTenants>();
     fuzz_request::<directory::WatchDirectory>();
+    fuzz_request::<history::ListHistory>();
+    fuzz_request::<keys::ChangeTokenKeys>();
     fuzz_request::<lookup::OpenSnapshot>();
     fuzz_request::<lookup::RenewLock>();
     fuzz_request::<lookup::ReleaseLock>();

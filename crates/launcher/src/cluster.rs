@@ -169,6 +169,7 @@ impl LocalCluster {
         let map =
             self.poll_until_success(|| check_cluster_readiness(&self.rpc, &addresses)).await?;
         let description = &mut self.state.lock().description;
+        description.admin_token = self.credentials.refresh_admin_token(&map.token_keys)?;
         for node in &mut description.nodes {
             let member = map.nodes.iter().find(|member| member.descriptor.address == node.address);
             node.id = member.context("a serving node is missing from the cluster map")?.id.0;

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use pagefork_auth::TokenSigner;
 use pagefork_platform::{FileSystem, OsFileSystem};
+use pagefork_protocol::keys::TokenKeys;
 use pagefork_rpc::JoinSecret;
 
 use crate::files::{read_text_file, write_private_file};
@@ -32,11 +33,21 @@ impl Credentials {
         }
         let join_secret = read_join_secret(&join_secret_path)?;
         if is_new || !admin_token_path.try_exists()? {
-            let admin_token = TokenSigner::new(&join_secret).create_admin_token();
+            let admin_token =
+                TokenSigner::new(&join_secret, TokenKeys::default()).create_admin_token();
             write_private_file(&admin_token_path, &admin_token)?;
         }
         let admin_token = read_text_file(&admin_token_path)?.trim().to_owned();
         Ok(Self { join_secret, join_secret_path, admin_token, admin_token_path })
+    }
+
+    /// Returns the admin token under `keys`, and replaces the file if the token has been rotated.
+    pub(crate) fn refresh_admin_token(&self, keys: &TokenKeys) -> Result<String> {
+        let admin_token = TokenSigner::new(&self.join_secret, keys.clone()).create_admin_token();
+        if admin_token != self.admin_token {
+            write_private_file(&self.admin_token_path, &admin_token)?;
+        }
+        Ok(admin_token)
     }
 }
 

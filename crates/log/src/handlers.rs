@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
+    history::ListHistory,
     lookup::{
         GetBranch, GetTenant, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot,
         ReleaseLock, RenewLock, SnapshotResponse,
@@ -74,6 +75,9 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListDeletedBranches| {
         let tenant = read_tenant(&node, request.tenant_id, request.principal).await?;
         tenant.list_deleted_branches(request.principal, request.after, request.limit)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListHistory| {
+        read_tenant(&node, request.tenant_id, request.principal).await?.list_history(&request)
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;

@@ -8,7 +8,7 @@ use std::{
 use pagefork_controller::{ControllerConfig, start_controller};
 use pagefork_membership::{Cluster, NodeContext, join_cluster};
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::cluster::NodeDescriptor;
+use pagefork_protocol::{cluster::NodeDescriptor, keys::GetCachedTokenKeys};
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
@@ -51,6 +51,9 @@ pub async fn start_node<T>(
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
+    router.add_route(cluster.clone(), async |cluster: Cluster, _: GetCachedTokenKeys| {
+        Ok(cluster.get_map().token_keys.clone())
+    });
     let context = NodeContext {
         environment,
         cluster,

@@ -3,7 +3,7 @@
 use pagefork_types::{NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use crate::define_request;
+use crate::{define_request, keys::TokenKeys};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -60,6 +60,7 @@ pub struct ClusterMap {
     pub nodes: Vec<NodeInfo>,
     /// Sorted by ID.
     pub partitions: Vec<PartitionInfo>,
+    pub token_keys: TokenKeys,
 }
 
 impl ClusterMap {

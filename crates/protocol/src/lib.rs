@@ -3,8 +3,11 @@
 //! Method numbers: 100 to 199 controller, 200 to 299 log, 300 to 399 storage, 400 to 499 query,
 //! 500 to 599 replication. A message that only one crate uses is defined in that crate.
 
+pub mod audit;
 pub mod cluster;
 pub mod directory;
+pub mod history;
+pub mod keys;
 pub mod lookup;
 pub mod quota;
 pub mod record;

@@ -80,8 +80,11 @@ pub enum Record {
     UpdateBranch { name: String, ttl_seconds: Option<Option<u64>>, protected: Option<bool> },
     /// Points `name` at a new timeline forked from `source`. Outcome: `Branch`.
     ResetBranch { name: String, source: String, position: Position },
-    /// Outcome: `Done`.
+    /// Outcome: `BranchDeleted`.
     DeleteBranch { name: String, purge: bool },
+    /// Permanently deletes the restorable timeline `timeline_id`, or else the live branch `name`, or
+    /// else the last deleted one. Outcome: `BranchDeleted`.
+    PurgeBranch { name: String, timeline_id: Option<TimelineId> },
     /// Restores the deleted or replaced timeline `timeline_id`, or else the last one called `name`,
     /// as a branch called `new_name` or else `name`. Outcome: `Branch`.
     RestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
@@ -102,6 +105,8 @@ pub enum Record {
     SetLease { lease_id: LeaseId, timeline_id: TimelineId, lsn: Lsn, duration_seconds: u32 },
     /// Idempotent. Outcome: `Done`.
     RevokeToken { token_id: TokenId },
+    /// Revokes every token by starting a new `token_generation`. Outcome: `Tenant`.
+    RevokeAllTokens,
 }
 
 impl Record {
@@ -156,6 +161,9 @@ pub enum RecordOutcome {
     Branch {
         branch: Box<BranchInfo>,
         created: bool,
+    },
+    BranchDeleted {
+        had_ttl: bool,
     },
     Committed(Lsn),
     StageBegun(StageId),

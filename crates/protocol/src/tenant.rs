@@ -66,6 +66,8 @@ pub struct TenantInfo {
     pub settings: TenantSettings,
     pub created_at: Timestamp,
     pub last_lsn: Lsn,
+    /// Tokens of an earlier generation are revoked.
+    pub token_generation: u16,
     pub usage: TenantUsage,
 }
 

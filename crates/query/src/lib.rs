@@ -21,7 +21,11 @@ use pagefork_types::{Result, ensure};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
-use crate::{readiness::Readiness, rest::RestState, server::HttpMetrics};
+use crate::{
+    readiness::Readiness,
+    rest::{AuditQueue, RestState},
+    server::HttpMetrics,
+};
 
 /// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
 const PAGE_CACHE_SHARE: u64 = 12;
@@ -60,7 +64,8 @@ pub async fn start_query_node(
     let engine_config =
         EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE));
     let authenticator =
-        Authenticator::new(&join_secret, environment.clock.clone(), cluster.clone());
+        Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
+    let audit_queue = AuditQueue::start(environment.clone(), cluster.clone(), &mut registry);
 
     let hrana_config = HranaConfig {
         engine: SqliteEngine::new(client.clone(), engine_config)?,
@@ -78,6 +83,7 @@ pub async fn start_query_node(
         cluster,
         client,
         authenticator,
+        audit_queue,
         public_url,
         url_prefix,
         registry,

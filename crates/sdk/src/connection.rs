@@ -74,7 +74,7 @@ impl ConnectionPool {
             // User information or a query may hold a token.
             let url = if url.contains(['@', '?']) { "(hidden)" } else { url };
             ApiError::InvalidRequest(format!(
-                "url={url:?} is invalid, expected http[s]://HOST[:PORT] without credentials"
+                "url={url:?} is invalid, expected http://HOST[:PORT] or https://HOST[:PORT]"
             ))
         };
         let uri: Uri = url.parse().map_err(|_| create_error())?;

@@ -3,6 +3,7 @@
 //! Invariant: a request that may have reached the server is never sent again. The caller decides,
 //! with [`ApiError::may_be_applied`] and [`ApiClient::with_idempotency_key`].
 
+mod administration;
 mod client;
 mod connection;
 mod cursor;

@@ -180,7 +180,7 @@ impl ApiClient {
         }
     }
 
-    async fn send_json<T: DeserializeOwned>(
+    pub(crate) async fn send_json<T: DeserializeOwned>(
         &self,
         method: Method,
         path: &str,
@@ -190,24 +190,24 @@ impl ApiClient {
         self.send_request(request).await?.check_status()?.parse_json()
     }
 
-    async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
+    pub(crate) async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T> {
         self.send_empty(Method::GET, path).await?.parse_json()
     }
 
-    async fn send_delete(&self, path: &str) -> Result<()> {
+    pub(crate) async fn send_delete(&self, path: &str) -> Result<()> {
         self.send_empty(Method::DELETE, path).await.map(drop)
     }
 
-    async fn send_empty(&self, method: Method, path: &str) -> Result<RawResponse> {
+    pub(crate) async fn send_empty(&self, method: Method, path: &str) -> Result<RawResponse> {
         self.send_raw(method, path, &[], Bytes::new()).await?.check_status()
     }
 }
 
-fn format_tenant_path(tenant: &str, suffix: &str) -> String {
+pub(crate) fn format_tenant_path(tenant: &str, suffix: &str) -> String {
     format!("/v1/tenants/{}{suffix}", encode_path_segment(tenant))
 }
 
-fn format_branch_path(tenant: &str, branch: &str, suffix: &str) -> String {
+pub(crate) fn format_branch_path(tenant: &str, branch: &str, suffix: &str) -> String {
     let (tenant, branch) = (encode_path_segment(tenant), encode_path_segment(branch));
     format!("/v1/tenants/{tenant}/branches/{branch}{suffix}")
 }
@@ -216,7 +216,7 @@ fn get_purge_query(purge: bool) -> &'static str {
     if purge { "?purge=true" } else { "" }
 }
 
-fn add_query(path: &str, options: &impl Serialize) -> String {
+pub(crate) fn add_query(path: &str, options: &impl Serialize) -> String {
     let query = serde_urlencoded::to_string(options).expect("options are flat structures");
     if query.is_empty() { path.to_owned() } else { format!("{path}?{query}") }
 }

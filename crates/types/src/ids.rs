@@ -49,9 +49,21 @@ define_id! {
     StageId(u64)
 }
 define_id! {
-    /// A random number that identifies a token, for revocation.
+    /// Identifies a token, for revocation: its tenant's token generation in the high 16 bits, and 48
+    /// random bits.
     TokenId(u64)
 }
+
+impl TokenId {
+    pub fn new(generation: u16, random_bits: u64) -> Self {
+        Self(u64::from(generation) << 48 | random_bits >> 16)
+    }
+
+    pub fn get_generation(self) -> u16 {
+        (self.0 >> 48) as u16
+    }
+}
+
 define_id! {
     /// `page_number / pages_per_segment`.
     SegmentIndex(u32)

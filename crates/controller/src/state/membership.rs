@@ -7,6 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState};
+use pagefork_protocol::keys::ChangeTokenKeys;
 use pagefork_types::{NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
@@ -220,6 +221,16 @@ impl Membership {
         self.last_node_id.0 += 1 << 16;
         let map = self.modify_map();
         map.version = map.version.max(time.0);
+        map.token_keys.version = map.token_keys.version.max(time.0);
+    }
+
+    pub(super) fn change_token_keys(
+        &mut self,
+        change: &ChangeTokenKeys,
+        now: Timestamp,
+    ) -> Result<()> {
+        self.modify_map().token_keys = self.map.token_keys.apply_change(change, now)?;
+        Ok(())
     }
 
     fn require_settings(&self) -> Result<&Arc<ClusterSettings>> {

@@ -3,6 +3,7 @@
 //! Stored format: the `pagefork_types::codec` encoding of [`Command`] and [`ControllerState`], under
 //! the state machine's `FORMAT_VERSION`.
 
+mod audit_log;
 mod directory;
 mod membership;
 mod name_changes;
@@ -13,8 +14,10 @@ mod tests;
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
+    audit::AppendAuditEvents,
     cluster::{NodeDescriptor, NodeState},
     directory::DirectoryRequestKey,
+    keys::ChangeTokenKeys,
 };
 use pagefork_types::{NodeId, Result, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -35,9 +38,18 @@ pub(crate) enum Command {
     ReplaceLostReplicas,
     /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
     /// `request_key`.
-    BeginChange { request_key: DirectoryRequestKey, name: String, change: DirectoryChange },
+    BeginChange {
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+    },
     /// Ignored if the operation has already finished.
-    FinishChange { operation_id: u64, result: RecordResult },
+    FinishChange {
+        operation_id: u64,
+        result: RecordResult,
+    },
+    ChangeTokenKeys(ChangeTokenKeys),
+    AppendAuditEvents(AppendAuditEvents),
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -45,6 +57,7 @@ pub(crate) struct ControllerState {
     time: Timestamp,
     pub membership: Membership,
     pub directory: Directory,
+    pub audit_log: audit_log::AuditLog,
 }
 
 impl ControllerState {
@@ -80,6 +93,10 @@ impl ControllerState {
                 &self.membership,
                 self.time,
             )?,
+            Command::ChangeTokenKeys(change) => {
+                self.membership.change_token_keys(&change, self.time)?
+            }
+            Command::AppendAuditEvents(batch) => self.audit_log.append_events(batch),
             Command::FinishChange { operation_id, result } => {
                 self.directory.finish_change(operation_id, result, self.time)
             }

@@ -1,7 +1,7 @@
 //! Hrana over WebSocket: the handshake, authentication, and the lifetime of a socket.
 //!
 //! Invariant: every stream of a socket is dropped, and its query stopped, when the socket closes or
-//! its token expires.
+//! its token expires or is retired.
 
 mod dispatcher;
 mod responder;
@@ -14,13 +14,12 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
-    time::SystemTime,
 };
 
 use axum::{http::request::Parts, response::Response};
 use bytes::Bytes;
 use futures_util::{
-    SinkExt, StreamExt,
+    FutureExt, SinkExt, StreamExt,
     stream::{SplitSink, SplitStream},
 };
 use pagefork_auth::Access;
@@ -143,7 +142,9 @@ impl Socket {
     ) -> Option<CloseFrame> {
         let request_permits = Arc::new(Semaphore::new(MAX_REQUESTS_PER_SOCKET));
         let mut dispatcher: Option<Dispatcher> = None;
-        let mut expiry = Box::pin(time::sleep(HELLO_TIMEOUT));
+        let mut expiry = time::sleep(HELLO_TIMEOUT)
+            .map(|()| format!("no hello message arrived within {HELLO_TIMEOUT:?}"))
+            .boxed();
         loop {
             let read_message = async {
                 let permit = request_permits.clone().acquire_owned().await;
@@ -151,13 +152,7 @@ impl Socket {
             };
             let (permit, message) = tokio::select! {
                 biased;
-                () = &mut expiry => {
-                    let reason = match dispatcher {
-                        None => format!("no hello message arrived within {HELLO_TIMEOUT:?}"),
-                        Some(_) => "the token has expired".into(),
-                    };
-                    return Some(create_close_frame(CloseCode::Policy, &reason));
-                }
+                reason = &mut expiry => return Some(create_close_frame(CloseCode::Policy, &reason)),
                 result = read_message => result,
             };
             let bytes = match message? {
@@ -190,7 +185,14 @@ impl Socket {
                     let result = self.authenticate_client(token, &mut dispatcher).await;
                     responder.send_hello_result(result.as_ref().err());
                     match result {
-                        Ok(lifetime) => expiry.set(time::sleep(lifetime)),
+                        Ok(()) => {
+                            let token = token.unwrap_or_default().to_owned();
+                            let authenticator = &self.service.authenticator;
+                            expiry = async move {
+                                authenticator.wait_until_invalid(&token).await.message
+                            }
+                            .boxed();
+                        }
                         Err(error) => {
                             return Some(create_close_frame(CloseCode::Policy, &error.message));
                         }
@@ -214,13 +216,12 @@ impl Socket {
         }
     }
 
-    /// Returns the time until the token expires.
     async fn authenticate_client(
         &self,
         token: Option<&str>,
         dispatcher: &mut Option<Dispatcher>,
-    ) -> Result<Duration> {
-        let Access { tenant_id, principal, expires_at } =
+    ) -> Result<()> {
+        let Access { tenant_id, principal, .. } =
             self.service.authenticator.authenticate(token, &self.tenant_name).await?;
         let branch = BranchAddress { tenant_id, principal, name: self.branch_name.clone() };
         let target = Arc::new(Target { branch, position: self.position });
@@ -236,9 +237,7 @@ impl Socket {
             }
         }
         self.is_authenticated.store(true, Ordering::Relaxed);
-        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Ok(expires_at
-            .map_or(Duration::MAX, |time| Duration::from_micros(time.0).saturating_sub(now)))
+        Ok(())
     }
 }
 

@@ -6,8 +6,8 @@ use axum::{
     response::IntoResponse,
 };
 use pagefork_api::{
-    Branch, BranchList, CreateBranchRequest, DeleteOptions, Deletion, LSN_HEADER, ListOptions,
-    ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
+    Branch, BranchList, CreateBranchRequest, DeleteBranchOptions, Deletion, LSN_HEADER,
+    ListOptions, ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
 };
 use pagefork_auth::Access;
 use pagefork_client::BranchAddress;
@@ -120,6 +120,7 @@ pub(super) async fn update_branch(
     request: RestRequest<BranchPath, UpdateBranchRequest>,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let RestRequest { context, path: (tenant, name), body, .. } = request;
+    context.set_audit_detail(&body);
     let UpdateBranchRequest { ttl_seconds, protected } = body;
     let record = Record::UpdateBranch { name: check_name(name)?, ttl_seconds, protected };
     append_branch_record(&context, &tenant, record).await
@@ -136,6 +137,7 @@ pub(super) async fn reset_branch(
     request: RestRequest<BranchPath, ResetBranchRequest>,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let RestRequest { context, path: (tenant, name), body, .. } = request;
+    context.set_audit_detail(&body);
     let record = Record::ResetBranch {
         name: check_name(name)?,
         source: check_name(body.source)?,
@@ -148,14 +150,25 @@ pub(super) async fn reset_branch(
 ///
 /// Its children are unaffected. Unless it has a TTL, it stays restorable for `retention_seconds`.
 #[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}",
-    params(("tenant" = String, Path), ("branch" = String, Path), DeleteOptions),
+    params(("tenant" = String, Path), ("branch" = String, Path), DeleteBranchOptions),
     responses((status = 204, description = "Deleted")))]
 pub(super) async fn delete_branch(
-    request: RestRequest<BranchPath, NoFields, DeleteOptions>,
+    request: RestRequest<BranchPath, NoFields, DeleteBranchOptions>,
 ) -> RestResult<StatusCode> {
     let RestRequest { context, path: (tenant, name), query, .. } = request;
-    let record = Record::DeleteBranch { name: check_name(name)?, purge: query.purge };
-    context.append_record(&tenant, record).await?;
+    let (name, timeline_id) = (check_name(name)?, query.timeline_id.map(TimelineId));
+    let record = match (query.purge, timeline_id) {
+        (true, _) => Record::PurgeBranch { name, timeline_id },
+        (false, None) => Record::DeleteBranch { name, purge: false },
+        (false, Some(_)) => {
+            return Err(error!(InvalidArgument, "timeline_id requires purge=true").into());
+        }
+    };
+    if let RecordOutcome::BranchDeleted { had_ttl: true } =
+        context.append_record(&tenant, record).await?
+    {
+        context.exempt_from_audit();
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -168,6 +181,7 @@ pub(super) async fn undelete_branch(
     request: RestRequest<BranchPath, UndeleteBranchRequest>,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
     let RestRequest { context, path: (tenant, name), body, .. } = request;
+    context.set_audit_detail(&body);
     let record = Record::RestoreBranch {
         name: check_name(name)?,
         timeline_id: body.timeline_id.map(TimelineId),

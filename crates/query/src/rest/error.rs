@@ -1,10 +1,10 @@
 use axum::{
-    Json,
+    Extension, Json,
     http::{HeaderValue, StatusCode, header},
     response::{IntoResponse, Response},
 };
 use pagefork_api::ErrorBody;
-use pagefork_auth::{get_http_status, get_public_code};
+use pagefork_auth::{get_http_status, get_public_code, redact_tokens};
 use pagefork_protocol::record::RecordOutcome;
 use pagefork_types::{Error, error};
 
@@ -12,12 +12,17 @@ pub(super) type RestResult<T> = Result<T, RestError>;
 
 pub(super) struct RestError {
     status: StatusCode,
-    body: ErrorBody,
+    code: &'static str,
+    message: String,
 }
 
+/// The extension of an error response.
+#[derive(Clone, Copy)]
+pub(super) struct PublicCode(pub &'static str);
+
 impl RestError {
-    pub fn new(status: StatusCode, code: &str, message: String) -> Self {
-        Self { status, body: ErrorBody { code: code.to_owned(), message } }
+    pub fn new(status: StatusCode, code: &'static str, message: String) -> Self {
+        Self { status, code, message: redact_tokens(&message).into_owned() }
     }
 }
 
@@ -32,9 +37,11 @@ impl From<Error> for RestError {
 impl IntoResponse for RestError {
     fn into_response(self) -> Response {
         if self.status == StatusCode::INTERNAL_SERVER_ERROR {
-            tracing::error!(code = self.body.code, "request failed: {}", self.body.message);
+            tracing::error!(code = self.code, "request failed: {}", self.message);
         }
-        let mut response = (self.status, Json(self.body)).into_response();
+        let body = ErrorBody { code: self.code.to_owned(), message: self.message };
+        let mut response =
+            (self.status, Extension(PublicCode(self.code)), Json(body)).into_response();
         let (name, value) = match self.status {
             StatusCode::UNAUTHORIZED => (header::WWW_AUTHENTICATE, "Bearer"),
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {

@@ -44,9 +44,13 @@ pub(super) fn create_request_key(
     context: &RequestContext,
     request: &impl Serialize,
 ) -> Result<u128> {
-    let generate_half = || u128::from(context.state.environment.random.generate_u64());
     Ok(match get_key(&context.headers)? {
         Some(key) => compute_hash(&(key, request)),
-        None => generate_half() << 64 | generate_half(),
+        None => generate_random_key(context),
     })
+}
+
+pub(super) fn generate_random_key(context: &RequestContext) -> u128 {
+    let generate_half = || u128::from(context.state.environment.random.generate_u64());
+    generate_half() << 64 | generate_half()
 }

@@ -1,9 +1,12 @@
 //! The REST API. The catalog makes every decision about branches, scopes and revocation, so a
 //! handler only translates between JSON and one or two requests to it.
 
+mod audit;
 mod branches;
 mod error;
+mod history;
 mod idempotency;
+mod keys;
 mod operations;
 mod paging;
 mod request;
@@ -19,6 +22,7 @@ use axum::{
     Router,
     body::Bytes,
     http::{Method, StatusCode, Uri, header},
+    middleware,
     routing::get,
 };
 use pagefork_api::ErrorBody;
@@ -37,6 +41,7 @@ use utoipa::{
 };
 use utoipa_axum::{router::OpenApiRouter, routes};
 
+pub(crate) use self::audit::AuditQueue;
 use self::error::RestError;
 use crate::readiness::Readiness;
 
@@ -45,6 +50,7 @@ pub(crate) struct RestState {
     pub cluster: Cluster,
     pub client: Client,
     pub authenticator: Authenticator,
+    pub audit_queue: AuditQueue,
     /// Without a trailing slash.
     pub public_url: Option<String>,
     /// `http://` or `https://`, for a `url` whose host comes from the request.
@@ -69,11 +75,16 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .routes(routes!(usage::get_usage))
         .routes(routes!(tokens::create_token))
         .routes(routes!(tokens::revoke_token))
+        .routes(routes!(tokens::rotate_tokens))
+        .routes(routes!(keys::list_keys, keys::rotate_key))
+        .routes(routes!(keys::retire_key))
+        .routes(routes!(audit::list_audit_events))
         .routes(routes!(branches::create_branch, branches::list_branches))
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(branches::read_page))
+        .routes(routes!(history::list_history))
         .routes(routes!(operations::get_cluster_status))
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
@@ -82,6 +93,7 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
     add_common_definitions(&mut document);
     let document = Bytes::from(document.to_pretty_json().expect("the document is valid JSON"));
     router
+        .route_layer(middleware::from_fn_with_state(state.clone(), audit::audit_request))
         .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)

@@ -12,7 +12,11 @@ pub(super) struct PageRequest {
 
 impl PageRequest {
     pub fn parse(options: &ListOptions) -> Result<Self> {
-        let limit = options.limit.unwrap_or(MAX_LIST_LIMIT);
+        Self::new(options.limit, options.cursor.as_deref())
+    }
+
+    pub fn new(limit: Option<u32>, cursor: Option<&str>) -> Result<Self> {
+        let limit = limit.unwrap_or(MAX_LIST_LIMIT);
         ensure!(
             (1..=MAX_LIST_LIMIT).contains(&limit),
             InvalidArgument,
@@ -22,7 +26,7 @@ impl PageRequest {
             (URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| codec::decode(&bytes).ok()))
                 .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
         };
-        let cursor = options.cursor.as_deref().filter(|cursor| !cursor.is_empty());
+        let cursor = cursor.filter(|cursor| !cursor.is_empty());
         Ok(Self { after: cursor.map(decode_cursor).transpose()?, limit })
     }
 

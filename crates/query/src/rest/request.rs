@@ -16,11 +16,13 @@ use pagefork_protocol::{
     tenant::{BranchInfo, TenantInfo},
 };
 use pagefork_types::{Result, ensure, error, validate_branch_name};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{RestState, error::RestError, idempotency};
+use super::{RestState, audit::AuditNote, error::RestError, idempotency};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
+/// An operator needs these most while the node cannot confirm its keys, so they use the last known.
+const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/cluster"];
 
 /// The query string or body of a route that takes none.
 #[derive(Deserialize)]
@@ -45,7 +47,12 @@ where
     async fn from_request(request: Request, state: &Arc<RestState>) -> Result<Self, RestError> {
         let (mut parts, body) = request.into_parts();
         let headers = std::mem::take(&mut parts.headers);
-        let context = RequestContext { state: state.clone(), headers };
+        let audit_note = parts.extensions.remove();
+        let context = RequestContext { state: state.clone(), headers, audit_note };
+        let is_diagnostic = DIAGNOSTIC_PATHS.contains(&parts.uri.path());
+        if !is_diagnostic || state.authenticator.check_token(context.get_token()).is_err() {
+            state.authenticator.wait_for_keys(context.get_token()).await?;
+        }
         state.authenticator.check_token(context.get_token())?;
         context.get_host()?;
         let Path(path) = Path::from_request_parts(&mut parts, state)
@@ -91,14 +98,33 @@ fn parse_body<B: DeserializeOwned>(body: &[u8]) -> Result<B> {
     })
 }
 
+pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
+    parse_bearer_token(headers.get(header::AUTHORIZATION)?.as_bytes())
+}
+
 pub(super) struct RequestContext {
     pub state: Arc<RestState>,
     pub headers: HeaderMap,
+    audit_note: Option<Arc<AuditNote>>,
 }
 
 impl RequestContext {
     fn get_token(&self) -> Option<&str> {
-        parse_bearer_token(self.headers.get(header::AUTHORIZATION)?.as_bytes())
+        get_bearer_token(&self.headers)
+    }
+
+    /// `detail` must hold no secret.
+    pub fn set_audit_detail(&self, detail: &impl Serialize) {
+        let format_detail = || serde_json::to_string(detail).expect("it has only string keys");
+        self.audit_note.iter().for_each(|note| _ = note.detail.set(format_detail()));
+    }
+
+    pub fn set_audit_tenant(&self, tenant: &str) {
+        self.audit_note.iter().for_each(|note| _ = note.tenant.set(tenant.to_owned()));
+    }
+
+    pub fn exempt_from_audit(&self) {
+        self.audit_note.iter().for_each(|note| _ = note.is_exempt.set(()));
     }
 
     fn get_host(&self) -> Result<&str> {

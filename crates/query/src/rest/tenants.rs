@@ -27,6 +27,8 @@ use super::{
 pub(super) async fn create_tenant(
     RestRequest { context, body, .. }: RestRequest<(), CreateTenantRequest>,
 ) -> RestResult<(StatusCode, Json<CreatedTenant>)> {
+    context.set_audit_tenant(&body.name);
+    context.set_audit_detail(&body);
     context.require_admin(None)?;
     let CreateTenantRequest {
         name,
@@ -54,7 +56,7 @@ pub(super) async fn create_tenant(
     let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
-    let (token_id, token) = create_initial_token(&context, &entry);
+    let (token_id, token) = create_initial_token(&context, entry.id, &entry.name, 0);
     let tenant = describe_changed_tenant(&context, entry).await?;
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, token, token_id })))
 }
@@ -99,6 +101,7 @@ pub(super) async fn get_tenant(
 pub(super) async fn update_tenant(
     RestRequest { context, path: name, body, .. }: RestRequest<String, UpdateTenantRequest>,
 ) -> RestResult<Json<Tenant>> {
+    context.set_audit_detail(&body);
     context.require_admin(Some(&name))?;
     let UpdateTenantRequest { retention_seconds, default_ttl_seconds, quota } = body;
     let quota = quota.unwrap_or_default().list_values().into();

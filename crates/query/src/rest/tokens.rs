@@ -8,11 +8,16 @@ use std::time::Duration;
 use axum::{Json, http::StatusCode};
 use pagefork_api::{CreateTokenRequest, Token, TokenAccess};
 use pagefork_auth::{Access, TenantGrant};
-use pagefork_protocol::{directory::DirectoryEntry, record::Record, tenant::TokenScope};
-use pagefork_types::{Result, TenantId, TokenId, ensure};
+use pagefork_client::BranchAddress;
+use pagefork_protocol::{
+    record::{Record, RecordOutcome},
+    tenant::{Position, Principal, TokenScope},
+};
+use pagefork_types::{Result, TenantId, TokenId, ensure, validate_branch_name};
+use serde_json::json;
 
 use super::{
-    error::{RestError, RestResult},
+    error::{RestError, RestResult, create_outcome_error},
     idempotency::{compute_hash, create_request_key},
     request::{RequestContext, RestRequest},
     time::convert_to_api_time,
@@ -28,12 +33,11 @@ pub(super) async fn create_token(
     RestRequest { context, path: tenant, body, .. }: RestRequest<String, CreateTokenRequest>,
 ) -> RestResult<(StatusCode, Json<Token>)> {
     validate_request(&body)?;
-    let (access, scope) =
-        context.run_with_access(&tenant, |access| resolve_scope(&context, access, &body)).await?;
-    let Access { tenant_id, principal, expires_at: creator_expires_at } = access;
-    let request_key =
-        create_request_key(&context, &(tenant_id, principal, scope, body.ttl_seconds))?;
-    let token_id = TokenId(request_key as u64);
+    let (access, scope, token_id) =
+        context.run_with_access(&tenant, |access| resolve_grant(&context, access, &body)).await?;
+    let Access { tenant_id, expires_at: creator_expires_at, .. } = access;
+    let id = format_token_id(tenant_id, token_id);
+    context.set_audit_detail(&json!({ "id": id, "request": body }));
 
     let now = context.state.environment.clock.get_time();
     let expires_at = body.ttl_seconds.map(|ttl_seconds| now + Duration::from_secs(ttl_seconds));
@@ -42,7 +46,7 @@ pub(super) async fn create_token(
     let (token, expires_at) =
         context.state.authenticator.get_signer().create_tenant_token(grant, expires_at);
     let token = Token {
-        id: format_token_id(tenant_id, token_id),
+        id,
         token,
         access: body.access,
         branch: body.branch,
@@ -67,34 +71,67 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
     Ok(())
 }
 
-/// Fails unless `access` may manage tokens.
-async fn resolve_scope(
+/// Returns the new token's scope and ID. Fails unless `access` may create it.
+async fn resolve_grant(
     context: &RequestContext,
     access: Access,
     request: &CreateTokenRequest,
-) -> Result<(Access, TokenScope)> {
-    context.fetch_tenant(access).await?;
-    let branch_id = match &request.branch {
-        Some(name) => Some(context.fetch_branch(access, name).await?.id),
-        None => None,
-    };
-    let scope = match request.access {
+) -> Result<(Access, TokenScope, TokenId)> {
+    let Access { tenant_id, principal, .. } = access;
+    let create_scope = |branch_id| match request.access {
         TokenAccess::Read => TokenScope::Read(branch_id),
         TokenAccess::Write => TokenScope::Write(branch_id),
         TokenAccess::Fork => TokenScope::Fork(branch_id),
         TokenAccess::Tenant => TokenScope::Tenant,
     };
-    Ok((access, scope))
+    // A fork token can pass on its access to one of its own forks: it can read no other branch.
+    // The new token has the same ID, so that one revocation ends both.
+    if let Principal::Token { id, scope: TokenScope::Fork(_) } = principal
+        && let (TokenAccess::Read | TokenAccess::Write, Some(name)) =
+            (request.access, &request.branch)
+    {
+        validate_branch_name(name)?;
+        let branch = BranchAddress { tenant_id, principal, name: name.clone() };
+        let snapshot = context.state.client.open_snapshot(&branch, Position::Head).await?;
+        return Ok((access, create_scope(Some(snapshot.get_info().branch_id)), id));
+    }
+
+    let (info, _) = context.fetch_tenant(access).await?;
+    let scope = create_scope(match &request.branch {
+        Some(name) => Some(context.fetch_branch(access, name).await?.id),
+        None => None,
+    });
+    let request_key =
+        create_request_key(context, &(tenant_id, principal, scope, request.ttl_seconds))?;
+    Ok((access, scope, TokenId::new(info.token_generation, request_key as u64)))
 }
 
-/// Returns the public ID and the token of a new tenant. Both depend only on `entry`, so a repeated
-/// request gets the same ones.
+/// Revoke every token of a tenant, and create a new tenant token (admin)
+#[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens/rotate", params(("tenant" = String, Path)),
+    responses((status = 201, description = "The new tenant token", body = Token)))]
+pub(super) async fn rotate_tokens(
+    RestRequest { context, path: tenant, .. }: RestRequest<String>,
+) -> RestResult<(StatusCode, Json<Token>)> {
+    context.require_admin(Some(&tenant))?;
+    let info = match context.append_record(&tenant, Record::RevokeAllTokens).await? {
+        RecordOutcome::Tenant(info) => info,
+        outcome => return Err(create_outcome_error(&outcome).into()),
+    };
+    let (id, token) = create_initial_token(&context, info.id, &tenant, info.token_generation);
+    let token = Token { id, token, access: TokenAccess::Tenant, branch: None, expires_at: None };
+    Ok((StatusCode::CREATED, Json(token)))
+}
+
+/// Returns the public ID and the token that start a generation of a tenant's tokens. They involve no
+/// randomness, so a repeated request gets the same ones.
 pub(super) fn create_initial_token(
     context: &RequestContext,
-    entry: &DirectoryEntry,
+    tenant_id: TenantId,
+    tenant_name: &str,
+    generation: u16,
 ) -> (String, String) {
-    let (tenant_id, tenant_name) = (entry.id, entry.name.clone());
-    let token_id = TokenId(compute_hash(&tenant_id) as u64);
+    let token_id = TokenId::new(generation, compute_hash(&tenant_id) as u64);
+    let tenant_name = tenant_name.to_owned();
     let grant = TenantGrant { tenant_id, tenant_name, token_id, scope: TokenScope::Tenant };
     let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
     (format_token_id(tenant_id, token_id), token)
@@ -117,7 +154,7 @@ pub(super) async fn revoke_token(
     Ok(StatusCode::NO_CONTENT)
 }
 
-fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
+pub(super) fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
     format!("{:016x}{:08x}", token_id.0, compute_hash(&(tenant_id, token_id)) as u32)
 }
 

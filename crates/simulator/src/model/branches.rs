@@ -157,7 +157,7 @@ impl TenantModel {
         );
         match (record, result) {
             (_, Err(_)) => {}
-            (Record::DeleteBranch { name, purge }, Ok(RecordOutcome::Done)) => {
+            (Record::DeleteBranch { name, purge }, Ok(RecordOutcome::BranchDeleted { .. })) => {
                 let has_ttl = self.find_binding(name).is_some_and(|old| old.expires_at.is_some());
                 self.remove_binding(name, interval, !purge && !has_ttl);
             }

@@ -89,7 +89,13 @@ fn create_map() -> ClusterMap {
         NodeInfo { id: NodeId(index as u32), descriptor, state: NodeState::Healthy }
     });
     let partitions = vec![PartitionInfo { id: PartitionId(0), replicas: vec![LOG_NODE_ID] }];
-    ClusterMap { version: 1, storage_replica_count: 2, nodes: nodes.collect(), partitions }
+    ClusterMap {
+        version: 1,
+        storage_replica_count: 2,
+        nodes: nodes.collect(),
+        partitions,
+        ..ClusterMap::default()
+    }
 }
 
 fn create_log_router(log: &SharedLog) -> Router {

@@ -1,0 +1,199 @@
+//! A query node's copy of the token keys. See journal/key-rotation.md.
+//!
+//! Invariants:
+//! - The copy's version never decreases.
+//! - The copy counts as current only for [`LEASE_DURATION`] after the start of a read from the
+//!   controller, or from a majority of a log partition. A change is acknowledged once those have it,
+//!   so a node that was down, paused or cut off cannot go on accepting a retired key.
+
+use std::{
+    collections::HashMap,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    cluster::{NodeRole, PartitionInfo},
+    keys::{ChangeTokenKeys, GetCachedTokenKeys, GetTokenKeys, TokenKeys},
+};
+use pagefork_rpc::JoinSecret;
+use pagefork_types::{NodeId, Result, error};
+use tokio::{
+    sync::{Notify, watch},
+    time::{self, Instant},
+};
+
+use crate::TokenSigner;
+
+const LEASE_DURATION: Duration = Duration::from_secs(4);
+const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// Bounds the reads that tokens with an unknown key can cause.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+/// The log nodes are asked if the controller has not answered within this time.
+const CONTROLLER_HEAD_START: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Bounds one read, and the wait for a change to reach the log nodes.
+const READ_TIMEOUT: Duration = Duration::from_secs(3);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(crate) struct KeyMirror {
+    secret: JoinSecret,
+    cluster: Cluster,
+    signer: watch::Sender<Arc<TokenSigner>>,
+    /// When the last successful read started.
+    confirmed_at: watch::Sender<Option<Instant>>,
+    refresh_requests: Notify,
+    /// Copies of the two channels' values, which every request reads without a lock.
+    version: AtomicU64,
+    lease_end_millis: AtomicU64,
+    created_at: Instant,
+}
+
+impl KeyMirror {
+    /// Spawns a task that follows the keys until the mirror is dropped.
+    pub fn start(secret: JoinSecret, cluster: Cluster) -> Arc<Self> {
+        let keys = cluster.get_map().token_keys.clone();
+        let mirror = Arc::new(Self {
+            version: keys.version.into(),
+            signer: watch::Sender::new(TokenSigner::new(&secret, keys).into()),
+            secret,
+            cluster,
+            confirmed_at: watch::Sender::default(),
+            refresh_requests: Notify::new(),
+            lease_end_millis: AtomicU64::new(0),
+            created_at: Instant::now(),
+        });
+        tokio::spawn(refresh_keys(Arc::downgrade(&mirror)));
+        mirror
+    }
+
+    pub fn get_signer(&self) -> Arc<TokenSigner> {
+        self.signer.borrow().clone()
+    }
+
+    pub fn subscribe_to_signer(&self) -> watch::Receiver<Arc<TokenSigner>> {
+        self.signer.subscribe()
+    }
+
+    pub fn get_version(&self) -> u64 {
+        self.version.load(Ordering::Acquire)
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.convert_to_millis(Instant::now()) < self.lease_end_millis.load(Ordering::Acquire)
+    }
+
+    /// Waits for a read that starts after this call.
+    pub async fn wait_for_refresh(&self) -> Result<()> {
+        let (now, mut confirmed_at) = (Some(Instant::now()), self.confirmed_at.subscribe());
+        self.refresh_requests.notify_one();
+        let confirmation = confirmed_at.wait_for(|&time| time >= now);
+        time::timeout(CONFIRMATION_TIMEOUT, confirmation).await.map(drop).map_err(|_| {
+            error!(
+                Unavailable,
+                "cannot check the token: the controller and every log partition are unavailable"
+            )
+        })
+    }
+
+    /// Applies `change`, and waits for a bounded time until every log partition has it.
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<TokenKeys> {
+        let keys = self.cluster.submit_to_controller(change).await?;
+        self.install_keys(keys.clone());
+        let (partitions, version) = (&self.cluster.get_map().partitions, keys.version);
+        let propagation = self.read_from_log_nodes(|versions| {
+            partitions.iter().all(|partition| has_majority(partition, versions, version))
+        });
+        if partitions.is_empty() || time::timeout(READ_TIMEOUT, propagation).await.is_err() {
+            tracing::warn!(version, "not every log partition has the new token keys");
+        }
+        Ok(keys)
+    }
+
+    fn convert_to_millis(&self, time: Instant) -> u64 {
+        (time - self.created_at).as_millis() as u64
+    }
+
+    fn install_keys(&self, keys: TokenKeys) {
+        self.signer.send_if_modified(|signer| {
+            let is_newer = keys.version > signer.get_keys().version;
+            if is_newer {
+                self.version.store(keys.version, Ordering::Release);
+                *signer = TokenSigner::new(&self.secret, keys).into();
+            }
+            is_newer
+        });
+    }
+
+    async fn read_current_keys(&self) {
+        let read_from_log = async {
+            time::sleep(CONTROLLER_HEAD_START).await;
+            self.read_from_log_nodes(|versions| {
+                let partitions = &self.cluster.get_map().partitions;
+                partitions.iter().any(|partition| has_majority(partition, versions, 0))
+            })
+            .await
+        };
+        tokio::select! {
+            Ok(keys) = self.cluster.query_controller(&GetTokenKeys) => self.install_keys(keys),
+            () = read_from_log => {}
+        }
+    }
+
+    /// Polls every log node and installs its keys, until `is_done` accepts their versions.
+    async fn read_from_log_nodes(&self, is_done: impl Fn(&HashMap<NodeId, u64>) -> bool) {
+        let read_from_node = async |node_id, delay| {
+            time::sleep(delay).await;
+            (node_id, self.cluster.send_to_node(node_id, &GetCachedTokenKeys).await)
+        };
+        let mut responses: FuturesUnordered<_> = (self.cluster.get_map().list_nodes(NodeRole::Log))
+            .map(|node| read_from_node(node.id, Duration::ZERO))
+            .collect();
+        let mut versions = HashMap::new();
+        while let Some((node_id, response)) = responses.next().await {
+            if let Ok(keys) = response {
+                versions.insert(node_id, keys.version);
+                self.install_keys(keys);
+                if is_done(&versions) {
+                    return;
+                }
+            }
+            responses.push(read_from_node(node_id, RETRY_DELAY));
+        }
+        // No log node has joined yet.
+        std::future::pending().await
+    }
+}
+
+fn has_majority(
+    partition: &PartitionInfo,
+    versions: &HashMap<NodeId, u64>,
+    min_version: u64,
+) -> bool {
+    let replica_versions = partition.replicas.iter().filter_map(|node_id| versions.get(node_id));
+    replica_versions.filter(|&&version| version >= min_version).count()
+        > partition.replicas.len() / 2
+}
+
+async fn refresh_keys(mirror: Weak<KeyMirror>) {
+    while let Some(mirror) = mirror.upgrade() {
+        let (start_time, mut maps) = (Instant::now(), mirror.cluster.subscribe_to_map());
+        mirror.install_keys(maps.borrow_and_update().token_keys.clone());
+        if time::timeout(READ_TIMEOUT, mirror.read_current_keys()).await.is_ok() {
+            let lease_end_millis = mirror.convert_to_millis(start_time + LEASE_DURATION);
+            mirror.lease_end_millis.store(lease_end_millis, Ordering::Release);
+            mirror.confirmed_at.send_replace(Some(start_time));
+        }
+        tokio::select! {
+            () = time::sleep_until(start_time + REFRESH_INTERVAL) => {}
+            () = mirror.refresh_requests.notified() => {}
+            Ok(()) = maps.changed() => {}
+        }
+        time::sleep_until(start_time + MIN_REFRESH_INTERVAL).await;
+    }
+}

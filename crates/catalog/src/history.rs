@@ -1,0 +1,58 @@
+//! A branch's history, from the commits that retention records: the head, the first of each epoch,
+//! and every one that changed the size or the schema.
+
+use pagefork_protocol::{
+    history::{HistoryEntry, HistoryEvent, ListHistory},
+    tenant::TimelineAttributes,
+};
+use pagefork_types::{Lsn, Result};
+
+use crate::{Tenant, access::Permission, lookups::MAX_LIST_LENGTH};
+
+impl Tenant {
+    pub fn list_history(&self, request: &ListHistory) -> Result<Vec<HistoryEntry>> {
+        let (timeline, branch) =
+            self.find_branch(request.principal, &request.name, Permission::Describe)?;
+        let (link, head_lsn) = (timeline.link, timeline.get_head_lsn());
+        let before_lsn = request.before_lsn.unwrap_or(Lsn::MAX);
+        let describe_commit = |lsn, previous: Option<(Lsn, TimelineAttributes)>| {
+            let attributes = (self.retention.find_next_commit(link.id, lsn))
+                .map_or(timeline.get_head_attributes(), |(_, (_, attributes))| attributes);
+            let is_schema_change =
+                previous.is_some_and(|(_, previous)| previous.engine_tag != attributes.engine_tag);
+            HistoryEntry {
+                event: if is_schema_change {
+                    HistoryEvent::SchemaChange
+                } else {
+                    HistoryEvent::Commit
+                },
+                lsn,
+                previous_lsn: previous.map(|(lsn, _)| lsn),
+                time: (lsn > self.retention.get_cutoff_lsn())
+                    .then(|| self.time_index.find_time(lsn))
+                    .flatten(),
+                logical_bytes: self.get_logical_bytes(attributes),
+            }
+        };
+
+        let mut commits = self.retention.list_commits(link.id, before_lsn).rev().peekable();
+        let is_head_unlisted = (link.fork_lsn < head_lsn && head_lsn < before_lsn)
+            && commits.peek().is_none_or(|&(lsn, _)| lsn != head_lsn);
+        let start = HistoryEntry {
+            event: match link.parent_id {
+                _ if branch.created_at < timeline.created_at => HistoryEvent::Reset,
+                Some(_) => HistoryEvent::Fork,
+                None => HistoryEvent::Create,
+            },
+            lsn: link.fork_lsn,
+            previous_lsn: None,
+            time: Some(timeline.created_at),
+            logical_bytes: self.get_logical_bytes(timeline.fork_attributes),
+        };
+        let entries = (is_head_unlisted.then_some((head_lsn, None)).into_iter())
+            .chain(commits.map(|(lsn, previous)| (lsn, Some(previous))))
+            .map(|(lsn, previous)| describe_commit(lsn, previous))
+            .chain(Some(start).filter(|start| start.lsn < before_lsn));
+        Ok(entries.take(request.limit.min(MAX_LIST_LENGTH) as usize).collect())
+    }
+}

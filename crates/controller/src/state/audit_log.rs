@@ -1,0 +1,100 @@
+//! The most recent administrative actions.
+//!
+//! Invariant: when the log is full, the actor with the most events loses its oldest, so one tenant
+//! cannot erase the actions of another, or the administrator's.
+
+use imbl::{OrdMap, OrdSet, Vector};
+use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent, ListAuditEvents};
+use pagefork_types::TenantId;
+use serde::{Deserialize, Serialize};
+
+/// About 200 bytes each.
+const MAX_EVENT_COUNT: usize = 50_000;
+/// A query node retries one batch at a time, so this covers a retry in a cluster of any real size.
+const MAX_BATCH_ID_COUNT: usize = 4096;
+
+/// `None` is the administrator.
+type Actor = Option<TenantId>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct AuditLog {
+    last_event_id: u64,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    events: OrdMap<u64, AuditEvent>,
+    event_ids: OrdSet<(Actor, u64)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    event_counts: OrdMap<Actor, u32>,
+    actors_by_count: OrdSet<(u32, Actor)>,
+    recent_batch_ids: Vector<u64>,
+}
+
+impl AuditLog {
+    pub(super) fn append_events(&mut self, batch: AppendAuditEvents) {
+        if self.recent_batch_ids.contains(&batch.batch_id) {
+            return;
+        }
+        self.recent_batch_ids.push_back(batch.batch_id);
+        if self.recent_batch_ids.len() > MAX_BATCH_ID_COUNT {
+            self.recent_batch_ids.pop_front();
+        }
+        for event in batch.events {
+            if self.events.len() == MAX_EVENT_COUNT {
+                self.evict_event();
+            }
+            self.last_event_id += 1;
+            self.event_ids.insert((event.actor_tenant_id, self.last_event_id));
+            self.change_event_count(event.actor_tenant_id, 1);
+            self.events.insert(self.last_event_id, event);
+        }
+    }
+
+    pub fn list_events(&self, request: &ListAuditEvents) -> Vec<(u64, AuditEvent)> {
+        (self.events.range(..request.before_id.unwrap_or(u64::MAX)).rev())
+            .filter(|(_, event)| request.tenant.is_none() || event.tenant == request.tenant)
+            .take(request.limit as usize)
+            .map(|(&id, event)| (id, event.clone()))
+            .collect()
+    }
+
+    fn evict_event(&mut self) {
+        let &(_, actor) = self.actors_by_count.get_max().expect("the log is not empty");
+        let &key = self.event_ids.get_next(&(actor, 0)).expect("the actor has an event");
+        self.event_ids.remove(&key);
+        self.events.remove(&key.1);
+        self.change_event_count(actor, -1);
+    }
+
+    fn change_event_count(&mut self, actor: Actor, difference: i32) {
+        let old_count = self.event_counts.remove(&actor).unwrap_or(0);
+        self.actors_by_count.remove(&(old_count, actor));
+        let new_count = old_count.strict_add_signed(difference);
+        if new_count > 0 {
+            self.event_counts.insert(actor, new_count);
+            self.actors_by_count.insert((new_count, actor));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_batch(batch_id: u64, actor_tenant_id: Actor, count: usize) -> AppendAuditEvents {
+        let (time, actor, tenant, action, detail, outcome) = Default::default();
+        let event = AuditEvent { time, actor_tenant_id, actor, tenant, action, detail, outcome };
+        AppendAuditEvents { batch_id, events: vec![event; count] }
+    }
+
+    #[test]
+    fn ignore_repeated_batch_and_evict_from_largest_actor() {
+        let mut log = AuditLog::default();
+        log.append_events(create_batch(1, None, 2));
+        log.append_events(create_batch(2, Some(TenantId(1)), 1));
+        log.append_events(create_batch(1, None, 2));
+        log.append_events(create_batch(3, Some(TenantId(2)), MAX_EVENT_COUNT));
+        assert_eq!(log.events.len(), MAX_EVENT_COUNT);
+        let events =
+            log.list_events(&ListAuditEvents { tenant: None, before_id: Some(8), limit: 9 });
+        assert_eq!(events.iter().map(|&(id, _)| id).collect::<Vec<_>>(), [7, 3, 2, 1]);
+    }
+}

@@ -1,0 +1,53 @@
+use axum::Json;
+use pagefork_api::{History, HistoryEntry, HistoryEvent, PageOptions};
+use pagefork_auth::Access;
+use pagefork_protocol::history::{self, ListHistory};
+use pagefork_types::{Lsn, validate_branch_name};
+
+use super::{
+    error::RestResult,
+    paging::PageRequest,
+    request::{NoFields, RestRequest},
+    time::convert_to_api_time,
+};
+
+/// List a branch's recent history, newest first
+///
+/// It has the head, every commit that changed the schema or the size, a sample of the other commits,
+/// and the fork or reset. Positions between the entries can be read and forked too.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/history",
+    params(("tenant" = String, Path), ("branch" = String, Path), PageOptions),
+    responses((status = 200, description = "One page", body = History)))]
+pub(super) async fn list_history(
+    request: RestRequest<(String, String), NoFields, PageOptions>,
+) -> RestResult<Json<History>> {
+    let RestRequest { context, path: (tenant, name), query, .. } = request;
+    validate_branch_name(&name)?;
+    let page = PageRequest::new(query.limit, query.cursor.as_deref())?;
+    let (before_lsn, limit) =
+        (page.after.as_ref().map(|&(_, lsn)| Lsn(lsn)), page.get_fetch_limit());
+    let cluster = &context.state.cluster;
+    let fetch_page = |Access { tenant_id, principal, .. }| {
+        let request = ListHistory { tenant_id, principal, name: name.clone(), before_lsn, limit };
+        async move { cluster.query_partition(tenant_id.get_partition_id(), &request).await }
+    };
+    let mut entries = context.run_with_access(&tenant, fetch_page).await?;
+    let next_cursor = page.truncate_to_page(&mut entries, |entry| ("", entry.lsn.0));
+    Ok(Json(History { entries: entries.into_iter().map(describe_entry).collect(), next_cursor }))
+}
+
+fn describe_entry(entry: history::HistoryEntry) -> HistoryEntry {
+    HistoryEntry {
+        event: match entry.event {
+            history::HistoryEvent::Create => HistoryEvent::Create,
+            history::HistoryEvent::Fork => HistoryEvent::Fork,
+            history::HistoryEvent::Reset => HistoryEvent::Reset,
+            history::HistoryEvent::Commit => HistoryEvent::Commit,
+            history::HistoryEvent::SchemaChange => HistoryEvent::SchemaChange,
+        },
+        lsn: entry.lsn.0,
+        previous_lsn: entry.previous_lsn.map(|lsn| lsn.0),
+        time: entry.time.map(convert_to_api_time),
+        logical_bytes: entry.logical_bytes,
+    }
+}

@@ -1,0 +1,48 @@
+//! Typed calls for keys, the audit log and the history of branches.
+
+use http::Method;
+use pagefork_api::*;
+
+use crate::{
+    ApiClient, Result,
+    rest::{add_query, format_branch_path, format_tenant_path},
+};
+
+impl ApiClient {
+    pub async fn list_keys(&self) -> Result<Vec<Key>> {
+        Ok(self.get_json::<KeyList>("/v1/keys").await?.keys)
+    }
+
+    pub async fn rotate_key(&self, request: &RotateKeyRequest) -> Result<RotatedKey> {
+        self.send_json(Method::POST, "/v1/keys", request).await
+    }
+
+    pub async fn retire_key(&self, key_id: u64) -> Result<()> {
+        self.send_delete(&format!("/v1/keys/{key_id}")).await
+    }
+
+    /// Revokes every token of `tenant`, and returns a new tenant token.
+    pub async fn rotate_tokens(&self, tenant: &str) -> Result<Token> {
+        let path = format_tenant_path(tenant, "/tokens/rotate");
+        self.send_empty(Method::POST, &path).await?.parse_json()
+    }
+
+    pub async fn list_audit_events(&self, options: &AuditOptions) -> Result<AuditEventList> {
+        self.get_json(&add_query("/v1/audit", options)).await
+    }
+
+    pub async fn list_history(
+        &self,
+        tenant: &str,
+        branch: &str,
+        options: &PageOptions,
+    ) -> Result<History> {
+        self.get_json(&add_query(&format_branch_path(tenant, branch, "/history"), options)).await
+    }
+
+    /// Permanently deletes one entry of the list of deleted branches.
+    pub async fn purge_timeline(&self, tenant: &str, branch: &str, timeline_id: u64) -> Result<()> {
+        let options = DeleteBranchOptions { purge: true, timeline_id: Some(timeline_id) };
+        self.send_delete(&add_query(&format_branch_path(tenant, branch, ""), &options)).await
+    }
+}
