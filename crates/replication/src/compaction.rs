@@ -37,8 +37,10 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         } else {
             window_bytes.div_ceil(node.config.wal_segment_bytes)
         };
-        let first_segment_number =
-            node.wal.get_current_segment_number().saturating_sub(window_segment_count);
+        node.wal.advance_repair();
+        let first_segment_number = (node.wal.get_current_segment_number())
+            .saturating_sub(window_segment_count)
+            .max(node.wal.get_first_intact_segment_number());
         for replica in replicas {
             if let Err(error) = compact_log(&replica, first_segment_number).await {
                 tracing::debug!(%error, group_id = replica.group_id, "cannot compact the log");

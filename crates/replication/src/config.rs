@@ -29,6 +29,8 @@ pub struct ReplicationConfig {
     pub min_wal_retention_bytes: u64,
     /// With less free space on the volume, commands that do not free space are refused.
     pub min_free_disk_bytes: u64,
+    /// The pause between two verifications of the WAL, the snapshots and the identity files.
+    pub scrub_interval: Duration,
     /// The memory for synced entries of all groups. Older entries are read from the WAL.
     pub entry_cache_bytes: usize,
     /// The limit on one group's commands that wait to be put in an entry.
@@ -50,6 +52,7 @@ impl ReplicationConfig {
             wal_segment_bytes: 16 * MIB,
             min_wal_retention_bytes: 128 * MIB,
             min_free_disk_bytes: 64 * MIB,
+            scrub_interval: Duration::from_secs(600),
             entry_cache_bytes: 32 * MIB as usize,
             max_queued_proposal_bytes: 64 * MIB as usize,
             max_partial_entries_in_flight: 2,

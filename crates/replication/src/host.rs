@@ -22,13 +22,14 @@ use crate::{
     handlers,
     identity::{Identity, Origin, read_identities},
     proposals::Proposer,
+    scrubbing,
     snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name},
     supervisor::Supervisor,
     wal::{LogContent, QUARANTINE_PREFIX, Wal},
 };
 
 pub(crate) const DISK_RETRY_DELAY: Duration = Duration::from_secs(1);
-/// The unit in which snapshots and new segments are written and sent.
+/// The unit in which snapshots and new segments are written, sent and scrubbed.
 pub(crate) const BACKGROUND_CHUNK_BYTES: usize = 1024 * 1024;
 const BACKGROUND_WRITE_PAUSE: Duration = Duration::from_millis(2);
 
@@ -143,6 +144,7 @@ impl<S: StateMachine> ReplicationHost<S> {
         handlers::add_routes(router, &open_groups);
         tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(compaction::compact_logs(node.clone(), open_groups.clone()));
+        tokio::spawn(scrubbing::scrub_files(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
         Ok(Self { node, open_groups, unopened_groups, state_machine_type: PhantomData })
     }
@@ -228,23 +230,29 @@ fn recover_directory(
         })
     })?;
 
-    // A directory without data is as good as an empty one, and a corrupt identity in it would keep the
-    // group from being founded.
-    let holds_data =
-        |name: &String| name.starts_with(SNAPSHOT_PREFIX) || name.starts_with(QUARANTINE_PREFIX);
-    if wal.was_empty && !file_system.list_directory(directory)?.iter().any(holds_data) {
+    let snapshot_names: Vec<_> =
+        identities.values().map(|identity| get_snapshot_name(identity.replica_id)).collect();
+    let mut orphan_names = file_system.list_directory(directory)?;
+    orphan_names.retain(|name| {
+        name.starts_with(QUARANTINE_PREFIX)
+            || (name.starts_with(SNAPSHOT_PREFIX) && !snapshot_names.contains(name))
+    });
+    if wal.had_unknown_replicas || !orphan_names.is_empty() {
+        // The replacement of a corrupt identity must outlast this evidence that its replica held data.
+        for (&group_id, identity) in &mut identities {
+            if identity.format_version.replace(format_version).is_none() {
+                identity.write_file(file_system, directory, group_id)?;
+            }
+        }
+    } else {
+        // A corrupt identity of a replica without data would keep its group from being founded.
         identities.retain(|_, identity| identity.format_version.is_some());
     }
 
     // While a replica is stale, every file may matter to an operator.
     if !identities.values().any(|identity| identity.is_stale) {
-        let snapshot_names: Vec<_> =
-            identities.values().map(|identity| get_snapshot_name(identity.replica_id)).collect();
-        for name in file_system.list_directory(directory)? {
-            let is_orphan = name.starts_with(SNAPSHOT_PREFIX) && !snapshot_names.contains(&name);
-            if is_orphan || name.starts_with(QUARANTINE_PREFIX) {
-                file_system.remove_file(&directory.join(name))?;
-            }
+        for name in orphan_names {
+            file_system.remove_file(&directory.join(name))?;
         }
     }
     let stored_groups = identities.into_iter().map(|(group_id, identity)| {

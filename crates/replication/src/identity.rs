@@ -20,6 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     host::{DISK_RETRY_DELAY, Node},
     raft_types::{Membership, ReplicaId},
+    scrubbing::scrub_metadata_file,
     wal::is_corrupt,
 };
 
@@ -114,10 +115,28 @@ pub(crate) fn read_identities(
 #[derive(Default)]
 pub(crate) struct IdentityWriter {
     last_started_write: AtomicU64,
-    last_executed_write: Arc<Mutex<u64>>,
+    /// The write's number and content.
+    last_executed_write: Arc<Mutex<(u64, Option<Identity>)>>,
 }
 
 impl IdentityWriter {
+    /// Replaces a damaged file with the last write, or with `loaded_identity` if there was none.
+    pub async fn scrub_file(&self, node: &Arc<Node>, group_id: u32, loaded_identity: Identity) {
+        let (job_node, last_executed_write) = (node.clone(), self.last_executed_write.clone());
+        let scrub = move || {
+            let last_executed_write = last_executed_write.lock();
+            let identity = last_executed_write.1.as_ref().unwrap_or(&loaded_identity);
+            let path = get_identity_path(&job_node.config.directory, group_id);
+            scrub_metadata_file(
+                &*job_node.environment.file_system,
+                IDENTITY_FORMAT,
+                &path,
+                identity,
+            )
+        };
+        node.environment.run_blocking(scrub).await
+    }
+
     /// Retries until the identity is durable.
     pub async fn write_identity(&self, node: &Arc<Node>, group_id: u32, identity: &Identity) {
         let write_number = self.last_started_write.fetch_add(1, Ordering::Relaxed) + 1;
@@ -126,10 +145,10 @@ impl IdentityWriter {
             let last_executed_write = self.last_executed_write.clone();
             let write = move || {
                 let mut last_executed_write = last_executed_write.lock();
-                if *last_executed_write > write_number {
+                if last_executed_write.0 > write_number {
                     return Ok(());
                 }
-                *last_executed_write = write_number;
+                *last_executed_write = (write_number, Some(identity.clone()));
                 let file_system = &*job_node.environment.file_system;
                 identity.write_file(file_system, &job_node.config.directory, group_id)
             };

@@ -28,6 +28,7 @@ mod raft_runtime;
 mod raft_types;
 mod reads;
 mod replica;
+mod scrubbing;
 mod snapshot_store;
 mod state_machine;
 mod supervisor;

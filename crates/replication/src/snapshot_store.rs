@@ -17,6 +17,7 @@ use std::{
 };
 
 use bytes::{Buf, BufMut};
+use crc_fast::{CrcAlgorithm, Digest};
 use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, IoMode};
 use pagefork_types::{Result, codec, ensure, error};
 use parking_lot::Mutex;
@@ -24,6 +25,7 @@ use parking_lot::Mutex;
 use crate::{
     host::{BACKGROUND_CHUNK_BYTES, Node, write_paced_chunk},
     raft_types::{ReplicaId, SnapshotMeta},
+    scrubbing::wait_for_next_read,
 };
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
@@ -68,7 +70,7 @@ pub(crate) struct SnapshotStore {
     current: Mutex<Option<SnapshotFile>>,
     /// Held while the file is replaced. True once the replica is discarded.
     is_discarded: tokio::sync::Mutex<bool>,
-    /// Set when a follower found the current file corrupt.
+    /// Set when a follower or the scrubber found the current file corrupt.
     pub needs_rebuild: AtomicBool,
 }
 
@@ -118,6 +120,42 @@ impl SnapshotStore {
         };
         let result = self.node.environment.run_blocking(read).await;
         result.map_err(|error| error.add_context(self.path.display()))
+    }
+
+    /// Requests a new snapshot if the current one is damaged.
+    pub async fn scrub_file(&self) {
+        if self.get_current().is_some()
+            && let Err(error) = self.verify_file().await
+        {
+            tracing::error!(%error, path = %self.path.display(), "a snapshot is damaged; building another");
+            self.needs_rebuild.store(true, Ordering::Relaxed);
+        }
+    }
+
+    /// Keeps one chunk in memory at a time.
+    async fn verify_file(&self) -> Result<()> {
+        let (node, path) = (self.node.clone(), self.path.clone());
+        let open = move || -> Result<_> {
+            let file = node.environment.file_system.open_file(&path, IoMode::Direct)?;
+            let mut first_block = AlignedBuffer::new(HEADER_BYTES);
+            file.read_exact_at(&mut first_block, 0)?;
+            Ok((decode_header(&first_block, file.get_length()? as usize)?, file))
+        };
+        let ((checksum, end), file) = self.node.environment.run_blocking(open).await?;
+        let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
+        for offset in (0..end).step_by(BACKGROUND_CHUNK_BYTES) {
+            let (file, length) = (file.clone(), BACKGROUND_CHUNK_BYTES.min(end - offset));
+            let add_chunk = move || -> Result<_> {
+                let mut chunk = AlignedBuffer::new(length);
+                file.read_exact_at(&mut chunk, offset as u64)?;
+                digest.update(&chunk[HEADER_BYTES.saturating_sub(offset)..length]);
+                Ok(digest)
+            };
+            digest = self.node.environment.run_blocking(add_chunk).await?;
+            wait_for_next_read().await;
+        }
+        ensure!(digest.finalize() == u64::from(checksum), Corrupt, "checksum mismatch");
+        Ok(())
     }
 
     /// Returns the bytes of a snapshot file. `encode_state` appends the state machine's. Blocks.
@@ -228,15 +266,29 @@ fn write_header(bytes: &mut [u8]) {
     header.put_u64_le(body.len() as u64);
 }
 
-fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Result<SnapshotContent> {
+/// Returns the body's checksum and end offset. `buffer` holds whole blocks from the start of the file.
+fn decode_header(buffer: &AlignedBuffer, file_length: usize) -> Result<(u32, usize)> {
     let mut bytes = (buffer.strip_prefix(MAGIC))
         .ok_or_else(|| error!(Corrupt, "the snapshot's magic number is missing"))?;
     let (version, checksum) = (bytes.get_u32_le(), bytes.get_u32_le());
-    let body_length = bytes.get_u64_le() as usize;
+    let end = HEADER_BYTES.saturating_add(bytes.get_u64_le() as usize);
     // The `disk` file's version changes whenever this one does, so another value is damage.
-    let body = (bytes.get(..body_length))
-        .filter(|body| version == VERSION && crc_fast::crc32_iscsi(body) == checksum)
-        .ok_or_else(|| error!(Corrupt, "the snapshot's checksum or version does not match"))?;
+    ensure!(
+        version == VERSION && end <= file_length,
+        Corrupt,
+        "the snapshot has version={version} and ends at offset {end} of {file_length} bytes"
+    );
+    Ok((checksum, end))
+}
+
+fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Result<SnapshotContent> {
+    let (checksum, end) = decode_header(&buffer, buffer.len())?;
+    let body = &buffer[HEADER_BYTES..end];
+    ensure!(
+        crc_fast::crc32_iscsi(body) == checksum,
+        Corrupt,
+        "the snapshot's checksum does not match"
+    );
     let ((format_version, meta), state): ((u32, _), _) = postcard::take_from_bytes(body)
         .map_err(|cause| error!(Corrupt, "cannot decode the snapshot's metadata: {cause}"))?;
     ensure!(
@@ -244,7 +296,6 @@ fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Resul
         InvalidArgument,
         "the snapshot has format version {format_version}, expected {expected_format_version}"
     );
-    let end = HEADER_BYTES + body_length;
     let state_range = end - state.len()..end;
     Ok(SnapshotContent { meta, buffer, state_range })
 }

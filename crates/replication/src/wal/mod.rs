@@ -10,6 +10,7 @@ mod format;
 mod fuzz_tests;
 mod high_water_mark;
 mod recovery;
+mod scrubbing;
 mod segments;
 mod stored_entry;
 #[cfg(test)]
@@ -78,6 +79,8 @@ struct PendingWrites {
     callbacks: Vec<SyncCallback>,
     discarded_replica_ids: Vec<ReplicaId>,
     entry_bytes: usize,
+    /// A batch is written even without records.
+    is_batch_required: bool,
 }
 
 struct WriteQueue {
@@ -92,11 +95,12 @@ struct WriteQueue {
 pub(crate) struct Wal {
     environment: Environment,
     directory: PathBuf,
+    disk_id: u64,
     segment_bytes: usize,
     /// A replica that was verified under this token has forgotten nothing since.
     pub boot_token: u64,
-    /// Whether no batch had ever been written when the WAL was opened.
-    pub was_empty: bool,
+    /// Whether the WAL held records of a replica without an identity when it was opened.
+    pub had_unknown_replicas: bool,
     queue: Mutex<WriteQueue>,
     write_failed: Notify,
     segments: Mutex<Segments>,
@@ -133,6 +137,7 @@ impl Wal {
         }
         mark.write_sequence(last_sequence)?;
 
+        let had_unknown_replicas = recovered.logs.keys().any(|id| !replica_ids.contains(id));
         recovered.logs.retain(|replica_id, _| replica_ids.contains(replica_id));
         let (boot_token, segment_bytes) = (mark.boot_token, config.wal_segment_bytes as usize);
         let writer = Writer {
@@ -148,9 +153,10 @@ impl Wal {
         let wal = Self {
             environment: environment.clone(),
             directory: config.directory.clone(),
+            disk_id: recovered.disk_id,
             segment_bytes,
             boot_token,
-            was_empty: last_sequence == 0,
+            had_unknown_replicas,
             queue: Mutex::new(WriteQueue {
                 writes: PendingWrites::default(),
                 idle_writer: Some(Box::new(writer)),
@@ -281,7 +287,7 @@ impl Wal {
             if queue.write_error.take().is_some() {
                 tracing::info!("the WAL is writable again");
             }
-            if queue.writes.records.is_empty() {
+            if queue.writes.records.is_empty() && !queue.writes.is_batch_required {
                 let callbacks = std::mem::take(&mut queue.writes.callbacks);
                 queue.idle_writer = Some(writer);
                 drop(queue);

@@ -4,7 +4,11 @@
 //! tail only if no later batch exists; otherwise synced data is corrupt. Damage to the very last
 //! batch looks like a torn tail here, and is caught by the high-water mark or by `admission`.
 
-use std::{collections::BTreeMap, path::Path, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    path::Path,
+    sync::{Arc, atomic::Ordering},
+};
 
 use pagefork_platform::{AlignedBuffer, Environment, FileSystem, IoMode, MetadataFormat};
 use pagefork_types::{ErrorCode, Result, codec, ensure, error};
@@ -20,8 +24,8 @@ use super::{
 use crate::{ReplicationConfig, raft_types::ReplicaId};
 
 /// Holds the disk ID. It is written after the first segment exists.
-const DISK_FILE_NAME: &str = "disk";
-const DISK_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFWALDSK", version: 1 };
+pub(super) const DISK_FILE_NAME: &str = "disk";
+pub(super) const DISK_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFWALDSK", version: 1 };
 /// The prefix that the segments of a corrupt WAL are kept under.
 pub(crate) const QUARANTINE_PREFIX: &str = "corrupt-";
 
@@ -66,7 +70,7 @@ pub(super) fn recover_wal(
             buffer = AlignedBuffer::new(length);
         }
         file.read_exact_at(&mut buffer, 0)?;
-        let segment = Arc::new(Segment { number, file });
+        let segment = Segment::new(number, file);
         wal.replay_segment(&segment, &buffer)?;
         wal.segments.active.push_back(segment);
     }
@@ -108,6 +112,7 @@ impl RecoveredWal {
                     self.replay_body(segment, offset + HEADER_BYTES + body.len(), body)?;
                     offset += get_batch_length(body.len());
                     (self.last_header, self.end_offset) = (Some(header), offset);
+                    segment.synced_length.store(offset, Ordering::Relaxed);
                 }
                 _ => offset += BLOCK_BYTES,
             }

@@ -8,7 +8,7 @@ use std::{
     collections::VecDeque,
     io,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::AtomicUsize},
 };
 
 use pagefork_platform::{AlignedBuffer, File, IoMode};
@@ -23,6 +23,14 @@ const MAX_SPARE_COUNT: usize = 2;
 pub(super) struct Segment {
     pub number: u64,
     pub file: Arc<dyn File>,
+    /// Synced batches fill the file up to this offset.
+    pub synced_length: AtomicUsize,
+}
+
+impl Segment {
+    pub fn new(number: u64, file: Arc<dyn File>) -> Arc<Self> {
+        Arc::new(Self { number, file, synced_length: AtomicUsize::new(0) })
+    }
 }
 
 #[derive(Default)]
@@ -34,11 +42,17 @@ pub(super) struct Segments {
     pub spares: VecDeque<Arc<Segment>>,
     /// Set once the last active segment is half full.
     pub is_spare_needed: bool,
+    /// One more than the number of the last segment that the scrubber found damaged.
+    pub first_intact_number: u64,
 }
 
 impl Segments {
     pub fn get_current(&self) -> &Arc<Segment> {
         self.active.back().expect("the WAL has a segment")
+    }
+
+    pub fn is_current_damaged(&self) -> bool {
+        self.get_current().number < self.first_intact_number
     }
 
     /// Returns the number of the oldest segment that an entry refers to.
@@ -72,14 +86,23 @@ impl Wal {
 
     /// Returns whether there was work to do. A step that fails can be repeated.
     async fn perform_segment_step(self: &Arc<Self>) -> Result<bool> {
-        let (obsolete_segment, spare_count, is_spare_needed, number) = {
+        let (obsolete_segment, spare_count, is_spare_needed, number, first_intact_number) = {
             let segments = self.segments.lock();
             let obsolete_segment = segments.obsolete.front().cloned();
             let number = segments.get_next_number();
-            (obsolete_segment, segments.spares.len(), segments.is_spare_needed, number)
+            let is_spare_needed = segments.is_spare_needed || segments.is_current_damaged();
+            (
+                obsolete_segment,
+                segments.spares.len(),
+                is_spare_needed,
+                number,
+                segments.first_intact_number,
+            )
         };
         let spare = if let Some(segment) = obsolete_segment {
-            let spare_number = (spare_count < MAX_SPARE_COUNT).then_some(number);
+            let is_reusable =
+                spare_count < MAX_SPARE_COUNT && segment.number >= first_intact_number;
+            let spare_number = is_reusable.then_some(number);
             let spare = self.retire_segment(segment, spare_number).await;
             self.segments.lock().obsolete.pop_front();
             spare
@@ -120,7 +143,7 @@ impl Wal {
             }
             tokio::time::sleep(DISK_RETRY_DELAY).await;
         }
-        spare_number.map(|number| Arc::new(Segment { number, file: segment.file.clone() }))
+        spare_number.map(|number| Segment::new(number, segment.file.clone()))
     }
 
     async fn create_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
@@ -135,7 +158,7 @@ impl Wal {
         let sync = move || {
             file.sync_data()?;
             wal.environment.file_system.sync_directory(&wal.directory)?;
-            Ok(Arc::new(Segment { number, file }))
+            Ok(Segment::new(number, file))
         };
         self.environment.run_blocking(sync).await
     }

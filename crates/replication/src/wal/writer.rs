@@ -3,7 +3,11 @@
 //! Invariant: after a failed write or sync, the same bytes are written to the same offset again, and
 //! nothing in or after that batch is reported as durable until this succeeds.
 
-use std::{collections::BTreeMap, io, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io,
+    sync::{Arc, atomic::Ordering},
+};
 
 use pagefork_platform::AlignedBuffer;
 use parking_lot::Mutex;
@@ -93,7 +97,7 @@ impl Writer {
     /// Without a spare, the current segment grows: that is slower, but does not stall commits.
     fn select_segment(&mut self, batch_length: usize, segments: &mut Segments) -> Arc<Segment> {
         if self.offset > 0
-            && self.offset + batch_length > self.segment_bytes
+            && (self.offset + batch_length > self.segment_bytes || segments.is_current_damaged())
             && let Some(spare) = segments.spares.pop_front()
         {
             segments.active.push_back(spare);
@@ -117,6 +121,7 @@ impl Writer {
         }
         self.last_sequence = batch.header.sequence;
         self.offset += get_batch_length(batch.header.body_length);
+        batch.segment.synced_length.store(self.offset, Ordering::Relaxed);
         if self.buffer.len() > MAX_IDLE_BUFFER_BYTES {
             self.buffer = AlignedBuffer::new(0);
         }

@@ -20,7 +20,7 @@ use tokio::{
 
 pub const DATA_DIRECTORY: &str = "/data";
 pub const SEGMENT_BYTES: u64 = 64 * 1024;
-const GROUP_COUNT: u32 = 2;
+pub const FILE_PREFIXES: [&str; 4] = ["wal-", "snapshot-", "group-", "disk"];
 const WAIT_TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
@@ -74,6 +74,7 @@ pub struct Cluster {
     pub simulation: Simulation,
     pub nodes: Vec<Node>,
     members: watch::Sender<Vec<String>>,
+    pub group_count: u32,
     last_number: u64,
     /// Pairs of index and number.
     pub acknowledged: Vec<(usize, u64)>,
@@ -103,8 +104,14 @@ pub fn run_seeds(
             };
             let nodes = (0..node_count).map(create_node).collect();
             let members = watch::Sender::default();
-            let mut cluster =
-                Cluster { simulation, nodes, members, last_number: 0, acknowledged: Vec::new() };
+            let mut cluster = Cluster {
+                simulation,
+                nodes,
+                members,
+                group_count: 2,
+                last_number: 0,
+                acknowledged: Vec::new(),
+            };
             cluster.set_members(&Vec::from_iter(0..member_count));
             test(&mut cluster, seed).await;
         });
@@ -142,6 +149,19 @@ impl Node {
         let prefix = format!("{DATA_DIRECTORY}/{prefix}");
         let paths = self.host.get_disk().list_files().into_iter().map(|(path, _)| path);
         paths.filter(|path| path.to_string_lossy().starts_with(&prefix)).collect()
+    }
+
+    /// Flips a bit if `damage_kind` is 0, removes the file if it is 1, and otherwise truncates it.
+    pub fn damage_file(&self, path: &Path, damage_kind: u64) {
+        let file_system = self.host.get_disk().get_file_system();
+        match damage_kind {
+            0 => assert!(self.host.get_disk().flip_random_bit(path)),
+            1 => file_system.remove_file(path).unwrap(),
+            _ => {
+                let file = file_system.open_file(path, IoMode::Buffered).unwrap();
+                file.set_length(file.get_length().unwrap() / 2).unwrap();
+            }
+        }
     }
 
     pub fn copy_directory(&self) -> DirectoryCopy {
@@ -183,7 +203,7 @@ impl Cluster {
     }
 
     pub async fn start_node(&mut self, index: usize) {
-        let node = &mut self.nodes[index];
+        let (node, group_count) = (&mut self.nodes[index], self.group_count);
         let (environment, members) = (node.host.start_process(), self.members.subscribe());
         let mut config = node.config.clone();
         config.high_water_mark_directory = format!("/run/boot-{}", node.boot_count).into();
@@ -193,7 +213,7 @@ impl Cluster {
             let host = ReplicationHost::open(environment, config, &mut router).await.unwrap();
             tokio::spawn(router.serve(listener));
             let mut groups = Vec::new();
-            for group_id in 0..GROUP_COUNT {
+            for group_id in 0..group_count {
                 let list = Arc::<NumberList>::default();
                 let group = host.open_group(group_id, list.clone(), members.clone()).await.unwrap();
                 groups.push((group, list));
@@ -283,7 +303,7 @@ impl Cluster {
                         && list.capture_snapshot() == leader_list.capture_snapshot()
                 })
         };
-        self.wait_until("convergence", |_| (0..GROUP_COUNT as usize).all(has_converged)).await;
+        self.wait_until("convergence", |_| (0..self.group_count as usize).all(has_converged)).await;
         self.check_list(nodes[0]);
     }
 

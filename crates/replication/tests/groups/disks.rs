@@ -8,7 +8,7 @@ use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::ErrorCode;
 use tokio::time;
 
-use crate::cluster::{SEGMENT_BYTES, run_seeds};
+use crate::cluster::{FILE_PREFIXES, SEGMENT_BYTES, run_seeds};
 
 #[test]
 fn keep_commits_through_repeated_cluster_power_loss_under_load() {
@@ -34,7 +34,6 @@ fn keep_commits_through_repeated_cluster_power_loss_under_load() {
 
 #[test]
 fn repair_a_preferred_leader_with_a_damaged_file() {
-    let prefixes = ["wal-", "snapshot-", "group-", "disk"];
     run_seeds(24, (3, 3), async |cluster, seed| {
         cluster.start_with_commits(150).await;
         cluster
@@ -48,17 +47,8 @@ fn repair_a_preferred_leader_with_a_damaged_file() {
         } else {
             node.lose_power()
         }
-        let file_system = node.host.get_disk().get_file_system();
-        for path in node.list_files(prefixes[seed as usize % 4]).iter().take(2) {
-            match seed % 3 {
-                0 => assert!(node.host.get_disk().flip_random_bit(path)),
-                1 => file_system.remove_file(path).unwrap(),
-                _ => {
-                    let file =
-                        file_system.open_file(path, pagefork_platform::IoMode::Buffered).unwrap();
-                    file.set_length(file.get_length().unwrap() / 2).unwrap();
-                }
-            }
+        for path in node.list_files(FILE_PREFIXES[seed as usize % 4]).iter().take(2) {
+            node.damage_file(path, seed % 3);
         }
         cluster.start_with_commits(3).await;
     });

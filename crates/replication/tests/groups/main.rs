@@ -6,3 +6,4 @@ mod disks;
 mod membership;
 mod random_faults;
 mod rejoin;
+mod scrubbing;

@@ -1,0 +1,99 @@
+//! Damage to the files of running nodes.
+
+use std::time::Duration;
+
+use tokio::time;
+
+use crate::cluster::{Cluster, FILE_PREFIXES, run_seeds};
+
+const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
+/// Larger than the chunks in which the scrubber reads.
+const LARGE_COMMAND_BYTES: usize = 1_500_000;
+
+/// Leaves snapshots, and entries of both groups that no snapshot covers.
+async fn start_with_snapshots(cluster: &mut Cluster) {
+    cluster.nodes.iter_mut().for_each(|node| node.config.scrub_interval = SCRUB_INTERVAL);
+    cluster.start_with_commits(150).await;
+    time::sleep(Duration::from_secs(1)).await;
+    cluster.commit_numbers(3).await;
+    cluster.nodes[0].groups[1].0.propose((42, Default::default())).await.unwrap();
+    cluster.wait_for_convergence().await;
+    time::sleep(Duration::from_secs(1)).await;
+}
+
+async fn check_commits_after_power_loss(cluster: &mut Cluster) {
+    cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+    cluster.start_with_commits(3).await;
+    assert_eq!(*cluster.nodes[0].groups[1].1.numbers.lock(), [42]);
+}
+
+#[test]
+fn repair_each_kind_of_damage_on_every_member_at_once() {
+    for size in [1, 3] {
+        run_seeds(24, (size, size), async |cluster, seed| {
+            start_with_snapshots(cluster).await;
+            for node in &cluster.nodes {
+                let paths = node.list_files(FILE_PREFIXES[seed as usize % 4]);
+                assert!(!paths.is_empty());
+                // The last WAL segments are spares, which hold no data.
+                paths.iter().take(3).for_each(|path| node.damage_file(path, seed % 3));
+            }
+            let is_idle = seed < 12;
+            for _ in 0..4 {
+                cluster.commit_numbers(if is_idle { 0 } else { 2 }).await;
+                time::sleep(SCRUB_INTERVAL).await;
+            }
+            check_commits_after_power_loss(cluster).await;
+        });
+    }
+}
+
+#[test]
+fn repair_the_segment_that_is_being_written() {
+    run_seeds(2, (1, 1), async |cluster, seed| {
+        cluster.nodes[0].config.scrub_interval = SCRUB_INTERVAL;
+        cluster.start_with_commits(2).await;
+        cluster.nodes[0].groups[1].0.propose((42, Default::default())).await.unwrap();
+        let path = cluster.nodes[0].list_files("wal-").remove(0);
+        // A bit of the first batch's header or body.
+        cluster.nodes[0].host.get_disk().flip_bit(&path, 8 * [10, 50][seed as usize]);
+        let is_removed = |cluster: &Cluster| !cluster.nodes[0].list_files("wal-").contains(&path);
+        cluster.wait_until("the removal of the segment", is_removed).await;
+        check_commits_after_power_loss(cluster).await;
+    });
+}
+
+#[test]
+fn change_no_intact_file() {
+    run_seeds(1, (3, 3), async |cluster, _| {
+        start_with_snapshots(cluster).await;
+        // Both the snapshot and one batch exceed a chunk.
+        for _ in 0..40 {
+            let propose = |_| cluster.nodes[0].groups[1].0.propose((u64::MAX, Default::default()));
+            futures_util::future::try_join_all((0..3000).map(propose)).await.unwrap();
+        }
+        for _ in 0..5 {
+            let command = (0, vec![1; LARGE_COMMAND_BYTES].into());
+            cluster.nodes[0].groups[1].0.propose(command).await.unwrap();
+            time::sleep(SCRUB_INTERVAL).await;
+        }
+        let disk = cluster.nodes[0].host.get_disk();
+        let mutation_count = disk.get_mutation_count();
+        time::sleep(4 * SCRUB_INTERVAL).await;
+        assert_eq!(disk.get_mutation_count(), mutation_count);
+    });
+}
+
+#[test]
+fn found_a_group_whose_identity_was_damaged_beside_a_group_with_data() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        let file_system = cluster.nodes[1].host.get_disk().get_file_system();
+        let file =
+            file_system.create_file("/data/group-2".as_ref(), pagefork_platform::IoMode::Buffered);
+        file.unwrap().write_all_at(b"not an identity", 0).unwrap();
+        cluster.group_count = 3;
+        cluster.nodes.iter().for_each(|node| node.host.crash_process());
+        cluster.start_with_commits(3).await;
+    });
+}
