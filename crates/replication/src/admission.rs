@@ -153,7 +153,8 @@ fn find_latest_membership(statuses: &Statuses) -> Option<&Membership> {
 
 /// Returns a fence if the statuses include a witness of every quorum that ever formed. That holds for
 /// a quorum of verified voters. It also holds for all voters, provided that the disks of a majority
-/// are current, so a majority must not be known to be old or empty.
+/// are current, so a majority must not be known to be old or empty. No weaker condition is
+/// sufficient; see "A reboot while a member is absent" in journal/replication.md.
 fn compute_fence(statuses: &Statuses) -> Option<Fence> {
     let membership = find_latest_membership(statuses)?;
     let get_status = |replica_id| statuses.get(get_address(membership, replica_id)?);
@@ -192,14 +193,25 @@ pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fen
     loop {
         let statuses = collect_all_statuses(group, replica).await;
         if let Some(fence) = compute_fence(&statuses) {
+            replica.fence_wait_reason.lock().take();
             return fence;
         }
-        let responses: Vec<_> =
-            statuses.iter().map(|(address, status)| (address, status.trust)).collect();
-        let reason = format!(
-            "after a reboot this disk could be an old copy, so it needs a verified majority, or all \
-             members with a majority of intact disks; only {responses:?} responded; {OVERRIDE_ADVICE}"
-        );
+        let absent_addresses: Vec<_> = (find_latest_membership(&statuses).into_iter())
+            .flat_map(|membership| {
+                membership.voter_ids().filter_map(|id| get_address(membership, id))
+            })
+            .filter(|address| !statuses.contains_key(*address))
+            .collect();
+        let reason = if absent_addresses.is_empty() {
+            format!("most members' disks are empty, old or corrupt; {OVERRIDE_ADVICE}")
+        } else {
+            format!(
+                "after a reboot this disk could be an old copy, and {absent_addresses:?} may hold \
+                 commits that it lacks; start those members, on an empty disk if theirs is \
+                 destroyed; {OVERRIDE_ADVICE}"
+            )
+        };
+        *replica.fence_wait_reason.lock() = Some(reason.clone());
         poller.wait_for_next_poll(&reason).await;
     }
 }
@@ -288,5 +300,24 @@ mod tests {
             Some((3, 30))
         );
         assert_eq!(compute_fence_of(&[unverified, verified, verified, unverified, None]), None);
+    }
+
+    /// A forgotten quorum consists of voters that are absent, stale, or unverified and rolled back. At
+    /// most a minority of the disks is stale or rolled back.
+    #[test]
+    fn wait_exactly_while_a_quorum_may_have_left_no_witness() {
+        let choices = [None, Some(Stale), Some(Unverified), Some(Verified)];
+        for voter_count in [1, 3, 5] {
+            for combination in 0..1 << (2 * voter_count) {
+                let trusts: Vec<_> =
+                    (0..voter_count).map(|index| choices[combination >> (2 * index) & 3]).collect();
+                let [absent_count, stale_count, unverified_count, _] =
+                    choices.map(|choice| trusts.iter().filter(|trust| **trust == choice).count());
+                let minority = voter_count / 2;
+                let lost_count = (stale_count + unverified_count).min(minority).max(stale_count);
+                let has_witness = absent_count + lost_count <= minority;
+                assert_eq!(compute_fence_of(&trusts).is_some(), has_witness, "{trusts:?}");
+            }
+        }
     }
 }

@@ -76,6 +76,8 @@ impl View {
     }
 
     /// Returns the voters to move to. Former members stay until every member has a voter.
+    /// Meanwhile a group with fewer voters than members, as after a forced recovery, promotes the
+    /// learners that it has, so that its commits do not depend on one disk.
     fn compute_target_voters(&self) -> BTreeSet<ReplicaId> {
         let choose_voter = |address: &String| {
             let learner_ids =
@@ -90,7 +92,13 @@ impl View {
             let address = &self.membership.get_node(&id).expect("a voter has a node").addr;
             choose_voter(address).unwrap_or(id)
         };
-        self.membership.voter_ids().map(replace_voter).collect()
+        let mut voter_ids: BTreeSet<_> = self.membership.voter_ids().map(replace_voter).collect();
+        for replica_id in self.members.iter().filter_map(choose_voter) {
+            if voter_ids.len() < self.members.len() {
+                voter_ids.insert(replica_id);
+            }
+        }
+        voter_ids
     }
 }
 

@@ -141,7 +141,12 @@ impl GroupState {
     }
 
     pub fn create_not_leader_error(&self) -> Error {
-        let message = format!("node {} does not lead group {}", self.node.config.address, self.id);
+        let (address, group_id) = (&self.node.config.address, self.id);
+        let replica = self.get_replica().ok();
+        let message = match replica.and_then(|replica| replica.fence_wait_reason.lock().clone()) {
+            Some(reason) => format!("node {address} waits to rejoin group {group_id}: {reason}"),
+            None => format!("node {address} does not lead group {group_id}"),
+        };
         Error::new(ErrorCode::NotLeader { leader_address: self.find_leader_address() }, message)
     }
 

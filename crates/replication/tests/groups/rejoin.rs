@@ -162,3 +162,50 @@ fn refuse_a_deposed_leader_on_a_fenced_replica() {
         cluster.start_with_commits(3).await;
     });
 }
+
+#[test]
+fn wait_for_an_absent_member_after_a_cluster_power_loss() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        // Only node 0 holds the last commits, and nothing on the other two disks shows that.
+        lose_commits_on_node_1(cluster, seed * 4).await;
+        cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+        cluster.start_stopped_nodes().await;
+        cluster.assert_no_leader(&[1, 2]).await;
+        let message = cluster.propose_at(2).await.unwrap_err().message;
+        assert!(message.contains(r#"["host0:1"] may hold commits"#), "{message}");
+        cluster.simulation.heal_network();
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn continue_without_a_destroyed_member_after_a_cluster_power_loss() {
+    for size in [3, 5] {
+        run_seeds(2 * size as u64, (size, size), async |cluster, seed| {
+            let (destroyed_index, is_forced) = (seed as usize / 2, seed % 2 == 0);
+            cluster.start_with_commits(100).await;
+            cluster.nodes[destroyed_index].wipe_directory();
+            cluster.commit_numbers(3).await;
+            cluster.nodes.iter_mut().for_each(|node| node.lose_power());
+            let survivor_indexes: Vec<_> = (0..size).filter(|i| *i != destroyed_index).collect();
+            for &index in &survivor_indexes {
+                cluster.nodes[index].config.force_recovery = is_forced;
+                cluster.start_node(index).await;
+            }
+            if is_forced {
+                cluster.commit_numbers(3).await;
+                let have_all_votes = |cluster: &Cluster| {
+                    let mut survivors = survivor_indexes.iter().map(|index| &cluster.nodes[*index]);
+                    survivors.all(|node| {
+                        let voters = node.get_group().list_voters();
+                        voters.len() == size - 1 && voters.contains(&node.config.address)
+                    })
+                };
+                cluster.wait_until("every survivor is a voter", have_all_votes).await;
+            } else {
+                cluster.assert_no_leader(&survivor_indexes).await;
+            }
+            cluster.start_with_commits(3).await;
+        });
+    }
+}
