@@ -1,6 +1,6 @@
 //! A time that the wall clocks of a majority have reached, so that one wrong clock cannot advance it.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_types::Timestamp;
 use parking_lot::Mutex;
@@ -8,26 +8,47 @@ use tokio::time::Instant;
 
 use crate::raft_types::{Membership, ReplicaId};
 
-/// The wall clock that each follower last reported. It was read between the two instants, at which
-/// the request was sent and the response arrived.
+/// Keeps the drift of the monotonic clock from accumulating.
+const MAX_APPLIED_TIME_AGE: Duration = Duration::from_secs(60);
+
 #[derive(Default)]
-pub(crate) struct PeerClocks(Mutex<BTreeMap<ReplicaId, (Timestamp, [Instant; 2])>>);
+pub(crate) struct PeerClocks {
+    /// The wall clock that each follower last reported. It was read between the two instants, at which
+    /// the request was sent and the response arrived.
+    reports: Mutex<BTreeMap<ReplicaId, (Timestamp, [Instant; 2])>>,
+    /// The time of an applied entry, and when it was applied.
+    applied_time: Mutex<Option<(Timestamp, Instant)>>,
+}
 
 impl PeerClocks {
     pub fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
-        self.0.lock().insert(replica_id, (time, [sent_at, Instant::now()]));
+        self.reports.lock().insert(replica_id, (time, [sent_at, Instant::now()]));
+    }
+
+    pub fn record_applied_time(&self, time: Timestamp) {
+        let mut applied_time = self.applied_time.lock();
+        // Every entry is applied a little after its time, so following each one would accumulate that lag.
+        if applied_time.is_none_or(|(previous_time, instant)| {
+            let age = instant.elapsed();
+            time > previous_time + age || age > MAX_APPLIED_TIME_AGE
+        }) {
+            *applied_time = Some((time, Instant::now()));
+        }
     }
 
     /// Returns `own_time` unless the reports contradict it, so that a network delay does not date an
     /// entry before its request. Reports advance with the local monotonic clock. A voter without a
     /// report counts as zero.
+    ///
+    /// Slow and absent clocks can form a majority. An applied entry's time plus its age has certainly been
+    /// reached too, so the result is at least that, as far as any one clock confirms it.
     pub fn compute_quorum_time(
         &self,
         membership: &Membership,
         own_id: ReplicaId,
         own_time: Timestamp,
     ) -> Timestamp {
-        let (reports, now) = (self.0.lock(), Instant::now());
+        let (reports, now) = (self.reports.lock(), Instant::now());
         let [max_time, min_time] = [0, 1].map(|instant_index| {
             let estimate_time = |replica_id: &ReplicaId| match reports.get(replica_id) {
                 _ if *replica_id == own_id => own_time,
@@ -41,6 +62,13 @@ impl PeerClocks {
             });
             majority_times.min().unwrap_or_default()
         });
-        if (min_time..=max_time).contains(&own_time) { own_time } else { min_time }
+        let vouched_time =
+            if (min_time..=max_time).contains(&own_time) { own_time } else { min_time };
+        let Some((applied_time, applied_at)) = *self.applied_time.lock() else {
+            return vouched_time;
+        };
+        let report_times = reports.values().map(|(time, [_, arrival])| *time + (now - *arrival));
+        let latest_clock = report_times.fold(own_time, Timestamp::max);
+        vouched_time.max(latest_clock.min(applied_time + (now - applied_at)))
     }
 }

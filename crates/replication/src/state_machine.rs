@@ -114,9 +114,12 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             match entry.payload {
-                EntryPayload::Normal(batch) => (self.replica.application)
-                    .with_application(|application| application.apply_batch(batch))
-                    .map_err(io::Error::other)?,
+                EntryPayload::Normal(batch) => {
+                    self.replica.peer_clocks.record_applied_time(batch.time);
+                    (self.replica.application)
+                        .with_application(|application| application.apply_batch(batch))
+                        .map_err(io::Error::other)?
+                }
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership =
                         StoredMembership::new(Some(entry.log_id), membership);

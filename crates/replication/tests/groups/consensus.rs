@@ -151,3 +151,23 @@ fn ignore_one_clock_that_is_a_year_ahead() {
         assert!(applied_time >= true_time - Duration::from_millis(500), "{applied_time:?}");
     });
 }
+
+#[test]
+fn advance_the_time_while_one_clock_is_behind_and_another_member_is_down() {
+    run_seeds(6, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        time::sleep(Duration::from_secs(1)).await;
+        let (slow_index, stopped_index) = (seed as usize % 3, (seed + 1 + seed / 3) as usize % 3);
+        cluster.nodes[slow_index].host.set_clock_offset(-365 * 24 * 3600 * 1_000_000);
+        cluster.nodes[stopped_index].host.crash_process();
+        for _ in 0..10 {
+            time::sleep(Duration::from_secs(2)).await;
+            cluster.commit_numbers(1).await;
+            let leader = cluster.nodes.iter().find(|node| node.is_leader()).unwrap();
+            let (applied_time, true_time) =
+                (*leader.get_list().latest_time.lock(), cluster.simulation.get_time());
+            let expected_range = true_time - Duration::from_millis(500)..=true_time;
+            assert!(expected_range.contains(&applied_time), "{applied_time:?}, {true_time:?}");
+        }
+    });
+}
