@@ -51,6 +51,8 @@ pub struct Scenario {
     pub max_fault_gap: Duration,
     /// Empty in a run without faults.
     pub fault_weights: Vec<(Fault, u32)>,
+    /// No bit is flipped in a file whose name starts with one of these.
+    pub intact_file_prefixes: &'static [&'static str],
 }
 
 pub fn choose_value<T: Copy>(values: &[T], random: &mut SeededRandom) -> T {
@@ -107,11 +109,13 @@ impl Scenario {
                 Mode::Model => Vec::new(),
                 Mode::Faults => scale_weights(&FAULT_WEIGHTS, &[0, 0, 1, 1, 4], random),
             },
+            intact_file_prefixes: &[],
         };
-        // Before a group is founded its other disks are empty, so one corrupt disk leaves no intact
-        // one. That cannot be told from the loss of all data, and waits for the operator's override.
+        // A node whose identity and WAL are both corrupt may have held a group. Beside two empty disks
+        // that cannot be told from the loss of all data, so the founding waits for the operator.
         if scenario.first_fault_time.is_zero() {
-            scenario.fault_weights.retain(|&(fault, _)| fault != Fault::BitFlip);
+            scenario.intact_file_prefixes =
+                choose_value(&[&["group-"][..], &["wal-", "disk"]], random);
         }
         scenario
     }

@@ -18,7 +18,7 @@ use rand::{
 };
 use tokio::time::{sleep, timeout};
 
-use crate::{cluster::Node, scenario::choose_value, workload::Workload};
+use crate::{cluster::Node, model::Interval, scenario::choose_value, workload::Workload};
 
 const SERVER_ROLES: [NodeRole; 3] = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage];
 const RESTART_INTERVAL: Duration = Duration::from_millis(300);
@@ -153,7 +153,7 @@ impl<'a> FaultInjector<'a> {
                     self.stopped_hosts.borrow_mut().push(host.get_name());
                 }
                 Fault::Pause => host.pause_process(),
-                Fault::ClockJump => _ = self.move_clock(node, random),
+                Fault::ClockJump => self.move_clock(node, Duration::MAX, random),
                 _ => self.workload.simulation.partition_network(slice::from_ref(host), &hosts),
             }
         }
@@ -199,19 +199,17 @@ impl<'a> FaultInjector<'a> {
         output
     }
 
-    /// Returns the offset in microseconds.
-    fn move_clock(&self, node: &Node, random: &mut SeededRandom) -> i64 {
+    /// The caller corrects the clock within `duration`.
+    fn move_clock(&self, node: &Node, duration: Duration, random: &mut SeededRandom) {
         let magnitude = choose_value(&[2 * SECOND_MICROS, 60 * SECOND_MICROS, YEAR_MICROS], random);
         let offset_micros = magnitude * choose_value(&[-1, 1], random);
         tracing::info!(offset_micros, host = node.host.get_name());
         node.host.set_clock_offset(offset_micros);
         if node.role == NodeRole::Log {
-            self.workload
-                .faults
-                .first_clock_jump
-                .get_or_init(|| self.workload.simulation.get_time());
+            let start = self.workload.simulation.get_time();
+            let interval = Interval { start, end: start + duration };
+            self.workload.faults.add_clock_fault(interval, offset_micros < 0);
         }
-        offset_micros
     }
 
     pub fn choose_role_node(&self, role: NodeRole, random: &mut SeededRandom) -> &'a Node {
@@ -324,9 +322,7 @@ impl<'a> FaultInjector<'a> {
                 disk.clear_faults();
             }
             Fault::ClockJump => {
-                if self.move_clock(node, random) < 0 && node.role == NodeRole::Log {
-                    self.workload.faults.first_time_stall.get_or_init(|| simulation.get_time());
-                }
+                self.move_clock(node, duration, random);
                 sleep(duration).await;
                 host.set_clock_offset(0);
             }
@@ -347,7 +343,13 @@ impl<'a> FaultInjector<'a> {
             Fault::LostAcknowledgements => self.lose_acknowledged_entries(random).await,
             Fault::StaleLeader => self.isolate_stale_leader(random).await,
             Fault::BitFlip => {
-                for (path, _) in disk.list_files().sample(random, 2) {
+                let mut files = disk.list_files();
+                files.retain(|(path, _)| {
+                    let name = path.file_name().expect("a file has a name").to_string_lossy();
+                    !(self.workload.scenario.intact_file_prefixes.iter())
+                        .any(|prefix| name.starts_with(prefix))
+                });
+                for (path, _) in files.sample(random, 2) {
                     let is_flipped = disk.flip_random_bit(path);
                     tracing::info!(?path, is_flipped, host = host.get_name());
                 }

@@ -1,8 +1,9 @@
 //! When faults were injected, and what each kind of fault excuses.
 
-use std::{sync::OnceLock, time::Duration};
+use std::time::Duration;
 
 use pagefork_types::{Error, ErrorCode, Timestamp};
+use parking_lot::Mutex;
 
 use super::Interval;
 
@@ -11,19 +12,36 @@ const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
 const MAX_CLOCK_LAG_WITH_FAULTS: Duration = Duration::from_secs(10);
 /// A leader with a wrong clock knows the time only from its followers' delayed reports.
 const MAX_CLOCK_REPORT_DELAY: Duration = Duration::from_secs(1);
+/// A leader can use the report of a wrong clock for this long after the clock is corrected.
+const MAX_CLOCK_REPORT_AGE: Duration = Duration::from_secs(2);
+
+/// A period in which a log node's clock, or a report of it, is wrong.
+struct ClockFault {
+    interval: Interval,
+    /// The clock is behind among other faults. While another replica is unreachable too, no majority
+    /// vouches for the time, and the catalog's time can trail by the age of its last entry.
+    may_stall_time: bool,
+}
 
 #[derive(Default)]
 pub struct FaultRecord {
     /// From the first fault until the cluster must serve again. Empty in a run without faults.
     pub outage_interval: Interval,
-    /// The first clock jump of a log node.
-    pub first_clock_jump: OnceLock<Timestamp>,
-    /// The first backward jump of a log node's clock during the outage. While another replica is
-    /// unreachable too, no majority vouches for the time, and the catalog's time stops.
-    pub first_time_stall: OnceLock<Timestamp>,
+    clock_faults: Mutex<Vec<ClockFault>>,
 }
 
 impl FaultRecord {
+    pub fn new(outage_interval: Interval) -> Self {
+        Self { outage_interval, clock_faults: Mutex::default() }
+    }
+
+    /// Records that a log node's clock is wrong during `interval`.
+    pub fn add_clock_fault(&self, interval: Interval, is_behind: bool) {
+        let may_stall_time = is_behind && interval.start < self.outage_interval.end;
+        let interval = Interval { end: interval.end + MAX_CLOCK_REPORT_AGE, ..interval };
+        self.clock_faults.lock().push(ClockFault { interval, may_stall_time });
+    }
+
     /// Returns whether faults have begun by `time`. Those after the outage only delay operations.
     pub fn has_faults_by(&self, time: Timestamp) -> bool {
         self.outage_interval.overlaps(Interval { start: Timestamp(0), end: time })
@@ -35,8 +53,8 @@ impl FaultRecord {
     }
 
     pub fn may_time_stall(&self, interval: Interval) -> bool {
-        let stall = self.first_time_stall.get();
-        stall.is_some_and(|&start| interval.overlaps(Interval { start, ..self.outage_interval }))
+        let clock_faults = self.clock_faults.lock();
+        clock_faults.iter().any(|fault| fault.may_stall_time && fault.interval.overlaps(interval))
     }
 
     /// Bounds how far the catalog's time trails the true time. It must never be ahead.
@@ -48,9 +66,10 @@ impl FaultRecord {
         }
     }
 
-    /// Bounds how long before its request a commit in `interval` may be dated.
-    pub fn get_max_commit_backdating(&self, interval: Interval) -> Duration {
-        let has_jumped = self.first_clock_jump.get().is_some_and(|&time| time < interval.end);
+    /// Bounds how long before its request a record in `interval` may be dated.
+    pub fn get_max_backdating(&self, interval: Interval) -> Duration {
+        let has_jumped =
+            self.clock_faults.lock().iter().any(|fault| fault.interval.overlaps(interval));
         match (self.may_time_stall(interval), has_jumped) {
             (true, _) => Duration::MAX,
             (false, true) => MAX_CLOCK_REPORT_DELAY,

@@ -54,6 +54,17 @@ pub fn check_history(model: &TenantModel) {
     for read in &model.failed_reads {
         assert!(history.may_read_fail(read), "tenant_id={tenant_id}: must succeed: {read:?}");
     }
+    for &interval in &model.purge_races {
+        // The tenant existed when the commit was applied, and was purged before the response.
+        assert!(
+            model.deletions.last().is_some_and(|last| last.restoration.is_none()
+                && interval.start < last.deletion.end
+                && last.purge.start < interval.end),
+            "tenant_id={tenant_id}: the commit in {interval:?} has an unknown outcome without a \
+             concurrent purge: {:?}",
+            model.deletions
+        );
+    }
     for &(interval, was_found) in &model.accesses {
         let impossible_state = Certainty::from(was_found);
         assert!(
@@ -158,17 +169,24 @@ impl<'a> History<'a> {
             .unwrap_or(END_OF_TIME)
     }
 
+    /// Returns the earliest start of the retention period of a state that was superseded in `interval`.
+    fn get_retention_start(&self, interval: Interval) -> Timestamp {
+        match self.model.faults.may_time_stall(interval) {
+            true => self.model.get_min_record_time(interval),
+            false => interval.start,
+        }
+    }
+
     /// Returns whether the position of a live branch must be readable at `time`.
     fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
         let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
         let superseded_at = self.get_superseded_time(timeline_id, lsn);
-        let may_be_backdated =
-            self.model.faults.may_time_stall(Interval { start: superseded_at, end: time });
+        let retention_start =
+            self.get_retention_start(Interval { start: superseded_at, end: time });
         let is_reset = (self.list_timeline_bindings(timeline_id))
             .any(|binding| binding.name_created_at < binding.creation.end);
         let first_lsn = if is_reset { Lsn(timeline_id.0) } else { fork_lsn };
-        lsn == fork_lsn
-            || lsn >= first_lsn && time < superseded_at + self.model.retention && !may_be_backdated
+        lsn == fork_lsn || lsn >= first_lsn && time < retention_start + self.model.retention
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
@@ -289,8 +307,7 @@ impl<'a> History<'a> {
                 (interval.start, interval.end)
             }
             Position::Timestamp(time) => {
-                let backdating =
-                    commit.map(|it| self.model.faults.get_max_commit_backdating(it.interval));
+                let backdating = commit.map(|it| self.model.faults.get_max_backdating(it.interval));
                 (time - TIMESTAMP_RESOLUTION, time + backdating.unwrap_or_default())
             }
         };

@@ -51,6 +51,8 @@ pub struct TenantModel {
     pub failed_reads: Vec<FailedRead>,
     /// Each request to the catalog with a definite response, and whether it found the tenant.
     pub accesses: Vec<(Interval, bool)>,
+    /// The commits that returned `OutcomeUnknown` without a fault, which only a purge explains.
+    pub purge_races: Vec<Interval>,
     pub max_known_lsn: Lsn,
 }
 
@@ -117,6 +119,7 @@ impl TenantModel {
             lookups: Vec::new(),
             failed_reads: Vec::new(),
             accesses: Vec::new(),
+            purge_races: Vec::new(),
             max_known_lsn: Lsn::ZERO,
         }
     }
@@ -139,10 +142,21 @@ impl TenantModel {
         self.deletions.last().is_some_and(|deletion| deletion.restoration.is_none())
     }
 
+    /// Returns the earliest time at which the catalog may date a record that was sent in `interval`.
+    /// The catalog's time never decreases, so even a stall does not date it before the tenant's creation.
+    pub fn get_min_record_time(&self, interval: Interval) -> Timestamp {
+        let backdate =
+            |interval: Interval| interval.start - self.faults.get_max_backdating(interval);
+        let (_, main) = self.timelines.first_key_value().expect("a tenant has a timeline");
+        backdate(interval).max(backdate(main.creation))
+    }
+
     /// Returns when a period of `duration` ends that an operation in `interval` started.
     pub fn get_deadline(&self, interval: Interval, duration: Duration) -> Interval {
-        let lag = self.faults.get_max_clock_lag(interval);
-        Interval { start: interval.start + duration - lag, end: interval.end + duration }
+        Interval {
+            start: self.get_min_record_time(interval) + duration,
+            end: interval.end + duration,
+        }
     }
 
     /// Returns whether `deadline` has passed for an operation in `interval`.

@@ -210,7 +210,7 @@ impl Worker {
                         interval.end < interval.start + MAX_FAILOVER_DURATION,
                         "tag={tag}: {error:?}"
                     );
-                    model.accesses.push((interval, false));
+                    model.purge_races.push(interval);
                 }
                 return interval;
             }

@@ -97,7 +97,7 @@ impl Workload {
         Self {
             scenario,
             simulation,
-            faults: Arc::new(FaultRecord { outage_interval, ..FaultRecord::default() }),
+            faults: Arc::new(FaultRecord::new(outage_interval)),
             tenants: Mutex::default(),
             counters: Mutex::default(),
             write_started: Notify::new(),
