@@ -87,6 +87,35 @@ Quorum time first aged each follower's clock report from its arrival. It then tr
 delay, and the simulator found commits dated before their request in 26 of 30 seeds. A report now gives an interval,
 from the request to the response, and the leader's own clock is used whenever it lies inside the majority's.
 
+### A reboot while a member is absent
+
+After all members lose power and one does not return, the others wait. No protocol can avoid that within the stated bounds, which allow
+any partition together with a minority of rolled-back disks. Take members A, B and C, and two executions:
+
+1. All three hold the log L. C is destroyed, and A and B reboot.
+2. All three hold L. B is cut off, and A and C commit x. All lose power. A returns with an earlier copy of its disk, and C is cut off.
+
+A and B have the same disks in both, and receive the same messages. If they continue in the first, they continue in the second, and
+lose the acknowledged x although only one disk failed. A timeout does not help, because a partition can outlast it.
+
+In general, with 2f + 1 voters of which a are absent, s known to be stale and u unverified, a quorum can have left no witness exactly
+if a + s + min(u, f - s) > f. The opposite holds only if f + 1 voters are verified, or if a = 0 and s <= f, which is the rule of
+`compute_fence`. A test compares the two for every combination of 1, 3 and 5 voters.
+
+| Other evidence (reasoned) | Why it fails |
+|---|---|
+| A clean-shutdown marker or a boot counter | It is rolled back with the disk, and a power loss writes none |
+| Storage nodes or query nodes as witnesses | They learn of x after its acknowledgement, and may not have. Making them learn before adds a second synced round to every commit |
+| The controller declares C lost | It knows only that C is silent, as in the second execution |
+| The controller records who is in sync, and the leader waits for those | Every change of the quorum would need a controller commit, and the controllers have the same problem |
+| A counter in a TPM or a cloud volume's generation | Would work, but needs hardware that a node cannot assume |
+
+What does tell the executions apart is the knowledge that C's disk is gone: A's cannot then be old as well, within the bounds. Starting C
+on an empty directory states exactly that, and loses nothing. The override is for an address that cannot be reused.
+
+Testing the override for this case found a fault. The leader changed the voters only once every member had a replica, so with C still
+absent B stayed a learner, and commits were acknowledged from A's disk alone. Survivors are now promoted as they catch up.
+
 ### Do the tests notice?
 
 Each check was disabled in turn. Three of the seven survived the first 31 tests, because every scenario let the intact
@@ -103,6 +132,21 @@ node win the race. Tests that give that node a failing disk, so that it answers 
 | The second phase of founding | None failed |
 
 The random-fault test passed 100 seeds (`SEED_COUNT=100`).
+
+## Scrubbing
+
+A bit that flips in a WAL or snapshot was found only by a restart or by a lagging follower's read, so damage could collect on a majority
+and appear all at once after a power loss. One simulator seed in 10,000 lost its quorum that way. The options were compared by reasoning.
+
+| Repair | Verdict |
+|---|---|
+| Declare the replica stale, as a restart does | Takes a member with a correct state out of its quorum, for every group on the node. Fatal for a sole member, or for damage on a majority |
+| Fetch the entries from a peer and write them in place | A batch mixes groups with different peers, and a write to a synced sector can tear |
+| **Snapshot the state in memory, purge the entries, remove the segment** | Needs no peer, reuses compaction, and is harmless after a false alarm, so a read error can count as damage |
+
+The price is one snapshot per group, and a snapshot transfer to any follower that lags behind the damaged segment. Checking only the
+entries' own checksums would not be enough: recovery also rejects a damaged header, vote or purged entry. The scrubber opens each file by
+name, because a handle keeps a removed file readable. The test damages each kind of file on every member at once, and then cuts the power.
 
 ## Where the high-water mark lives
 

@@ -76,17 +76,29 @@ write, and two planted bugs needed scripted sequences.
 | A commit applied just before its tenant was purged answered `OutcomeUnknown`, which the client retried for 10 s and then reported as an unavailable partition | 2 of 3,800 seeds | Answer without a tenant update, which the client does not retry |
 | One replica returned a truncated page's old content. A read that resumed after a cache miss had passed the layer's first LSN, so it skipped the layer without applying its discards. | 1 of 6,000 seeds | Decide whether to skip a layer by the LSN at which its search began |
 
-It also showed a limit of the design. With one log replica unreachable and another's clock behind, no majority vouches for the
-time, so the catalog's time stops, and what is committed meanwhile is dated too early. Two of three replicas are faulty then. The
-checks of time excuse a backward jump that can overlap other faults, and the last phase tests a wrong clock alone.
+One seed in 10,000 failed on availability because nothing scrubbed a Raft replica's WAL. A flipped bit stayed unnoticed for 40 s,
+until the replica became leader with another member cut off and read the entry. It then stopped as corrupt, and the group had no
+majority until the other member returned. "Scrubbing" in [replication.md](replication.md) describes the fix.
 
-The founding fix has a limit too. If the WAL's header is corrupt as well, the directory may have held data, and one corrupt and two
-empty disks look the same whether or not the group ever existed. Waiting is right then, so the seeds that inject faults from the
-founding on flip no bits.
+## A review of three relaxed checks
 
-One failure is open, in 1 of 10,000 seeds. Nothing scrubs a Raft replica's WAL, so a flipped bit stayed unnoticed for 40 s, until
-the replica became leader with another member cut off and read the entry. It then stopped as corrupt, and the group had no majority
-until the other member returned. No data was lost. A periodic read of the WAL would close the window.
+Three checks had been relaxed to make seeds pass. A model that had not written them read their code later. Each excused more than its
+cause explains, and two covered a fault of the system.
+
+| Relaxation | What it also excused | Now |
+|---|---|---|
+| With one log replica unreachable and another's clock behind, no majority vouches for the time | Any lag, even a retention of an hour ending at once, from the first backward jump until the recovery. A 1 s error for the rest of the run after any jump. And, after any fault at all, deadlines that were 10 s early, against retention periods of 3 and 15 s | Only while the clock is wrong, plus 2 s, and never before the tenant's creation. Without a wrong clock, no deadline may be early |
+| No bit flips in seeds with faults at the founding | Flips in every file of every role, for the whole run, in a third of the seeds | Those seeds spare either the identity files or the WALs |
+| `OutcomeUnknown` without a fault when a commit races a purge | Any commit that overlapped a deleted tenant, purged or not | The commit must start before the final deletion ends, and end after the purge can start |
+
+- **The time stopped** for as long as such a majority lasted, so a retention period that started then was shorter by the whole
+  duration. A leader now counts on from an applied entry's time with its monotonic clock. The first attempt did so only when the
+  reports contradicted the leader's clock, and its test failed with the slow node as leader: its own clock and an absent report agree.
+  The lag remains after a restart, because replayed entries have an unknown age.
+- **One corrupt identity file kept a group from being founded** if the node's WAL held another group's data. The earlier fix
+  asked whether the directory was empty; it now asks whether any log or snapshot lacks an identity. With the WAL corrupt as well,
+  one corrupt and two empty disks look the same whether or not the group ever existed, and waiting is right.
+- The unknown outcome stays. It keeps the promise, and the commit's tenant no longer exists.
 
 ## Cost
 
