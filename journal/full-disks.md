@@ -36,7 +36,8 @@ An earlier attempt of the same request may be in the log, so the leader's refusa
 | **`StorageFull`, which the client takes as final only if every other attempt was definitely refused** | A 507 after one round trip. Otherwise it retries as before, and ends with the real outcome or `OutcomeUnknown` |
 
 Only the client knows how many attempts it has made, so the decision is its own. A leader that is the only node without space
-still answers `Unavailable`, because it is about to hand over leadership.
+still answers `Unavailable`, because it is about to hand over leadership. So does one whose quorum has lacked space for under
+300 ms: a test that freed one log disk while it filled another got a 507 from the first one's outdated report.
 
 ## Limits
 

@@ -6,14 +6,11 @@
 //! Invariant: only commands for which `StateMachine::may_use_disk_reserve` holds are proposed while the
 //! leader is low on space, or while the voters that are not are no quorum.
 
-use std::{
-    collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagefork_types::{Result, ensure};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::{
     group::GroupState,
@@ -22,25 +19,27 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// A peer's space can have returned for this long before its report arrives: a poll and a heartbeat.
+const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
 
-/// The followers that last reported low space.
+/// The followers that last reported low space, and when each first did.
 #[derive(Default)]
-pub(crate) struct LowSpacePeers(Mutex<BTreeSet<ReplicaId>>);
+pub(crate) struct LowSpacePeers(Mutex<BTreeMap<ReplicaId, Instant>>);
 
 impl LowSpacePeers {
     pub fn record_report(&self, replica_id: ReplicaId, is_space_low: bool) {
-        let mut replica_ids = self.0.lock();
+        let mut start_times = self.0.lock();
         if is_space_low {
-            replica_ids.insert(replica_id);
+            start_times.entry(replica_id).or_insert_with(Instant::now);
         } else {
-            replica_ids.remove(&replica_id);
+            start_times.remove(&replica_id);
         }
     }
 }
 
 impl Node {
     pub fn is_space_low(&self) -> bool {
-        self.low_space_flag.load(Ordering::Relaxed)
+        self.low_space_start_time.lock().is_some()
     }
 
     pub async fn monitor_disk_space(self: Arc<Self>) {
@@ -51,7 +50,8 @@ impl Node {
             // A disk that fails here also fails the WAL's writes, which report it.
             if let Ok(available_bytes) = self.environment.run_blocking(measure).await {
                 let is_space_low = available_bytes < self.config.min_free_disk_bytes;
-                if self.low_space_flag.swap(is_space_low, Ordering::Relaxed) != is_space_low {
+                if self.is_space_low() != is_space_low {
+                    *self.low_space_start_time.lock() = is_space_low.then(Instant::now);
                     tracing::warn!(
                         available_bytes,
                         is_space_low,
@@ -65,26 +65,31 @@ impl Node {
 }
 
 impl GroupState {
-    /// Fails with `StorageFull` if no quorum has space, and with `Unavailable` if only this leader lacks
-    /// it and is about to transfer leadership.
+    /// Fails with `StorageFull` if no quorum has space. Fails with `Unavailable` if that may rest on an
+    /// outdated report, or if this leader lacks space and is about to transfer leadership.
     pub fn check_disk_space(&self) -> Result<()> {
         let replica = self.get_replica()?;
-        let mut low_ids = replica.low_space_peers.0.lock().clone();
-        low_ids.extend(self.node.is_space_low().then_some(replica.id));
-        let has_quorum = low_ids.is_empty()
-            || (replica.get_active_membership()).is_none_or(|membership| {
-                is_quorum(membership.membership(), |id| !low_ids.contains(&id))
-            });
+        let mut start_times = replica.low_space_peers.0.lock().clone();
+        start_times.extend(self.node.low_space_start_time.lock().map(|time| (replica.id, time)));
+        if start_times.is_empty() {
+            return Ok(());
+        }
+        let has_quorum = |min_low_duration| {
+            let has_space =
+                |id| start_times.get(&id).is_none_or(|time| time.elapsed() < min_low_duration);
+            (replica.get_active_membership())
+                .is_none_or(|membership| is_quorum(membership.membership(), has_space))
+        };
         let (group_id, min_free_bytes) = (self.id, self.node.config.min_free_disk_bytes);
         ensure!(
-            has_quorum,
+            has_quorum(MAX_REPORT_DELAY),
             StorageFull,
             "the disks of group {group_id} are full, with less than {min_free_bytes} bytes free; reads and deletions still work"
         );
         ensure!(
-            !low_ids.contains(&replica.id),
+            has_quorum(Duration::ZERO) && !start_times.contains_key(&replica.id),
             Unavailable,
-            "the disk of the leader of group {group_id} has less than {min_free_bytes} bytes free"
+            "a disk of group {group_id} has less than {min_free_bytes} bytes free"
         );
         Ok(())
     }

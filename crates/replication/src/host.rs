@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, btree_map},
     marker::PhantomData,
-    sync::{Arc, atomic::AtomicBool},
+    sync::Arc,
     time::Duration,
 };
 
@@ -58,7 +58,8 @@ pub(crate) struct Node {
     pub snapshot_rpc: RpcClient,
     /// Only one encoded snapshot is in memory at a time.
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
-    pub low_space_flag: AtomicBool,
+    /// Present while the disk is low on space.
+    pub low_space_start_time: Mutex<Option<Instant>>,
     start_time: Instant,
 }
 
@@ -133,7 +134,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             append_rpc: create_rpc_client(),
             snapshot_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
-            low_space_flag: AtomicBool::default(),
+            low_space_start_time: Mutex::default(),
             start_time: Instant::now(),
             environment,
             config,

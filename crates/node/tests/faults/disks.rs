@@ -19,8 +19,9 @@ const PAGES_PER_COMMIT: u32 = 16;
 /// All tenants together then have written 96 MiB, more than a log or storage node holds in memory.
 const MAX_COMMIT_COUNT: u32 = 256;
 const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
-/// Both in virtual time.
-const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(500);
+/// In virtual time. The first refusal also waits until the reports of free space have arrived.
+const MAX_FIRST_REFUSAL_DELAY: Duration = Duration::from_secs(1);
+const MAX_REFUSAL_DELAY: Duration = Duration::from_millis(20);
 const MAX_RESUMPTION_DELAY: Duration = Duration::from_secs(2);
 
 /// Leaves `free_bytes` on `full_nodes`, and writes until every tenant is refused.
@@ -42,7 +43,11 @@ async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_b
             let start_time = Instant::now();
             if let Err(error) = tenant.write_pages(start..start + PAGES_PER_COMMIT, 1).await {
                 assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
-                assert!(start_time.elapsed() < MAX_REFUSAL_DELAY, "{:?}", start_time.elapsed());
+                assert!(
+                    start_time.elapsed() < MAX_FIRST_REFUSAL_DELAY,
+                    "{:?}",
+                    start_time.elapsed()
+                );
                 return;
             }
             time::sleep(COMMIT_INTERVAL).await;
@@ -50,6 +55,10 @@ async fn check_full_disks(cluster: &TestCluster, full_nodes: &[TestNode], free_b
         panic!("no write was refused");
     }))
     .await;
+    let start_time = Instant::now();
+    let error = tenants[0].write_pages(0..PAGES_PER_COMMIT, 3).await.unwrap_err();
+    assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+    assert!(start_time.elapsed() < MAX_REFUSAL_DELAY, "{:?}", start_time.elapsed());
     time::sleep(RECOVERY_TIMEOUT).await;
     for tenant in &tenants {
         tenant.verify_pages().await;
