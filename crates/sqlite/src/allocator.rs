@@ -13,7 +13,11 @@ use std::{
 
 use rusqlite::ffi;
 
-use crate::{SqlError, context::Context, coroutine::get_active_context};
+use crate::{
+    SqlError,
+    context::Context,
+    coroutine::{get_active_context, yield_before_allocation},
+};
 
 /// Precedes every block.
 #[repr(C)]
@@ -39,16 +43,22 @@ fn get_layout(size_bytes: usize) -> Layout {
         .expect("SQLite allocates less than 2 GiB")
 }
 
-/// Charges `owner`, which may be null. Returns `false`, and records the reason, if the running call
-/// may not allocate.
-unsafe fn charge_owner(owner: *const Context, added_bytes: usize, is_too_deep: bool) -> bool {
+/// Charges `owner`, which may be null, for a block that grows to `size_bytes`. Returns `false`, and
+/// records the reason, if the running call may not allocate.
+unsafe fn charge_owner(
+    owner: *const Context,
+    size_bytes: usize,
+    added_bytes: usize,
+    is_too_deep: bool,
+) -> bool {
     // SAFETY: by the invariant of this module.
     let Some(owner) = (unsafe { owner.as_ref() }) else { return true };
     let result = match is_too_deep {
         true => {
             Err(SqlError::from_result_code(ffi::SQLITE_NOMEM, "the statement is nested too deeply"))
         }
-        false => owner.memory.charge_bytes(added_bytes),
+        false => yield_before_allocation(size_bytes)
+            .and_then(|()| owner.memory.charge_bytes(added_bytes)),
     };
     result.map_err(|error| owner.record_error(error)).is_ok()
 }
@@ -77,7 +87,7 @@ unsafe extern "C" fn allocate_block(size: c_int) -> *mut c_void {
         });
     // SAFETY: `owner` is null or live, and the layout is not empty.
     unsafe {
-        if !charge_owner(owner, size_bytes, is_too_deep) {
+        if !charge_owner(owner, size_bytes, size_bytes, is_too_deep) {
             return ptr::null_mut();
         }
         let start = alloc::alloc(get_layout(size_bytes));
@@ -107,7 +117,7 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
         let start = block.cast::<Header>().sub(1);
         let Header { size_bytes: previous_bytes, owner } = start.read();
         let added_bytes = size_bytes.saturating_sub(previous_bytes);
-        if !charge_owner(owner, added_bytes, is_too_deep) {
+        if !charge_owner(owner, size_bytes, added_bytes, is_too_deep) {
             return ptr::null_mut();
         }
         let layout = get_layout(previous_bytes);

@@ -3,7 +3,8 @@
 //! A suspended call may resume on another thread. That is sound under these invariants:
 //! - Only SQLite and this crate's callbacks run on the stack. The futures that they wait for are
 //!   polled on the task's own stack, and so is every row visitor.
-//! - SQLite has no thread-local state, and holds no mutex during a callback that suspends.
+//! - SQLite has no thread-local state, and holds no mutex during a callback that suspends. For the
+//!   allocator this requires a build without memory statistics and `SQLITE_ENABLE_MEMORY_MANAGEMENT`.
 //! - A callback holds no lock across a suspension, and reaches thread-local storage only through
 //!   functions that are never inlined, so that the compiler cannot reuse another thread's address.
 //! - The stack is never unwound: a cancelled call is resumed, and every wait then fails at once.
@@ -25,7 +26,7 @@ use parking_lot::Mutex;
 use crate::{
     SqlError, SqlResult,
     context::{Context, ContextPointer},
-    scheduler::TimeSlice,
+    scheduler,
 };
 
 /// Address space only: a typical statement touches less than 32 KiB of it.
@@ -34,6 +35,11 @@ const STACK_BYTES: usize = 16 << 20;
 const MAX_ALLOCATING_DEPTH_BYTES: usize = STACK_BYTES / 4;
 /// A stack takes two of the process's 65,530 memory mappings.
 const MAX_STACKS_IN_USE: usize = 16_384;
+/// Work on a value of this size may take longer than a slice, even if it is linear.
+const LARGE_BLOCK_BYTES: usize = 128 << 10;
+/// The allocator checks the time slice after this cost. An allocation costs its size and an overhead.
+const ALLOCATION_COST_PER_CHECK: usize = 64 << 10;
+const ALLOCATION_OVERHEAD_COST: usize = 256;
 const MAX_IDLE_STACKS: usize = 512;
 
 #[derive(Default)]
@@ -46,7 +52,7 @@ struct StackPoolState {
 }
 
 impl StackPool {
-    pub fn create_runner<'a>(&'a self, time_slice: &'a TimeSlice) -> Result<Runner<'a>> {
+    pub fn create_runner(&self) -> Result<Runner<'_>> {
         let mut state = self.0.lock();
         ensure!(
             state.in_use_count < MAX_STACKS_IN_USE,
@@ -54,7 +60,7 @@ impl StackPool {
             "this node already runs {MAX_STACKS_IN_USE} statements"
         );
         state.in_use_count += 1;
-        let mut runner = Runner { pool: self, stack: state.idle_stacks.pop(), time_slice };
+        let mut runner = Runner { pool: self, stack: state.idle_stacks.pop() };
         drop(state);
         if runner.stack.is_none() {
             runner.stack = Some(allocate_stack()?);
@@ -76,11 +82,10 @@ fn allocate_stack() -> std::io::Result<DefaultStack> {
     Ok(stack)
 }
 
-/// The stack and the time slice of one statement.
+/// The stack of one statement.
 pub(crate) struct Runner<'a> {
     pool: &'a StackPool,
     stack: Option<DefaultStack>,
-    pub time_slice: &'a TimeSlice,
 }
 
 impl Drop for Runner<'_> {
@@ -111,10 +116,11 @@ impl Future for AwaitedFuture {
 /// What callbacks know about the call that invoked them.
 struct Frame {
     context: *const Context,
-    time_slice: *const TimeSlice,
     stack_base: usize,
     yielder: Cell<*const Yielder<(), AwaitedFuture>>,
     is_cancelled: Cell<bool>,
+    /// Since the allocator last checked the time slice.
+    allocation_cost: Cell<usize>,
 }
 
 // SAFETY: only the task that owns the call accesses its frame.
@@ -177,10 +183,10 @@ impl Runner<'_> {
         let stack = self.stack.as_mut().expect("a runner has a stack until it is dropped");
         let frame = &Frame {
             context: context.as_ptr(),
-            time_slice: self.time_slice,
             stack_base: stack.base().get(),
             yielder: Cell::new(ptr::null()),
             is_cancelled: Cell::new(false),
+            allocation_cost: Cell::new(0),
         };
         let mut call = Call {
             frame,
@@ -222,20 +228,38 @@ pub(crate) fn block_on<T: Send>(future: impl Future<Output = T> + Send) -> SqlRe
     output.ok_or_else(SqlError::create_cancellation)
 }
 
-fn get_time_slice<'a>() -> SqlResult<&'a TimeSlice> {
-    let frame = get_active_frame().filter(|frame| !frame.is_cancelled.get());
-    // SAFETY: the runner borrows the time slice for longer than the call.
-    frame.map(|frame| unsafe { &*frame.time_slice }).ok_or_else(SqlError::create_cancellation)
+/// Fails like [`block_on`].
+fn yield_if(is_due: impl FnOnce() -> bool) -> SqlResult<()> {
+    if get_active_frame().is_none_or(|frame| frame.is_cancelled.get()) {
+        return Err(SqlError::create_cancellation());
+    }
+    if is_due() { block_on(tokio::task::yield_now()) } else { Ok(()) }
 }
 
 /// Yields if the time slice has expired. Fails like [`block_on`].
 pub(crate) fn yield_if_due() -> SqlResult<()> {
-    if get_time_slice()?.check_expiry() { block_on(tokio::task::yield_now()) } else { Ok(()) }
+    yield_if(scheduler::check_expiry)
 }
 
-/// Continues the running call outside the worker pool. Fails like [`block_on`].
-pub(crate) fn leave_worker() -> SqlResult<()> {
-    block_on(get_time_slice()?.leave_worker())
+/// Continues the running call on a SQL thread. Fails like [`block_on`].
+pub(crate) fn leave_runtime_thread() -> SqlResult<()> {
+    yield_if(scheduler::request_sql_thread)
+}
+
+/// Lets the work yield that never reaches the progress handler, such as compilation, JSON functions
+/// and full-text queries. Fails if the running call was cancelled.
+pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
+    let Some(frame) = get_active_frame() else { return Ok(()) };
+    let cost = frame.allocation_cost.get() + size_bytes + ALLOCATION_OVERHEAD_COST;
+    if cost < ALLOCATION_COST_PER_CHECK {
+        frame.allocation_cost.set(cost);
+        return Ok(());
+    }
+    frame.allocation_cost.set(0);
+    if size_bytes >= LARGE_BLOCK_BYTES {
+        leave_runtime_thread()?;
+    }
+    yield_if_due()
 }
 
 /// Returns the context of the running call, and whether its stack is too deep to allocate.

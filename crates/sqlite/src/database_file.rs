@@ -15,8 +15,8 @@ use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, er
 use rusqlite::ffi;
 
 use crate::{
-    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, read_ahead::ReadAhead,
-    spill_file::ScratchSpace,
+    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, expensive_functions::EXPENSIVE_SCHEMA,
+    read_ahead::ReadAhead, spill_file::ScratchSpace,
 };
 
 const HEADER_BYTES: usize = 100;
@@ -197,7 +197,7 @@ impl Transaction {
     }
 
     /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged.
-    pub fn commit(&mut self, may_change_schema: bool) -> SqlResult<()> {
+    pub fn commit(&mut self, may_change_schema: bool, expensive_schema_bits: u64) -> SqlResult<()> {
         let base_attributes = self.get_info().attributes;
         if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
             return Ok(());
@@ -206,7 +206,11 @@ impl Transaction {
             may_change_schema || base_attributes.engine_tag == 0 || self.has_new_header()?;
         let attributes = TimelineAttributes {
             page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
-            engine_tag: if changes_schema { generate_tag() } else { base_attributes.engine_tag },
+            engine_tag: if changes_schema {
+                generate_tag(base_attributes.engine_tag | expensive_schema_bits)
+            } else {
+                base_attributes.engine_tag
+            },
         };
         let regrown_pages =
             self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
@@ -264,10 +268,12 @@ pub(crate) fn check_timeline(snapshot: &SnapshotInfo, head: &SnapshotInfo) -> Sq
     Err(error!(TimelineReplaced, "the branch was reset or replaced during the transaction").into())
 }
 
+/// The tag has the [`EXPENSIVE_SCHEMA`] bits of `inherited_bits`.
 // Never inlined: the generator is thread-local.
 #[inline(never)]
-fn generate_tag() -> u64 {
-    rand::random_range(1..=u64::MAX)
+fn generate_tag(inherited_bits: u64) -> u64 {
+    rand::random_range(EXPENSIVE_SCHEMA + 1..=u64::MAX) & !EXPENSIVE_SCHEMA
+        | inherited_bits & EXPENSIVE_SCHEMA
 }
 
 /// Returns, for each page that a byte range overlaps, the overlap within the page and within the

@@ -54,7 +54,7 @@ impl DirtyPages {
         else {
             return Ok(None);
         };
-        coroutine::leave_worker()?;
+        coroutine::leave_runtime_thread()?;
         let mut page = vec![0; self.page_size];
         file.read_exact_at(&mut page, self.get_offset(page_number))?;
         Ok(Some(page.into()))
@@ -101,7 +101,7 @@ impl DirtyPages {
     }
 
     fn spill_pages(&mut self) -> SqlResult<()> {
-        coroutine::leave_worker()?;
+        coroutine::leave_runtime_thread()?;
         if self.file.is_none() {
             self.file = Some(self.space.create_file(self.tenant_id)?);
         }

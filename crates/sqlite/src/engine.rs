@@ -1,8 +1,9 @@
 use std::{path::PathBuf, sync::Arc};
 
-use pagefork_client::{BranchAddress, Client};
+use pagefork_client::{BranchAddress, Client, TenantQuota};
 use pagefork_protocol::tenant::Position;
-use pagefork_types::{Error, Result};
+use pagefork_scheduler::Isolation;
+use pagefork_types::{Error, Result, TenantId};
 
 use crate::{
     Session, SessionState, coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool,
@@ -19,6 +20,9 @@ pub struct EngineConfig {
     pub pool_bytes: u64,
     /// Bounds the heap memory that SQLite uses for one connection.
     pub max_connection_bytes: usize,
+    /// The long statements that run at once.
+    pub core_count: usize,
+    pub isolation: Isolation,
 }
 
 impl EngineConfig {
@@ -28,11 +32,13 @@ impl EngineConfig {
             memory_budget_bytes,
             pool_bytes: memory_budget_bytes / 4,
             max_connection_bytes: 512 << 20,
+            core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            isolation: Isolation::Enabled,
         }
     }
 }
 
-/// One per process. Requires a multi-threaded Tokio runtime.
+/// One per process.
 #[derive(Clone)]
 pub struct SqliteEngine(pub(crate) Arc<EngineState>);
 
@@ -59,7 +65,7 @@ impl SqliteEngine {
             ),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
-            scheduler: Scheduler::new(std::thread::available_parallelism()?.get()),
+            scheduler: Scheduler::new(config.isolation, config.core_count),
         })))
     }
 
@@ -76,6 +82,22 @@ impl SqliteEngine {
         state: SessionState,
     ) -> Session {
         Session::new(self.clone(), branch, position, state)
+    }
+
+    pub fn get_tenant_quota(&self, tenant_id: TenantId) -> TenantQuota {
+        self.0.client.get_tenant_quota(tenant_id)
+    }
+
+    /// Runs `task`, which uses sessions of the tenant, within the tenant's share of the CPU and its
+    /// `quota`. The returned future must be polled whenever it is woken, because it may hold a turn
+    /// for which other tenants wait.
+    pub fn run_task<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        tenant_id: TenantId,
+        quota: &TenantQuota,
+        task: F,
+    ) -> impl Future<Output = F::Output> {
+        self.0.scheduler.run_task(tenant_id, quota, Box::pin(task))
     }
 
     /// Returns the memory that idle connections use.

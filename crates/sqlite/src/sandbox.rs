@@ -12,6 +12,7 @@ use crate::{
     SqlError,
     context::{Context, ContextPointer},
     coroutine,
+    expensive_functions::is_expensive_function,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
 };
 
@@ -20,24 +21,6 @@ const MAX_VALUE_BYTES: c_int = 64 << 20;
 const MAX_PRAGMA_VALUE_BYTES: usize = 32;
 /// Virtual machine instructions between two checks of the time slice.
 const PROGRESS_INTERVAL: c_int = 512;
-
-/// One call of these can take far longer than reading its arguments, and cannot be interrupted.
-const EXPENSIVE_FUNCTIONS: [&[u8]; 14] = [
-    b"format",
-    b"glob",
-    b"instr",
-    b"json_patch",
-    b"jsonb_patch",
-    b"like",
-    b"ltrim",
-    b"printf",
-    b"randomblob",
-    b"replace",
-    b"rtrim",
-    b"trim",
-    b"unhex",
-    b"zeroblob",
-];
 
 /// Whose SQL is being compiled.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -54,6 +37,9 @@ pub(crate) struct AuthorizerState {
     pub source: Cell<SqlSource>,
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
     pub calls_expensive_function: Cell<bool>,
+    pub defines_table_or_index: Cell<bool>,
+    /// The tag bits of every definition that this connection has compiled.
+    pub expensive_schema_bits: Cell<u64>,
     pub may_defer_foreign_keys: Cell<bool>,
     /// Whether the connection may change, without changing the schema cookie, something that
     /// connections cache along with the schema. Stays set until the schema is discarded.
@@ -126,6 +112,14 @@ unsafe extern "C" fn authorize_action(
             let is_temporary = get_bytes(database_name) == Some(b"temp");
             authorize_pragma(state, name.to_ascii_lowercase(), get_bytes(second), is_temporary)
         }
+        ffi::SQLITE_CREATE_TABLE
+        | ffi::SQLITE_CREATE_TEMP_TABLE
+        | ffi::SQLITE_CREATE_INDEX
+        | ffi::SQLITE_CREATE_TEMP_INDEX
+        | ffi::SQLITE_ALTER_TABLE => {
+            state.defines_table_or_index.set(true);
+            Ok(ffi::SQLITE_OK)
+        }
         // Planner statistics are loaded with the schema.
         ffi::SQLITE_ANALYZE => {
             state.may_change_schema.set(true);
@@ -152,8 +146,11 @@ fn authorize_function(state: &AuthorizerState, name: &[u8]) -> Result<c_int, Str
     if matches!(name, b"fts3_tokenizer" | b"load_extension") {
         return Err(format!("the function {} is not allowed", name.escape_ascii()));
     }
-    if EXPENSIVE_FUNCTIONS.contains(&name) {
+    if is_expensive_function(name) {
         state.calls_expensive_function.set(true);
+        if state.source.get() == SqlSource::Nested {
+            coroutine::leave_runtime_thread().map_err(|error| error.to_string())?;
+        }
     }
     Ok(ffi::SQLITE_OK)
 }
@@ -168,6 +165,10 @@ fn authorize_pragma(
     match get_pragma_policy(&name) {
         PragmaPolicy::Native => {
             state.may_defer_foreign_keys.update(|flag| flag || name == "defer_foreign_keys");
+            // These evaluate every constraint and index expression.
+            if matches!(name.as_str(), "integrity_check" | "quick_check") {
+                coroutine::leave_runtime_thread().map_err(|error| error.to_string())?;
+            }
             Ok(ffi::SQLITE_OK)
         }
         PragmaPolicy::Denied => Err(format!("PRAGMA {name} is not allowed")),

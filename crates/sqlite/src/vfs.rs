@@ -302,7 +302,10 @@ unsafe extern "C" fn control_file(
         // The statement will report this error, so it must have no effect.
         context.error.borrow().clone().map_or(Ok(()), Err::<(), SqlError>)?;
         let mut database = context.file.borrow_mut();
-        database.get_transaction()?.commit(context.authorizer.may_change_schema.get())?;
+        database.get_transaction()?.commit(
+            context.authorizer.may_change_schema.get(),
+            context.authorizer.expensive_schema_bits.get(),
+        )?;
         database.update_pager_position()?;
         Ok(ffi::SQLITE_OK)
     };

@@ -11,13 +11,12 @@ use super::{Connection, DatabaseHandle};
 use crate::{
     Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
     coroutine::Runner,
+    expensive_functions::{EXPENSIVE_READS, EXPENSIVE_SCHEMA, classify_definition},
     sandbox::SqlSource,
+    scheduler::{leave_runtime_thread, yield_before_work},
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };
-
-/// Compilation seldom reaches a callback that can yield, so longer SQL is compiled on a thread.
-const MAX_WORKER_SQL_BYTES: usize = 32 << 10;
 
 impl Connection {
     /// Runs one of the engine's own statements, and returns its first value if that is an integer.
@@ -41,9 +40,6 @@ impl Connection {
         sql: &str,
         source: SqlSource,
     ) -> SqlResult<Statement> {
-        if sql.len() > MAX_WORKER_SQL_BYTES {
-            runner.time_slice.leave_worker().await;
-        }
         let text = CString::new(sql).map_err(|cause| {
             let message = format!("the SQL has a NUL character at offset {}", cause.nul_position());
             SqlError::from_result_code(ffi::SQLITE_ERROR, message)
@@ -80,9 +76,22 @@ impl Connection {
         }
         let mut statement = statement
             .ok_or_else(|| SqlError::new("SQL_NO_STATEMENT", "the SQL has no statement"))?;
-        statement.calls_expensive_function =
-            self.get_context().authorizer.calls_expensive_function.get();
+        let authorizer = &self.get_context().authorizer;
+        statement.calls_expensive_function = authorizer.calls_expensive_function.take();
+        if authorizer.defines_table_or_index.take() {
+            authorizer.expensive_schema_bits.update(|bits| bits | classify_definition(sql));
+        }
         Ok(statement)
+    }
+
+    fn may_call_expensive_function(&self, statement: &Statement) -> bool {
+        let engine_tag = self
+            .get_transaction()
+            .map_or(0, |transaction| transaction.get_info().attributes.engine_tag);
+        let bits = engine_tag | self.get_context().authorizer.expensive_schema_bits.get();
+        let relevant_bits =
+            if statement.is_read_only() { EXPENSIVE_READS } else { EXPENSIVE_SCHEMA };
+        statement.calls_expensive_function || bits & relevant_bits != 0
     }
 
     /// Runs `statement` to its end, and leaves it ready to run again. If the future is dropped,
@@ -109,10 +118,13 @@ impl Connection {
         statement: &mut Statement,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
-        if statement.calls_expensive_function {
-            runner.time_slice.leave_worker().await;
+        if self.may_call_expensive_function(statement) {
+            leave_runtime_thread().await;
         }
         let mut code = self.step_statement(runner, statement.handle).await;
+        // The first step may have compiled the statement again.
+        statement.calls_expensive_function |=
+            self.get_context().authorizer.calls_expensive_function.take();
         self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
         if self.has_called_visitor {
             visitor.visit_columns(statement.get_columns());
@@ -132,6 +144,7 @@ impl Connection {
                 self.take_callback_error();
                 return Err(error);
             }
+            yield_before_work(0).await;
             code = self.step_statement(runner, statement.handle).await;
         }
         let is_done = code == ffi::SQLITE_DONE;

@@ -16,6 +16,7 @@ use crate::{
     counters::{SessionCounters, define_counter_functions, load_counters, read_counters},
     database_file::Transaction,
     engine::EngineState,
+    expensive_functions::EXPENSIVE_SCHEMA,
     pragma::PragmaSettings,
     sandbox::{SqlSource, configure_option, install_sandbox},
     vfs::{DATABASE_NAME, VFS_NAME},
@@ -151,7 +152,10 @@ impl Connection {
         };
         let is_writable = self.configure_option(ffi::SQLITE_DBCONFIG_WRITABLE_SCHEMA, None);
         self.configure_option(ffi::SQLITE_DBCONFIG_DEFENSIVE, Some(!is_writable));
-        self.get_context().authorizer.may_change_schema.update(|flag| flag || is_writable);
+        if is_writable {
+            self.get_context().authorizer.may_change_schema.set(true);
+            self.get_context().authorizer.expensive_schema_bits.set(EXPENSIVE_SCHEMA);
+        }
         result
     }
 

@@ -1,7 +1,5 @@
 //! Takes one statement through scheduling, retries, compilation and execution.
 
-use std::pin::pin;
-
 use rusqlite::ffi;
 
 use super::{Session, TransactionState};
@@ -10,7 +8,7 @@ use crate::{
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
-    scheduler::TimeSlice,
+    scheduler::yield_before_work,
     sql_text::StatementKind,
     statement::Statement,
 };
@@ -52,14 +50,10 @@ impl Session {
         if std::mem::replace(&mut self.is_cancelled, true) {
             return Err(SqlError::create_cancellation());
         }
-        let (engine, mut unyielded_time) = (self.engine.clone(), self.unyielded_time);
+        let engine = self.engine.clone();
         let guard = CancellationGuard(self);
-        let time_slice = TimeSlice::new();
-        let result = {
-            let statement = pin!(guard.0.retry_action(&engine, &time_slice, sql, kind, action));
-            engine.0.scheduler.run_statement(&time_slice, &mut unyielded_time, statement).await
-        };
-        guard.0.unyielded_time = unyielded_time;
+        yield_before_work(sql.len()).await;
+        let result = guard.0.retry_action(&engine, sql, kind, action).await;
         guard.0.is_cancelled = false;
         result
     }
@@ -67,7 +61,6 @@ impl Session {
     async fn retry_action<V: RowVisitor>(
         &mut self,
         engine: &SqliteEngine,
-        time_slice: &TimeSlice,
         sql: &str,
         kind: StatementKind,
         mut action: Action<'_, V>,
@@ -82,7 +75,7 @@ impl Session {
         let mut retry_count = 0;
         loop {
             let transaction = self.look_up_branch(kind, takes_lock).await?;
-            let runner = &mut engine.0.stacks.create_runner(time_slice)?;
+            let runner = &mut engine.0.stacks.create_runner()?;
             let mut result = self.attach_connection(runner, transaction).await;
             if result.is_ok() {
                 result = self.perform_action(runner, sql, kind, &mut action).await;

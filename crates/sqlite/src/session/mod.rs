@@ -9,10 +9,7 @@ mod actions;
 mod idle_lock;
 mod transactions;
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{sync::Arc, time::Instant};
 
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::{Position, Principal};
@@ -46,7 +43,7 @@ impl SessionState {
 
 /// The state of one SQL connection. Dropping it rolls back its transaction.
 ///
-/// Statements run on the calling task. Dropping the future of one stops it and ends the session:
+/// A server runs statements inside [`SqliteEngine::run_task`]. Dropping the future of one stops it and ends the session:
 /// every later call fails.
 pub struct Session {
     engine: SqliteEngine,
@@ -57,7 +54,6 @@ pub struct Session {
     transaction: TransactionState,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
-    unyielded_time: Duration,
     is_cancelled: bool,
 }
 
@@ -87,7 +83,6 @@ impl Session {
             transaction: TransactionState::default(),
             commit_lsn: None,
             read_lsn: None,
-            unyielded_time: Duration::ZERO,
             is_cancelled: false,
         }
     }

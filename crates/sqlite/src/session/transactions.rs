@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
-use pagefork_protocol::tenant::Position;
-use pagefork_types::ErrorCode;
+use pagefork_protocol::tenant::{Engine, Position};
+use pagefork_types::{Error, ErrorCode};
 use rusqlite::ffi;
 
 use super::{Session, TransactionState};
@@ -73,6 +73,11 @@ impl Session {
             Some((snapshot, lock)) => (snapshot, Some(lock)),
             None => (engine.client.open_snapshot(branch, self.position).await?, None),
         };
+        if snapshot.get_info().engine != Engine::Sqlite {
+            let message =
+                "this tenant's engine is postgres; connect to the branch's postgresql:// url";
+            return Err(Error::new(ErrorCode::InvalidArgument, message).into());
+        }
         if let Some(info) = current_info {
             check_timeline(&info, snapshot.get_info())?;
         }
