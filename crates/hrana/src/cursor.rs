@@ -3,7 +3,7 @@
 //! Invariant: a reader can tell a cursor that ended from one that was cut off.
 
 use bytes::Bytes;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult};
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, yield_before_work};
 use pagefork_types::{Result, error};
 use tokio::{
     sync::mpsc,
@@ -117,6 +117,7 @@ impl EntryWriter<'_, '_> {
             let statement = &step.statement;
             (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
             self.checkpoint = stream.create_checkpoint();
+            yield_before_work(store.resolve_sql(&statement.source).map_or(0, str::len)).await;
             let is_last_read = step_index + 1 == batch.steps.len()
                 && store.resolve_sql(&statement.source).is_ok_and(is_read_if_returning_rows);
             if !is_last_read && !self.checkpoint.is_in_transaction {

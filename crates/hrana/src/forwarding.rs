@@ -22,9 +22,10 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Duration, Instant};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Service, Target,
+    Service,
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{REQUEST_OVERHEAD_BYTES, TRANSACTION_IDLE_TIMEOUT},
     path::Endpoint,
@@ -33,7 +34,7 @@ use crate::{
 /// The longest that a poll waits for a part.
 const POLL_DURATION: Duration = Duration::from_secs(1);
 /// The longest between [`Part::Pending`] and the next poll.
-const POLL_TIMEOUT: Duration = Duration::from_secs(3);
+const POLL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 struct StartRequest {
@@ -43,6 +44,8 @@ struct StartRequest {
     principal: Principal,
     branch_name: String,
     position: Position,
+    /// Verified by the forwarding node. The request stops when it becomes invalid.
+    token: String,
     endpoint: Endpoint,
     body: Bytes,
 }
@@ -95,10 +98,12 @@ impl ForwardedReplies {
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_route(service.clone(), |service, request: StartRequest| async move {
-        // Leaves the connection's task, which SQL would otherwise occupy.
-        tokio::task::yield_now().await;
         let reply_id = request.reply_id;
-        let parts = stream::once(serve_forwarded_request(service.clone(), request)).flatten();
+        // A task of its own, because nothing polls `parts` between two requests for them.
+        let task =
+            AbortOnDropHandle::new(tokio::spawn(serve_forwarded_request(service.clone(), request)));
+        let parts =
+            stream::once(task).flat_map(|parts| parts.expect("the request's task panicked"));
         service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
     });
     router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
@@ -110,12 +115,13 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
 }
 
 async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -> Parts {
-    let StartRequest { tenant_id, principal, branch_name, position, endpoint, body, .. } = request;
+    let StartRequest { tenant_id, principal, branch_name, position, token, endpoint, body, .. } =
+        request;
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let reply = async {
         let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
         let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
-        let target = Target { branch, position };
+        let target = service.create_target(branch, position, &token);
         serve_request(&service, HttpRequest { target, endpoint, body, _permit: permit }).await
     };
     let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
@@ -130,8 +136,7 @@ pub async fn forward_request(
     node_address: String,
     request: &HttpRequest,
 ) -> Result<Reply> {
-    let Target { branch: BranchAddress { tenant_id, principal, name }, position } =
-        request.target.clone();
+    let BranchAddress { tenant_id, principal, name } = request.target.branch.clone();
     let remote_reply =
         RemoteReply { cluster: service.cluster.clone(), node_address, reply_id: rand::random() };
     let start_request = StartRequest {
@@ -139,7 +144,8 @@ pub async fn forward_request(
         tenant_id,
         principal,
         branch_name: name,
-        position,
+        position: request.target.position,
+        token: request.target.token.to_string(),
         endpoint: request.endpoint,
         body: request.body.clone(),
     };

@@ -17,7 +17,7 @@ use pagefork_types::{Result, ensure, error};
 use tokio::time::{self, Duration};
 
 use crate::{
-    Service, Target,
+    Service,
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{DatabasePath, parse_database_path, split_endpoint},
@@ -64,8 +64,8 @@ async fn serve_endpoint(
     let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
     let Access { tenant_id, principal, .. } =
         service.authenticator.authenticate(token, &tenant_name).await?;
-    let target =
-        Target { branch: BranchAddress { tenant_id, principal, name: branch_name }, position };
+    let branch = BranchAddress { tenant_id, principal, name: branch_name };
+    let target = service.create_target(branch, position, token.unwrap_or_default());
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
     let body = read_body(body, &mut permit).await?;
     let request = HttpRequest { target, endpoint, body, _permit: permit };

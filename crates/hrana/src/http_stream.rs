@@ -9,7 +9,8 @@ use futures_util::{
     stream::{self, BoxStream},
 };
 use pagefork_auth::get_http_status;
-use pagefork_sqlite::{SqlError, SqlResult};
+use pagefork_client::ConnectionPermit;
+use pagefork_sqlite::{SqlError, SqlResult, yield_before_work};
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
@@ -31,6 +32,7 @@ use crate::{
 pub struct HttpStream {
     stream: Stream,
     store: SqlStore,
+    connection_permit: ConnectionPermit,
 }
 
 impl HttpStream {
@@ -40,7 +42,7 @@ impl HttpStream {
 }
 
 pub struct HttpRequest {
-    pub target: Target,
+    pub target: Arc<Target>,
     pub endpoint: Endpoint,
     pub body: Bytes,
     /// Covers `body`.
@@ -85,14 +87,21 @@ struct CursorBody<'a> {
 struct ActiveStream {
     stream: Stream,
     store: SqlStore,
+    connection_permit: ConnectionPermit,
     lease: Option<Lease<HttpStream>>,
 }
 
 pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
-    match request.endpoint {
-        Endpoint::Pipeline => serve_pipeline(service, &request).await,
-        Endpoint::Cursor => Box::pin(serve_cursor(service, request)).await,
-    }
+    let (target, task_service) = (request.target.clone(), service.clone());
+    target.admit_request().await?;
+    let task = async move {
+        yield_before_work(request.body.len()).await;
+        match request.endpoint {
+            Endpoint::Pipeline => serve_pipeline(&task_service, &request).await,
+            Endpoint::Cursor => Box::pin(serve_cursor(&task_service, request)).await,
+        }
+    };
+    service.supervise_task(&target, task).await?
 }
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
@@ -162,7 +171,9 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     let (cursor, reader) = Cursor::new(create_output(service, &request.target));
     let (baton_sender, baton_receiver) = oneshot::channel();
     // A task of its own, because the next request may need it to finish while nobody reads it.
-    tokio::spawn(run_cursor(service.clone(), request, active, cursor, baton_sender));
+    let (service, target) = (service.clone(), request.target.clone());
+    let task = run_cursor(service.clone(), request, active, cursor, baton_sender);
+    tokio::spawn(async move { service.supervise_task(&target, task).await });
     let baton = baton_receiver
         .await
         .map_err(|_| error!(OutcomeUnknown, "the cursor stopped before its first entry"))??;
@@ -180,9 +191,10 @@ async fn run_cursor(
     mut cursor: Cursor,
     baton_sender: oneshot::Sender<Result<String>>,
 ) {
+    yield_before_work(body.len()).await;
     let CursorBody { batch, .. } = parse_json(&body).expect("the body was parsed before");
     let mut baton_sender = Some(baton_sender);
-    let ActiveStream { stream, store, lease } = &mut active;
+    let ActiveStream { stream, store, lease, .. } = &mut active;
     let mut send_early_baton = |checkpoint| {
         let baton = issue_baton(&service, &target, checkpoint, store, lease);
         let _ = baton_sender.take().expect("streaming begins once").send(Ok(baton));
@@ -240,14 +252,20 @@ async fn resume_stream(
                         if error.code == ErrorCode::Unavailable && recovery_state.is_some() => {}
                     reply => return Ok(Err(reply?)),
                 }
-            } else if let Some((HttpStream { stream, store }, lease)) =
+            } else if let Some((HttpStream { stream, store, connection_permit }, lease)) =
                 service.pinned_streams.take_stream(ticket).await?
             {
-                return Ok(Ok(ActiveStream { stream, store, lease: Some(lease) }));
+                return Ok(Ok(ActiveStream {
+                    stream,
+                    store,
+                    connection_permit,
+                    lease: Some(lease),
+                }));
             }
             recover_lost_stream(recovery_state)?
         }
     };
+    let connection_permit = target.quota.acquire_connection().await?;
     let mut store = SqlStore::default();
     for (sql_id, sql) in state.stored_sql {
         store.store_sql(service, target, sql_id, sql)?;
@@ -257,7 +275,7 @@ async fn resume_stream(
     if !is_aborted {
         stream.require_admission();
     }
-    Ok(Ok(ActiveStream { stream, store, lease: None }))
+    Ok(Ok(ActiveStream { stream, store, connection_permit, lease: None }))
 }
 
 fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamState> {
@@ -313,11 +331,11 @@ impl ActiveStream {
     }
 
     fn return_stream(self) {
-        let Self { mut stream, store, lease } = self;
+        let Self { mut stream, store, connection_permit, lease } = self;
         if let Some(lease) = lease {
             stream.skip_admission();
             let is_in_transaction = !stream.session.is_autocommit();
-            lease.return_stream(HttpStream { stream, store }, is_in_transaction);
+            lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
         }
     }
 }

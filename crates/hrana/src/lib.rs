@@ -8,6 +8,7 @@
 //!   failure of this system.
 
 mod baton;
+mod connection_table;
 mod cursor;
 mod forwarding;
 mod http;
@@ -19,12 +20,14 @@ mod pinned_streams;
 mod request;
 mod sql_store;
 mod stream;
+mod supervision;
 mod websocket;
 
 use std::sync::Arc;
 
+pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 use pagefork_auth::Authenticator;
-use pagefork_client::BranchAddress;
+use pagefork_client::{BranchAddress, TenantQuota};
 use pagefork_membership::Cluster;
 use pagefork_protocol::tenant::Position;
 use pagefork_rpc::{JoinSecret, Router};
@@ -34,7 +37,7 @@ use tokio::time::{self, Duration};
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
-    pinned_streams::PinnedStreams,
+    pinned_streams::PinnedStreams, supervision::RevocationChecks,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -60,17 +63,27 @@ struct Service {
     memory_limiter: Arc<Limiter>,
     pinned_streams: Arc<PinnedStreams<HttpStream>>,
     forwarded_replies: ForwardedReplies,
+    revocation_checks: RevocationChecks,
 }
 
 /// The database that a request addresses, and its authenticated caller.
-#[derive(Clone)]
 struct Target {
     branch: BranchAddress,
     position: Position,
+    token: Box<str>,
+    quota: TenantQuota,
+}
+
+impl Service {
+    fn create_target(&self, branch: BranchAddress, position: Position, token: &str) -> Arc<Target> {
+        let quota = self.engine.get_tenant_quota(branch.tenant_id);
+        Arc::new(Target { branch, position, token: token.into(), quota })
+    }
 }
 
 /// Returns the routes under `/db/`, and adds to `rpc_router` those by which query nodes forward
-/// requests to each other. Requires a Tokio runtime.
+/// requests to each other. Requires a Tokio runtime. A request for a WebSocket must have its
+/// `Arc<ConnectionSlot>` as an extension.
 pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum::Router {
     let HranaConfig { engine, authenticator, cluster, address, join_secret, memory_budget_bytes } =
         config;
@@ -84,6 +97,7 @@ pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum
         memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
         pinned_streams: Arc::default(),
         forwarded_replies: ForwardedReplies::default(),
+        revocation_checks: RevocationChecks::default(),
     });
     forwarding::add_routes(&service, rpc_router);
     tokio::spawn(run_sweeps(service.clone()));
@@ -97,5 +111,6 @@ async fn run_sweeps(service: Arc<Service>) {
         time::sleep(SWEEP_INTERVAL).await;
         service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
         service.forwarded_replies.remove_abandoned_replies();
+        service.revocation_checks.discard_results();
     }
 }

@@ -24,7 +24,7 @@ use tokio::net::TcpListener;
 use crate::{
     readiness::Readiness,
     rest::{AuditQueue, RestState},
-    server::HttpMetrics,
+    server::{HttpMetrics, HttpServer},
 };
 
 /// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
@@ -44,14 +44,20 @@ pub struct QueryConfig {
     pub page_cache_bytes: Option<u64>,
 }
 
-/// Registers the node's RPC routes and starts to serve HTTP. Requires a multi-threaded runtime.
+/// Registers the node's RPC routes and starts to serve HTTP.
 pub async fn start_query_node(
     context: NodeContext,
     config: QueryConfig,
     router: &mut Router,
 ) -> Result<()> {
-    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes, .. } =
-        context;
+    let NodeContext {
+        environment,
+        cluster,
+        address,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+    } = context;
     let QueryConfig { http_listener, certificate, public_url, join_secret, page_cache_bytes } =
         config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
@@ -61,8 +67,10 @@ pub async fn start_query_node(
     let get_share_bytes = |share| memory_budget_bytes / 32 * share;
     let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));
     let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
-    let engine_config =
-        EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE));
+    let engine_config = EngineConfig {
+        isolation,
+        ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
+    };
     let authenticator =
         Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
     let audit_queue = AuditQueue::start(environment.clone(), cluster.clone(), &mut registry);
@@ -78,6 +86,7 @@ pub async fn start_query_node(
     let readiness = Readiness::start(cluster.clone());
     let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor("http/1.1"));
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
+    let server = HttpServer::new(authenticator.clone(), memory_budget_bytes, http_metrics);
     let state = RestState {
         environment,
         cluster,
@@ -91,7 +100,7 @@ pub async fn start_query_node(
     };
     let routes =
         rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
-    tokio::spawn(server::serve_http(http_listener, tls_acceptor, routes, http_metrics));
+    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes));
     Ok(())
 }
 

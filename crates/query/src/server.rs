@@ -5,19 +5,21 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Router,
-    http::{HeaderValue, Request, header},
+    http::{HeaderMap, HeaderValue, Request, header},
     serve::Listener,
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
+use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
+use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable};
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
+use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
-    sync::Semaphore,
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
@@ -25,8 +27,10 @@ use tower::ServiceExt;
 
 use crate::{timeout_body::TimeoutBody, tls::accept_stream};
 
-/// Further connections wait in the listen backlog.
-const MAX_CONNECTIONS: usize = 32_768;
+/// The node admits one connection for this much of its memory budget. See [`ConnectionTable`].
+const BUDGET_BYTES_PER_CONNECTION: u64 = 64 * 1024;
+/// Bounds each of a connection's read and write buffers.
+const MAX_BUFFER_BYTES: usize = 128 * 1024;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// Bounds the wait for a request's headers, and so a connection's idle time. It exceeds the 90 s for
 /// which common clients pool a connection, so that their requests do not race the close.
@@ -54,27 +58,61 @@ impl HttpMetrics {
     }
 }
 
-pub(crate) async fn serve_http(
-    mut listener: TcpListener,
-    tls_acceptor: Option<TlsAcceptor>,
-    router: Router,
+#[derive(Clone)]
+pub(crate) struct HttpServer {
+    authenticator: Authenticator,
+    connections: Arc<ConnectionTable>,
     metrics: Arc<HttpMetrics>,
-) {
-    // Builds each handler's service once instead of once per request.
-    let router = router.with_state(());
-    let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    while let Ok(permit) = permits.clone().acquire_owned().await {
-        let (stream, peer_address) = Listener::accept(&mut listener).await;
-        let (tls_acceptor, router, metrics) =
-            (tls_acceptor.clone(), router.clone(), metrics.clone());
-        tokio::spawn(async move {
-            metrics.connections.inc();
-            if let Err(error) = serve_connection(stream, tls_acceptor, &router, &metrics).await {
-                tracing::debug!(%peer_address, %error, "HTTP connection failed");
+}
+
+impl HttpServer {
+    pub fn new(
+        authenticator: Authenticator,
+        memory_budget_bytes: u64,
+        metrics: Arc<HttpMetrics>,
+    ) -> Self {
+        // The other half of the file descriptors is for other nodes and for temporary files.
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
+        let max_count = (memory_budget_bytes / BUDGET_BYTES_PER_CONNECTION).min(descriptor_count);
+        Self { authenticator, connections: ConnectionTable::new(max_count as usize), metrics }
+    }
+
+    pub async fn serve_http(
+        self,
+        mut listener: TcpListener,
+        tls_acceptor: Option<TlsAcceptor>,
+        router: Router,
+    ) {
+        // Builds each handler's service once instead of once per request.
+        let router = router.with_state(());
+        loop {
+            let (stream, peer_address) = Listener::accept(&mut listener).await;
+            let slot = self.connections.add_connection();
+            let (server, tls_acceptor, router) =
+                (self.clone(), tls_acceptor.clone(), router.clone());
+            tokio::spawn(async move {
+                server.metrics.connections.inc();
+                let connection = serve_connection(stream, tls_acceptor, &router, &server, &slot);
+                if let Some(Err(error)) = slot.run_until_evicted(connection).await {
+                    tracing::debug!(%peer_address, %error, "HTTP connection failed");
+                }
+                server.metrics.connections.dec();
+            });
+        }
+    }
+
+    /// Assigns a connection to the first caller that presents a token of this cluster on it.
+    async fn identify_owner(&self, slot: &ConnectionSlot, headers: &HeaderMap) {
+        let authorization = headers.get(header::AUTHORIZATION);
+        if let Some(token) = authorization.and_then(|value| parse_bearer_token(value.as_bytes())) {
+            match self.authenticator.identify_actor(token).await {
+                Some(Actor::Admin { .. }) => slot.set_owner(ConnectionOwner::Admin),
+                Some(Actor::Token { tenant_id, .. }) => {
+                    slot.set_owner(ConnectionOwner::Tenant(tenant_id))
+                }
+                None => {}
             }
-            metrics.connections.dec();
-            drop(permit);
-        });
+        }
     }
 }
 
@@ -82,16 +120,23 @@ async fn serve_connection(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
     router: &Router,
-    metrics: &HttpMetrics,
+    server: &HttpServer,
+    slot: &Arc<ConnectionSlot>,
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
     let service = service_fn(|mut request: Request<Incoming>| {
         request.headers_mut().entry(header::HOST).or_insert_with(|| local_host.clone());
+        if request.headers().contains_key(header::UPGRADE) {
+            request.extensions_mut().insert(slot.clone());
+        }
         let request = request.map(|body| TimeoutBody::new(STALL_TIMEOUT, body));
         async move {
+            if !slot.is_authenticated() {
+                Box::pin(server.identify_owner(slot, request.headers())).await;
+            }
             let response = router.clone().oneshot(request).await?;
-            metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+            server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
             Ok::<_, Infallible>(response)
         }
     });
@@ -100,6 +145,7 @@ async fn serve_connection(
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
+        .max_buf_size(MAX_BUFFER_BYTES)
         .max_header_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .with_upgrades();

@@ -18,6 +18,7 @@ mod dirty_pages;
 mod engine;
 mod error;
 mod expensive_functions;
+mod functions;
 mod limiter;
 mod memory;
 mod pool;

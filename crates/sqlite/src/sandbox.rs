@@ -13,11 +13,12 @@ use crate::{
     context::{Context, ContextPointer},
     coroutine,
     expensive_functions::is_expensive_function,
+    functions::replace_functions,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
 };
 
 pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
-const MAX_VALUE_BYTES: c_int = 64 << 20;
+pub(crate) const MAX_VALUE_BYTES: c_int = 64 << 20;
 const MAX_PRAGMA_VALUE_BYTES: usize = 32;
 /// Virtual machine instructions between two checks of the time slice.
 const PROGRESS_INTERVAL: c_int = 512;
@@ -57,6 +58,9 @@ pub(crate) unsafe fn install_sandbox(database: *mut ffi::sqlite3, context: Conte
         ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_WORKER_THREADS, 0);
         configure_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, Some(true));
         configure_option(database, ffi::SQLITE_DBCONFIG_DEFENSIVE, Some(true));
+        // VACUUM needs one.
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_ATTACHED, 1);
+        replace_functions(database);
         ffi::sqlite3_set_authorizer(database, Some(authorize_action), context.as_ptr().cast());
         ffi::sqlite3_progress_handler(
             database,
@@ -142,10 +146,6 @@ unsafe extern "C" fn authorize_action(
 }
 
 fn authorize_function(state: &AuthorizerState, name: &[u8]) -> Result<c_int, String> {
-    // `fts3_tokenizer` returns and accepts memory addresses.
-    if matches!(name, b"fts3_tokenizer" | b"load_extension") {
-        return Err(format!("the function {} is not allowed", name.escape_ascii()));
-    }
     if is_expensive_function(name) {
         state.calls_expensive_function.set(true);
         if state.source.get() == SqlSource::Nested {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefork_launcher::LocalClusterConfig;
 use pagefork_sdk::{ApiClient, Method, RawResponse};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 use serde_json::{Value, json};
@@ -20,8 +21,13 @@ pub struct Fixture {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_with_config(|_| {}).await
+    }
+
+    pub async fn start_with_config(modify_config: impl FnOnce(&mut LocalClusterConfig)) -> Self {
         let cluster = TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |config| {
             config.query.node_count = Some(2);
+            modify_config(config);
         })
         .await;
         let tenant = post_json(&cluster.client, "/v1/tenants", json!({"name": "acme"})).await;

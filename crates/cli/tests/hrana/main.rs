@@ -4,6 +4,7 @@ mod bad_input;
 mod batons;
 mod cursors;
 mod fixture;
+mod isolation;
 mod pipelines;
 mod socket;
 mod stock_clients;

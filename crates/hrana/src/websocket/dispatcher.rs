@@ -5,12 +5,14 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pagefork_client::ConnectionPermit;
 use pagefork_sqlite::{SessionState, SqlError, SqlResult};
 use pagefork_types::{Result, ensure, error};
 use rustc_hash::FxHashMap;
 use tokio::{sync::mpsc, task::JoinSet};
 
 use super::{
+    message::{Command, Route},
     responder::Responder,
     tasks::{CursorJob, StreamAction, StreamJob, run_cursor_jobs, run_stream_jobs},
 };
@@ -19,7 +21,6 @@ use crate::{
     cursor::Cursor,
     limits::{MAX_STREAMS_PER_SOCKET, Permit, REQUEST_OVERHEAD_BYTES},
     output::Output,
-    request::{Operation, Request, check_operation_count, parse_json},
     sql_store::SqlStore,
     stream::Stream,
 };
@@ -33,6 +34,7 @@ pub struct Dispatcher {
     streams: FxHashMap<i32, StreamHandle>,
     tasks: JoinSet<()>,
     _permit: Permit,
+    _connection_permit: ConnectionPermit,
 }
 
 struct StreamHandle {
@@ -48,8 +50,9 @@ enum Delivery {
 }
 
 impl Dispatcher {
-    pub fn new(service: Arc<Service>, target: Arc<Target>) -> Result<Self> {
+    pub async fn new(service: Arc<Service>, target: Arc<Target>) -> Result<Self> {
         Ok(Self {
+            _connection_permit: target.quota.acquire_connection().await?,
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
             service,
             target,
@@ -59,9 +62,15 @@ impl Dispatcher {
         })
     }
 
-    pub fn dispatch_request(&mut self, request: Bytes, mut responder: Responder) {
+    pub fn dispatch_request(
+        &mut self,
+        request: Bytes,
+        route: Result<Route>,
+        mut responder: Responder,
+    ) {
         while self.tasks.try_join_next().is_some() {}
-        let undelivered_responder = match self.accept_request(&request, &mut responder) {
+        let undelivered_responder = match self.accept_request(request.len(), route, &mut responder)
+        {
             Err(error) => return responder.send_error(error),
             Ok(Delivery::Acknowledge(response_type)) => {
                 return responder.send_acknowledgement(response_type);
@@ -80,56 +89,57 @@ impl Dispatcher {
         }
     }
 
-    fn accept_request(&mut self, bytes: &[u8], responder: &mut Responder) -> SqlResult<Delivery> {
-        let request: Request<'_> = parse_json(bytes)?;
-        check_operation_count(request.count_operations())?;
+    fn accept_request(
+        &mut self,
+        length: usize,
+        route: Result<Route>,
+        responder: &mut Responder,
+    ) -> SqlResult<Delivery> {
+        let Route { stream_id, command } = route?;
         let tenant_id = self.target.branch.tenant_id;
         let stream_id =
-            request.stream_id.ok_or_else(|| error!(InvalidArgument, "missing field `stream_id`"));
+            stream_id.ok_or_else(|| error!(InvalidArgument, "missing field `stream_id`"));
         let memory_limiter = &self.service.memory_limiter;
         let charge_request =
-            || memory_limiter.acquire_permit(tenant_id, REQUEST_OVERHEAD_BYTES + bytes.len());
-        Ok(match request.operation {
-            Operation::OpenStream => {
+            || memory_limiter.acquire_permit(tenant_id, REQUEST_OVERHEAD_BYTES + length);
+        Ok(match command {
+            Command::OpenStream => {
                 self.open_stream(stream_id?)?;
                 Delivery::Acknowledge("open_stream")
             }
-            Operation::CloseStream => match self.streams.remove(&stream_id?) {
+            Command::CloseStream => match self.streams.remove(&stream_id?) {
                 Some(stream) => Delivery::ToStream(stream.jobs, StreamAction::Close),
                 None => Delivery::Acknowledge("close_stream"),
             },
-            Operation::Sql(_) => {
+            Command::RunSql => {
                 responder.memory_permit = Some(charge_request()?);
                 let jobs = self.get_stream_without_cursor(stream_id?)?.jobs.clone();
                 Delivery::ToStream(jobs, StreamAction::RunOperation)
             }
-            Operation::StoreSql { sql_id, sql } => {
+            Command::StoreSql { sql_id, sql } => {
                 let store = Arc::make_mut(&mut self.store);
-                store.store_sql(&self.service, &self.target, sql_id, sql.into())?;
+                store.store_sql(&self.service, &self.target, sql_id, sql)?;
                 Delivery::Acknowledge("store_sql")
             }
-            Operation::CloseSql { sql_id } => {
+            Command::CloseSql { sql_id } => {
                 Arc::make_mut(&mut self.store).remove_sql(sql_id);
                 Delivery::Acknowledge("close_sql")
             }
-            Operation::OpenCursor { cursor_id, .. } => {
+            Command::OpenCursor { cursor_id } => {
                 responder.memory_permit = Some(charge_request()?);
                 self.open_cursor(stream_id?, cursor_id)?
             }
-            Operation::FetchCursor { cursor_id, max_count } => {
+            Command::FetchCursor { cursor_id, max_count } => {
                 let cursor = self.find_cursor(cursor_id).and_then(|cursor| cursor.clone());
                 let (_, jobs) = cursor
                     .ok_or_else(|| error!(InvalidArgument, "cursor_id={cursor_id} is not open"))?;
                 Delivery::ToCursor(jobs, Some(max_count))
             }
-            Operation::CloseCursor { cursor_id } => {
+            Command::CloseCursor { cursor_id } => {
                 match self.find_cursor(cursor_id).and_then(Option::take) {
                     Some((_, jobs)) => Delivery::ToCursor(jobs, None),
                     None => Delivery::Acknowledge("close_cursor"),
                 }
-            }
-            Operation::Close => {
-                return Err(error!(InvalidArgument, "use close_stream over WebSocket").into());
             }
         })
     }

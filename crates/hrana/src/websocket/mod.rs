@@ -1,20 +1,15 @@
 //! Hrana over WebSocket: the handshake, authentication, and the lifetime of a socket.
 //!
 //! Invariant: every stream of a socket is dropped, and its query stopped, when the socket closes or
-//! its token expires or is retired.
+//! its token expires, is retired or is revoked.
 
 mod dispatcher;
+mod message;
 mod responder;
 mod tasks;
 mod transport;
 
-use std::{
-    io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-};
+use std::{io, sync::Arc};
 
 use axum::{http::request::Parts, response::Response};
 use bytes::Bytes;
@@ -25,29 +20,32 @@ use futures_util::{
 use pagefork_auth::Access;
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
-use pagefork_sqlite::SqlResult;
+use pagefork_sqlite::{SqlResult, yield_before_work};
 use pagefork_types::{Result, ensure};
-use serde::Deserialize;
-use serde_json::value::RawValue;
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{self, Duration, Instant},
 };
 use tokio_tungstenite::tungstenite::{
     Error as SocketError, Message,
-    protocol::{CloseFrame, frame::coding::CloseCode},
+    protocol::{
+        CloseFrame,
+        frame::{
+            Frame,
+            coding::{CloseCode, Data, OpCode},
+        },
+    },
 };
 
 use self::{
     dispatcher::Dispatcher,
+    message::{ClientMessage, parse_message},
     responder::{OutgoingMessage, Responder},
-    transport::{WebSocket, accept_handshake, open_web_socket},
+    transport::{InputAccount, WebSocket, accept_handshake, open_web_socket},
 };
 use crate::{
-    Service, Target,
-    limits::MAX_REQUESTS_PER_SOCKET,
+    ConnectionOwner, ConnectionSlot, Service, Target, limits::MAX_REQUESTS_PER_SOCKET,
     path::parse_database_path,
-    request::{Text, parse_json},
 };
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -55,31 +53,20 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_INTERVAL: Duration = Duration::from_secs(15);
 /// The time for the last messages to leave, and then for the client to read them.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A longer message is parsed within its tenant's share of the CPU.
+const MAX_UNSCHEDULED_BYTES: usize = 2048;
+/// The socket's write buffer keeps the size of the longest frame.
+const MAX_FRAME_BYTES: usize = 32 * 1024;
 /// The limit of RFC 6455.
 const MAX_CLOSE_REASON_BYTES: usize = 123;
-
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum MessageType {
-    Hello,
-    Request,
-}
-
-#[derive(Deserialize)]
-#[serde(bound(deserialize = "'de: 'a"))]
-struct ClientMessage<'a> {
-    r#type: MessageType,
-    jwt: Option<Text<'a>>,
-    request_id: Option<i32>,
-    request: Option<&'a RawValue>,
-}
 
 struct Socket {
     service: Arc<Service>,
     tenant_name: String,
     branch_name: String,
     position: Position,
-    is_authenticated: Arc<AtomicBool>,
+    slot: Arc<ConnectionSlot>,
+    input_account: Arc<InputAccount>,
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
@@ -89,13 +76,14 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         tenant_name: path.tenant_name.into_owned(),
         branch_name: path.branch_name,
         position: path.position,
-        is_authenticated: Arc::default(),
+        slot: parts.extensions.remove().expect("the server adds the slot to an upgrade request"),
+        input_account: Arc::default(),
     };
     let (response, upgrade) = accept_handshake(parts).await?;
     tokio::spawn(async move {
         if let Ok(connection) = upgrade.await {
-            let web_socket = open_web_socket(connection, socket.is_authenticated.clone()).await;
-            socket.serve_socket(web_socket).await;
+            let web_socket = open_web_socket(connection, socket.input_account.clone()).await;
+            socket.slot.run_until_evicted(socket.serve_socket(web_socket)).await;
         }
     });
     Ok(response)
@@ -106,7 +94,7 @@ fn create_close_frame(code: CloseCode, reason: &str) -> CloseFrame {
 }
 
 impl Socket {
-    async fn serve_socket(self, web_socket: WebSocket) {
+    async fn serve_socket(&self, web_socket: WebSocket) {
         let (mut sink, mut source) = web_socket.split();
         // Bounded by the request permits that its messages hold.
         let (sender, mut receiver) = mpsc::unbounded_channel();
@@ -169,27 +157,28 @@ impl Socket {
                         SocketError::Io(error) if error.kind() == io::ErrorKind::QuotaExceeded => {
                             CloseCode::Size
                         }
+                        SocketError::Io(error) if error.kind() == io::ErrorKind::OutOfMemory => {
+                            CloseCode::Again
+                        }
                         SocketError::Utf8(_) => CloseCode::Invalid,
                         _ => CloseCode::Protocol,
                     };
                     return Some(create_close_frame(code, &cause.to_string()));
                 }
             };
+            self.input_account.finish_message();
             let responder = Responder::new(sender.clone(), permit);
-            match (parse_json(&bytes), &mut dispatcher) {
+            match (self.parse_message(bytes, dispatcher.as_ref()).await, &mut dispatcher) {
                 (Err(error), _) => {
                     return Some(create_close_frame(CloseCode::Invalid, &error.message));
                 }
-                (Ok(ClientMessage { r#type: MessageType::Hello, jwt, .. }), _) => {
-                    let token = jwt.as_ref().map(|Text(token)| token.as_ref());
-                    let result = self.authenticate_client(token, &mut dispatcher).await;
+                (Ok(ClientMessage::Hello { token }), _) => {
+                    let result = self.authenticate_client(token.as_deref(), &mut dispatcher).await;
                     responder.send_hello_result(result.as_ref().err());
                     match result {
-                        Ok(()) => {
-                            let token = token.unwrap_or_default().to_owned();
-                            let authenticator = &self.service.authenticator;
+                        Ok(target) => {
                             expiry = async move {
-                                authenticator.wait_until_invalid(&token).await.message
+                                self.service.wait_until_unauthorized(&target).await.message
                             }
                             .boxed();
                         }
@@ -198,14 +187,8 @@ impl Socket {
                         }
                     }
                 }
-                (
-                    Ok(ClientMessage {
-                        request_id: Some(request_id), request: Some(request), ..
-                    }),
-                    Some(dispatcher),
-                ) => {
-                    let request = bytes.slice_ref(request.get().as_bytes());
-                    dispatcher.dispatch_request(request, responder.with_request_id(request_id));
+                (Ok(ClientMessage::Request { request_id, json, route }), Some(dispatcher)) => {
+                    dispatcher.dispatch_request(json, route, responder.with_request_id(request_id));
                 }
                 _ => {
                     let reason =
@@ -216,29 +199,64 @@ impl Socket {
         }
     }
 
+    async fn parse_message(
+        &self,
+        bytes: Bytes,
+        dispatcher: Option<&Dispatcher>,
+    ) -> Result<ClientMessage> {
+        let Some(Dispatcher { target, .. }) =
+            dispatcher.filter(|_| bytes.len() > MAX_UNSCHEDULED_BYTES)
+        else {
+            return parse_message(&bytes);
+        };
+        let task = async move {
+            yield_before_work(bytes.len()).await;
+            parse_message(&bytes)
+        };
+        self.service.engine.run_task(target.branch.tenant_id, &target.quota, task).await
+    }
+
     async fn authenticate_client(
         &self,
         token: Option<&str>,
         dispatcher: &mut Option<Dispatcher>,
-    ) -> Result<()> {
+    ) -> Result<Arc<Target>> {
         let Access { tenant_id, principal, .. } =
             self.service.authenticator.authenticate(token, &self.tenant_name).await?;
         let branch = BranchAddress { tenant_id, principal, name: self.branch_name.clone() };
-        let target = Arc::new(Target { branch, position: self.position });
+        let target = self.service.create_target(branch, self.position, token.unwrap_or_default());
         match dispatcher {
-            None => *dispatcher = Some(Dispatcher::new(self.service.clone(), target)?),
+            None => {
+                self.slot.set_owner(ConnectionOwner::Tenant(tenant_id));
+                *dispatcher = Some(Dispatcher::new(self.service.clone(), target.clone()).await?);
+                self.input_account
+                    .set_permit(self.service.memory_limiter.create_empty_permit(tenant_id));
+            }
             Some(dispatcher) => {
                 ensure!(
                     dispatcher.target.branch.tenant_id == tenant_id,
                     TenantNotFound,
                     "the tenant of this WebSocket was deleted"
                 );
-                dispatcher.target = target;
+                dispatcher.target = target.clone();
             }
         }
-        self.is_authenticated.store(true, Ordering::Relaxed);
-        Ok(())
+        Ok(target)
     }
+}
+
+async fn feed_text(
+    sink: &mut SplitSink<WebSocket, Message>,
+    mut text: Bytes,
+) -> Result<(), SocketError> {
+    let mut kind = Data::Text;
+    while !text.is_empty() {
+        let payload = text.split_to(text.len().min(MAX_FRAME_BYTES));
+        sink.feed(Message::Frame(Frame::message(payload, OpCode::Data(kind), text.is_empty())))
+            .await?;
+        kind = Data::Continue;
+    }
+    Ok(())
 }
 
 /// Returns when every sender is dropped, or the socket fails.
@@ -251,7 +269,7 @@ async fn write_messages(
         tokio::select! {
             message = receiver.recv() => {
                 let Some(message) = message else { return Ok(()) };
-                sink.feed(Message::Text(message.text.clone())).await?;
+                feed_text(sink, message.text.clone()).await?;
                 if receiver.is_empty() {
                     sink.flush().await?;
                 }

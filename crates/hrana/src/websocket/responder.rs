@@ -4,13 +4,12 @@ use bytes::Bytes;
 use pagefork_sqlite::SqlError;
 use pagefork_types::Error;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio_tungstenite::tungstenite::Utf8Bytes;
 
 use crate::{limits::Permit, output::JsonBuffer};
 
 /// Holds the permits of its request until it is written.
 pub struct OutgoingMessage {
-    pub text: Utf8Bytes,
+    pub text: Bytes,
     _permits: (OwnedSemaphorePermit, Option<Permit>),
 }
 
@@ -74,8 +73,8 @@ impl Responder {
     }
 
     pub fn send_message(self, json: Bytes) {
-        let text = json.try_into().expect("JSON is UTF-8");
-        let message = OutgoingMessage { text, _permits: (self.request_permit, self.memory_permit) };
+        let message =
+            OutgoingMessage { text: json, _permits: (self.request_permit, self.memory_permit) };
         // Fails only if the socket has closed.
         let _ = self.sender.send(message);
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
+use pagefork_sqlite::yield_before_work;
 use tokio::{sync::mpsc, time};
 use tokio_util::sync::CancellationToken;
 
@@ -44,38 +45,52 @@ pub async fn run_stream_jobs(
     mut jobs: mpsc::UnboundedReceiver<StreamJob>,
 ) {
     while let Some(job) = receive_job(&mut stream, &mut jobs).await {
-        let StreamJob { action, request, target, store, mut responder } = job;
-        if matches!(action, StreamAction::Close) {
+        if matches!(job.action, StreamAction::Close) {
             drop(stream);
-            return responder.send_acknowledgement("close_stream");
+            return job.responder.send_acknowledgement("close_stream");
         }
-        stream.session.set_principal(target.branch.principal);
-        let Request { operation, .. } =
-            parse_json(&request).expect("the request was parsed before");
-        match (action, operation) {
-            (StreamAction::RunOperation, Operation::Sql(operation)) => {
-                let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
-                let mut output = Output::new(permit);
-                responder.write_response_prefix(&mut output.json);
-                match stream.run_operation(&operation, &store, &mut output).await {
-                    Ok(()) => {
-                        output.json.write_raw("}");
-                        responder.send_message(output.take_bytes());
-                    }
-                    Err(error) => responder.send_error(error),
-                }
-            }
-            (StreamAction::RunCursor(mut cursor), Operation::OpenCursor { batch, .. }) => {
-                let _request_permit = responder.memory_permit.take();
-                responder.send_acknowledgement("open_cursor");
-                let mut begin_streaming = |_| CancellationToken::new();
-                if cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming).await {
-                    cursor.send_last_chunk();
-                }
-            }
-            _ => unreachable!("the dispatcher chose the action from the operation"),
+        let target = job.target.clone();
+        // An open transaction is only slowed, so that it can end.
+        if let Err(error) = target.admit_request().await
+            && stream.is_autocommit()
+        {
+            job.responder.send_error(error);
+            continue;
         }
+        let task = run_job(service.clone(), stream, job);
+        stream = service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
     }
+}
+
+async fn run_job(service: Arc<Service>, mut stream: Stream, job: StreamJob) -> Stream {
+    let StreamJob { action, request, target, store, mut responder } = job;
+    stream.session.set_principal(target.branch.principal);
+    yield_before_work(request.len()).await;
+    let Request { operation, .. } = parse_json(&request).expect("the request was parsed before");
+    match (action, operation) {
+        (StreamAction::RunOperation, Operation::Sql(operation)) => {
+            let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
+            let mut output = Output::new(permit);
+            responder.write_response_prefix(&mut output.json);
+            match stream.run_operation(&operation, &store, &mut output).await {
+                Ok(()) => {
+                    output.json.write_raw("}");
+                    responder.send_message(output.take_bytes());
+                }
+                Err(error) => responder.send_error(error),
+            }
+        }
+        (StreamAction::RunCursor(mut cursor), Operation::OpenCursor { batch, .. }) => {
+            let _request_permit = responder.memory_permit.take();
+            responder.send_acknowledgement("open_cursor");
+            let mut begin_streaming = |_| CancellationToken::new();
+            if cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming).await {
+                cursor.send_last_chunk();
+            }
+        }
+        _ => unreachable!("the dispatcher chose the action from the operation"),
+    }
+    stream
 }
 
 /// Releases the lock of an idle transaction, and later aborts it.

@@ -1,12 +1,9 @@
-//! The HTTP upgrade, and a socket that bounds what a client may send before it has authenticated.
+//! The HTTP upgrade, and a socket that bounds the memory of a partly received message.
 
 use std::{
     io,
     pin::Pin,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
+    sync::Arc,
     task::{Context, Poll, ready},
 };
 
@@ -19,6 +16,7 @@ use axum::{
 use hyper::upgrade::{OnUpgrade, Upgraded};
 use hyper_util::rt::TokioIo;
 use pagefork_types::{Result, ensure, error};
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, Join, ReadBuf, ReadHalf, WriteHalf};
 use tokio_tungstenite::{
     WebSocketStream,
@@ -28,11 +26,12 @@ use tokio_tungstenite::{
     },
 };
 
-use crate::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES};
+use crate::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, Permit};
 
 /// In order of preference. Each version is a subset of the next, so all are served alike.
 const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
-const READ_BUFFER_BYTES: usize = 16 * 1024;
+const BUFFER_BYTES: usize = 16 * 1024;
+const CHARGE_STEP_BYTES: usize = 64 * 1024;
 
 type Connection = TokioIo<Upgraded>;
 pub type WebSocket = WebSocketStream<Join<LimitedReader, WriteHalf<Connection>>>;
@@ -65,23 +64,60 @@ pub async fn accept_handshake(parts: &mut Parts) -> Result<(Response, OnUpgrade)
     Ok((response.body(Body::empty()).expect("the headers are valid"), upgrade))
 }
 
-/// Until `is_authenticated` is set, reading past [`MAX_UNAUTHENTICATED_BYTES`] fails with
-/// [`io::ErrorKind::QuotaExceeded`].
-pub async fn open_web_socket(connection: Upgraded, is_authenticated: Arc<AtomicBool>) -> WebSocket {
+/// Until `account` has a permit, reading past [`MAX_UNAUTHENTICATED_BYTES`] fails with
+/// [`io::ErrorKind::QuotaExceeded`]. Past the memory limit it fails with [`io::ErrorKind::OutOfMemory`].
+pub async fn open_web_socket(connection: Upgraded, account: Arc<InputAccount>) -> WebSocket {
     let (reader, writer) = tokio::io::split(TokioIo::new(connection));
-    let reader = LimitedReader { reader, read_bytes: 0, is_authenticated };
+    let reader = LimitedReader { reader, account };
     let config = WebSocketConfig::default()
-        .read_buffer_size(READ_BUFFER_BYTES)
+        .read_buffer_size(BUFFER_BYTES)
+        .write_buffer_size(BUFFER_BYTES)
         .max_frame_size(Some(MAX_REQUEST_BYTES))
         .max_message_size(Some(MAX_REQUEST_BYTES));
     WebSocketStream::from_raw_socket(tokio::io::join(reader, writer), Role::Server, Some(config))
         .await
 }
 
+/// Counts the bytes of the message that is being received.
+#[derive(Default)]
+pub struct InputAccount(Mutex<InputState>);
+
+#[derive(Default)]
+struct InputState {
+    message_bytes: usize,
+    /// `None` until the client has authenticated. It never shrinks, because the socket's read buffer
+    /// may keep the size of the longest message.
+    permit: Option<Permit>,
+}
+
+impl InputAccount {
+    pub fn set_permit(&self, permit: Permit) {
+        self.0.lock().permit = Some(permit);
+    }
+
+    pub fn finish_message(&self) {
+        self.0.lock().message_bytes = 0;
+    }
+}
+
+impl InputState {
+    fn admit_read(&mut self) -> io::Result<()> {
+        match &mut self.permit {
+            _ if self.message_bytes < MAX_UNAUTHENTICATED_BYTES => Ok(()),
+            Some(permit) => (permit
+                .grow_to(self.message_bytes.next_multiple_of(CHARGE_STEP_BYTES)))
+            .map_err(|error| io::Error::new(io::ErrorKind::OutOfMemory, error.message)),
+            None => {
+                let message = format!("no hello message within {MAX_UNAUTHENTICATED_BYTES} bytes");
+                Err(io::Error::new(io::ErrorKind::QuotaExceeded, message))
+            }
+        }
+    }
+}
+
 pub struct LimitedReader {
     reader: ReadHalf<Connection>,
-    read_bytes: usize,
-    is_authenticated: Arc<AtomicBool>,
+    account: Arc<InputAccount>,
 }
 
 impl AsyncRead for LimitedReader {
@@ -90,16 +126,13 @@ impl AsyncRead for LimitedReader {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        let Self { reader, account } = &mut *self;
+        let mut state = account.0.lock();
         // Checked before the read, so that requests that arrive together with a hello do not count.
-        if self.read_bytes >= MAX_UNAUTHENTICATED_BYTES
-            && !self.is_authenticated.load(Ordering::Relaxed)
-        {
-            let message = format!("no hello message within {MAX_UNAUTHENTICATED_BYTES} bytes");
-            return Poll::Ready(Err(io::Error::new(io::ErrorKind::QuotaExceeded, message)));
-        }
+        state.admit_read()?;
         let filled_bytes = buffer.filled().len();
-        ready!(Pin::new(&mut self.reader).poll_read(context, buffer))?;
-        self.read_bytes += buffer.filled().len() - filled_bytes;
+        ready!(Pin::new(reader).poll_read(context, buffer))?;
+        state.message_bytes += buffer.filled().len() - filled_bytes;
         Poll::Ready(Ok(()))
     }
 }

@@ -4,6 +4,7 @@
 mod execution;
 mod pooling;
 mod sandbox;
+mod scheduling;
 mod store;
 mod transactions;
 

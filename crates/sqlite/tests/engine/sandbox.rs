@@ -1,6 +1,8 @@
+use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, SqlError, SqlResult};
 use pagefork_test_support::TEST_TIMEOUT;
+use pagefork_types::TenantId;
 use tokio::{task::JoinSet, time::timeout};
 
 use crate::{
@@ -23,16 +25,43 @@ async fn refuse_files_extensions_and_process_settings() {
         &format!("VACUUM INTO 'file:{path}?vfs=unix'"),
         &format!("PRAGMA temp_store_directory = '{}'", directory.path().display()),
         "ATTACH '' AS other",
-        "SELECT FTS3_tokenizer('simple')",
         "PRAGMA Hard_Heap_Limit = 1",
         "SELECT * FROM pragma_soft_heap_limit",
     ] {
         assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_AUTH", "{sql}");
     }
-    for sql in [&format!("SELECT load_extension('{path}')"), "DELETE FROM sqlite_schema"] {
+    for sql in [
+        &format!("SELECT load_extension('{path}')"),
+        "DELETE FROM sqlite_schema",
+        "SELECT FTS3_tokenizer('simple')",
+        "SELECT * FROM sqlite_dbpage",
+    ] {
         assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_ERROR", "{sql}");
     }
     assert_eq!(directory.path().read_dir().unwrap().count(), 0);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_fts3_tokenizer_in_a_schema() {
+    let store = TestStore::start().await;
+    let mut session = store.open_session("main");
+    run_script(&mut session, "CREATE TEMP TABLE t(a, b DEFAULT (fts3_tokenizer('simple')))").await;
+    assert_eq!(get_error_code(&mut session, "INSERT INTO t(a) VALUES (1)").await, "SQLITE_ERROR");
+    run_script(
+        &mut session,
+        "CREATE VIRTUAL TABLE f USING fts4(a, tokenize=porter); INSERT INTO f VALUES ('running')",
+    )
+    .await;
+    assert_eq!(query(&mut session, "SELECT a FROM f WHERE f MATCH 'run'").await, "running");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn return_random_blobs() {
+    let store = TestStore::start().await;
+    let sql =
+        "SELECT length(randomblob(-1)), length(randomblob(NULL)), length(randomblob('70000')),
+        substr(randomblob(70000), -16) = zeroblob(16), randomblob(16) = randomblob(16)";
+    assert_eq!(query(&mut store.open_session("main"), sql).await, "1|1|70000|0|0");
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -88,9 +117,10 @@ impl RowVisitor for SuspendingVisitor {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn refuse_large_statements_past_the_engine_budget_and_serve_small_ones() {
+async fn refuse_large_statements_past_the_tenant_limit_and_serve_others() {
     const LARGE_SQL: &str = "SELECT randomblob(20000000)";
     let store = TestStore::start().await;
+    store.fork_branch("empty", "main");
     let engine = store.create_engine(|config| config.memory_budget_bytes = 80 << 20);
     let open_session = || engine.open_session(create_address("main"), Position::Head);
     let mut statements = JoinSet::new();
@@ -107,6 +137,8 @@ async fn refuse_large_statements_past_the_engine_budget_and_serve_small_ones() {
     let mut session = open_session();
     run_script(&mut session, &format!("CREATE TABLE t(a); {}", format_bulk_insert(20_000))).await;
     assert_eq!(query(&mut session, "SELECT count(DISTINCT a) FROM t").await, "20000");
+    let address = BranchAddress { tenant_id: TenantId(2), ..create_address("empty") };
+    run_script(&mut engine.open_session(address, Position::Head), LARGE_SQL).await;
     assert!(statements.try_join_next().is_none());
 
     statements.shutdown().await;

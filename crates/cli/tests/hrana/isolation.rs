@@ -1,0 +1,158 @@
+//! What one tenant's queries, connections and messages can cost another.
+
+use futures_util::future::join_all;
+use pagefork_sdk::{ApiClient, Method};
+use pagefork_test_support::TEST_TIMEOUT;
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    task::JoinSet,
+    time::timeout,
+};
+
+use crate::{fixture::*, socket::Socket};
+
+const OTHER_PATH: &str = "/db/other/main/";
+
+/// Returns clients of tenant `other`, one for each query node.
+async fn create_other_tenant(fixture: &Fixture, quota: Value) -> [ApiClient; 2] {
+    let request = json!({"name": "other", "quota": quota});
+    let tenant = post_json(&fixture.cluster.client, "/v1/tenants", request).await;
+    [0, 1].map(|index| fixture.cluster.create_client(index, tenant["token"].as_str().unwrap()))
+}
+
+#[tokio::test]
+async fn displace_only_the_connections_of_a_flood() {
+    // The node admits 512 connections.
+    let fixture =
+        Fixture::start_with_config(|config| config.query.memory_budget_bytes = Some(32 << 20))
+            .await;
+    let client = &fixture.clients[0];
+    let mut socket = Socket::open(client, &fixture.token).await;
+    let mut silent_socket = Socket::connect(client, MAIN_PATH, &["hrana3"]).await.unwrap();
+    let mut connections = Vec::new();
+    for _ in 0..600 {
+        let address = client.get_url().trim_start_matches("http://");
+        let mut connection = TcpStream::connect(address).await.unwrap();
+        connection.write_all(b"POST /db/acme/main/v3/pipeline HTTP/1.1\r\n").await.unwrap();
+        connections.push(connection);
+    }
+    let read_result = timeout(TEST_TIMEOUT, connections[0].read(&mut [0])).await.unwrap();
+    assert_eq!(read_result.unwrap_or(0), 0);
+    assert!(futures_util::StreamExt::next(&mut silent_socket.web_socket).await.unwrap().is_err());
+    assert_eq!(socket.query_rows(1, "SELECT 1").await, json!([["1"]]));
+    let new_client = fixture.cluster.create_client(0, &fixture.token);
+    HttpStream::new(MAIN_PATH).query_rows(&new_client, "SELECT 1").await;
+}
+
+#[tokio::test]
+async fn charge_unfinished_websocket_messages_to_their_tenant() {
+    const FRAME_BYTES: u64 = 15 << 20;
+    let fixture = Fixture::start().await;
+    let [other_client, _] = create_other_tenant(&fixture, json!({})).await;
+    // A masked text frame without its last byte. Five exceed the tenant's 64 MiB.
+    let mut frame = [&[0x81, 0xff][..], &FRAME_BYTES.to_be_bytes(), &[0; 4]].concat();
+    frame.resize(frame.len() + FRAME_BYTES as usize - 1, b' ');
+    let mut sockets = JoinSet::new();
+    for _ in 0..5 {
+        let (mut socket, frame) =
+            (Socket::open(&fixture.clients[0], &fixture.token).await, frame.clone());
+        sockets.spawn(async move {
+            let (mut reader, mut writer) = tokio::io::split(socket.web_socket.get_mut());
+            let mut close_frame = [0; 4];
+            tokio::select! {
+                biased;
+                result = reader.read_exact(&mut close_frame) => result.unwrap(),
+                length = async { _ = writer.write_all(&frame).await; std::future::pending().await } => length,
+            };
+            u16::from_be_bytes([close_frame[2], close_frame[3]])
+        });
+    }
+    let close_code = timeout(TEST_TIMEOUT, sockets.join_next()).await.unwrap().unwrap().unwrap();
+    assert_eq!(close_code, 1013);
+    let query = create_series_query(20_000);
+    HttpStream::new(OTHER_PATH).query_rows(&other_client, &query).await;
+}
+
+#[tokio::test]
+async fn stop_queries_when_their_token_is_revoked_or_expires() {
+    let fixture = Fixture::start().await;
+    let (revoked_token, token_id) = fixture.create_token(json!({"access": "read"})).await;
+    let (expiring_token, _) =
+        fixture.create_token(json!({"access": "read", "ttl_seconds": 8})).await;
+    let run_queries = async |token: &str, reason: &str| {
+        let clients = [0, 1].map(|index| fixture.cluster.create_client(index, token));
+        let mut socket = Socket::open(&clients[0], token).await;
+        let mut transaction = HttpStream::new(MAIN_PATH);
+        transaction.query_rows(&clients[0], "BEGIN").await;
+        socket.send_request(1, 1, create_execute(ENDLESS_QUERY)).await;
+        let (stream, requests) = (HttpStream::new(MAIN_PATH), [create_execute(ENDLESS_QUERY)]);
+        let cursor_path = format!("{MAIN_PATH}v3/cursor");
+        let cursor_body = json!({"batch": create_batch(&[ENDLESS_QUERY])});
+        let revoke_token = async {
+            fixture.wait_for_cpu_use(0, true).await;
+            if token == revoked_token {
+                let path = format!("/v1/tenants/acme/tokens/{token_id}");
+                let response = fixture.clients[1].send_raw(Method::DELETE, &path, &[], "").await;
+                response.unwrap().check_status().unwrap();
+            }
+        };
+        let (direct, forwarded, cursor, (code, close_reason), ()) = tokio::join!(
+            stream.post_pipeline(&clients[0], &requests),
+            transaction.post_pipeline(&clients[1], &requests),
+            post_body(&clients[0], &cursor_path, cursor_body),
+            socket.receive_close(),
+            revoke_token,
+        );
+        assert!(code == 1008 && close_reason.contains(reason), "{code} {close_reason}");
+        for response in [direct, forwarded, cursor] {
+            let error: Value = response.parse_json().unwrap();
+            assert!(
+                matches!(error["code"].as_str(), Some("outcome_unknown" | "unauthenticated")),
+                "{error}"
+            );
+        }
+    };
+    let both_tokens =
+        join_all([run_queries(&revoked_token, "revoked"), run_queries(&expiring_token, "expired")]);
+    timeout(TEST_TIMEOUT, both_tokens).await.unwrap();
+    fixture.wait_for_cpu_use(0, false).await;
+}
+
+#[tokio::test]
+async fn let_writers_pass_an_idle_transaction() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let paths = [fixture.create_branch("contended").await, fixture.create_branch("quiet").await];
+    let [mut contended, mut quiet] = paths.each_ref().map(|path| HttpStream::new(path));
+    let mut socket = Socket::open(first, &fixture.token).await;
+    for sql in ["BEGIN IMMEDIATE", "INSERT INTO items VALUES (1, 'idle')"] {
+        quiet.query_rows(first, sql).await;
+        contended.query_rows(first, sql).await;
+        socket.query_rows(1, sql).await;
+    }
+    for path in [&paths[0], MAIN_PATH] {
+        let mut writer = HttpStream::new(path);
+        writer.query_rows(second, "PRAGMA busy_timeout = 60000").await;
+        writer.query_rows(second, "INSERT INTO items VALUES (2, 'writer')").await;
+    }
+    let sql = "INSERT INTO items VALUES (3, 'late')";
+    let socket_response = socket.call_stream(1, create_execute(sql)).await;
+    for response in [contended.execute_sql(second, sql).await, socket_response] {
+        assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
+    }
+    contended.query_rows(first, "ROLLBACK").await;
+    assert_eq!(contended.query_rows(first, "SELECT id FROM items").await, json!([["2"]]));
+
+    // The transaction that nobody passed takes its lock again, and commits.
+    quiet.query_rows(second, sql).await;
+    let mut writer = HttpStream::new(&paths[1]);
+    writer.query_rows(second, "PRAGMA busy_timeout = 0").await;
+    assert_eq!(writer.execute_sql(second, "BEGIN IMMEDIATE").await["error"]["code"], "SQLITE_BUSY");
+    quiet.query_rows(second, "COMMIT").await;
+    assert_eq!(
+        writer.query_rows(first, "SELECT id FROM items ORDER BY id").await,
+        json!([["1"], ["3"]])
+    );
+}
