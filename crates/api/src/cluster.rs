@@ -1,11 +1,17 @@
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
-/// The answering query node's copy of the cluster map.
+/// The answering query node's copy of the cluster map, and what the leaders report.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct ClusterStatus {
     /// Increases with every change.
     pub version: u64,
+    /// `problems` is empty.
+    pub healthy: bool,
+    /// The nodes without heartbeats that are not draining, and what lacks a replica or a leader.
+    pub problems: Vec<String>,
+    /// The segments and partitions whose replicas are moving, or waiting to.
+    pub moving_count: u64,
     pub storage_replica_count: u32,
     pub nodes: Vec<Node>,
     pub partitions: Vec<Partition>,
@@ -22,17 +28,43 @@ pub struct Node {
     pub failure_domain: String,
     /// A query node's base URL.
     pub url: Option<String>,
+    /// The cell of a storage or query node.
+    pub cell: Option<u32>,
+    pub draining: bool,
+    /// A storage node that takes no new segments while others have space.
+    pub disk_full: bool,
+    /// The share of a storage node's segments that was moved away because of its load or disk use.
+    pub offloaded_percent: u8,
+    /// The segments, partitions or controller groups of which it holds a replica.
+    pub replica_count: u64,
+    /// Everything stays readable and writable if this node, and no other, stops now.
+    pub safe_to_stop: bool,
+    /// Why `safe_to_stop` is false.
+    pub stop_blocker: Option<String>,
+    /// Why the node cannot be removed now.
+    pub removal_blocker: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Partition {
     pub id: u32,
-    /// The IDs of its log nodes. The first is the preferred leader.
+    /// The IDs of its log nodes. The first is the preferred leader. A move lists one more.
     pub replicas: Vec<u32>,
+    pub cell: u32,
+    /// Its recent load, to within a factor of two. Zero if it is light.
+    pub requests_per_second: u32,
     /// The segments of its tenants. `null` if the partition's leader did not respond.
     pub segment_count: Option<u64>,
-    /// The segments that have a replica on a node that is not healthy, or a replica that awaits a copy.
+    /// The segments that have a replica on a node that does not respond, or one that awaits a copy.
     pub degraded_segment_count: Option<u64>,
+}
+
+/// A drain that has begun.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct NodeDrain {
+    pub id: u32,
+    /// A status of at least this `version` shows the drain.
+    pub version: u64,
 }
 
 impl ClusterStatus {

@@ -15,7 +15,7 @@ use std::{
 use pagefork_membership::Cluster;
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::{
-    cluster::HEARTBEAT_INTERVAL,
+    cluster::MIN_HEARTBEAT_INTERVAL,
     directory::{ResolveTenant, WatchDirectory},
 };
 use pagefork_types::{Result, TenantId};
@@ -71,7 +71,7 @@ async fn watch_directory(
 ) {
     while let Some(mirror) = mirror.upgrade() {
         let known_version = *version.borrow();
-        match cluster.query_controller(&WatchDirectory { known_version }).await {
+        match cluster.wait_on_controller(&WatchDirectory { known_version }).await {
             Ok(response) => {
                 let mut tenant_ids = mirror.0.write();
                 for (name, tenant_id) in response.changes {
@@ -86,7 +86,7 @@ async fn watch_directory(
             }
             Err(error) => {
                 tracing::debug!(%error, "cannot watch the tenant directory");
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                tokio::time::sleep(MIN_HEARTBEAT_INTERVAL).await;
             }
         }
     }
@@ -112,6 +112,6 @@ async fn save_directory(
         if let Err(error) = environment.run_blocking(write_file).await {
             tracing::warn!(%error, "cannot cache the tenant directory");
         }
-        tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+        tokio::time::sleep(MIN_HEARTBEAT_INTERVAL).await;
     }
 }

@@ -18,6 +18,8 @@ fn get_public_form(code: &ErrorCode) -> (u16, &'static str) {
         ErrorCode::PermissionDenied => (403, "permission_denied"),
         ErrorCode::TenantNotFound => (404, "tenant_not_found"),
         ErrorCode::BranchNotFound => (404, "branch_not_found"),
+        ErrorCode::NodeNotFound => (404, "node_not_found"),
+        ErrorCode::NodeRequired => (409, "node_required"),
         ErrorCode::AlreadyExists => (409, "already_exists"),
         ErrorCode::Protected => (409, "protected"),
         ErrorCode::HeadMoved => (409, "head_moved"),

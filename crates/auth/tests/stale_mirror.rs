@@ -7,7 +7,7 @@ use pagefork_auth::{Access, Authenticator};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo},
+    cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, PartitionInfo},
     directory::{DirectoryChanges, DirectoryEntry, ResolveTenant, WatchDirectory},
     keys::{GetTokenKeys, TokenKeys},
     lookup::GetBranch,
@@ -50,8 +50,8 @@ fn create_map(address: String) -> ClusterMap {
         public_url: None,
     };
     ClusterMap {
-        nodes: vec![NodeInfo { id: NodeId(1), descriptor, state: NodeState::Healthy }],
-        partitions: vec![PartitionInfo { id: PartitionId(0), replicas: vec![NodeId(1)] }],
+        nodes: vec![NodeInfo::new(NodeId(1), descriptor)],
+        partitions: vec![PartitionInfo::new(PartitionId(0), vec![NodeId(1)])],
         ..ClusterMap::default()
     }
 }

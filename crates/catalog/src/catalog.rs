@@ -34,6 +34,8 @@ pub struct Catalog {
     backlog_bytes: u64,
     /// The number of tenants that have a backlog.
     backlog_tenant_count: u64,
+    /// The most segments that any tenant has had.
+    pub(crate) max_segment_count: usize,
 }
 
 impl Catalog {
@@ -65,9 +67,9 @@ impl Catalog {
                 });
             }
             Command::TrimBacklog(points) => {
-                for (segment, lsn) in points {
-                    self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
-                        tenant.trim_backlog(segment.index, lsn)
+                for point in points {
+                    self.modify_tenant(point.segment.tenant_id, effects, |tenant, _| {
+                        tenant.trim_backlog(point)
                     });
                 }
             }
@@ -152,6 +154,7 @@ impl Catalog {
             modify(tenant, &mut ApplyContext { now: self.time, settings: &self.settings, effects });
         let (mut new_deadline, mut new_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
+        self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());
         if tenant.lifecycle == Lifecycle::Purged {
             (new_deadline, new_backlog_bytes) = (None, 0);
             self.tenants.remove(&tenant_id);

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 
 use pagefork_protocol::{
-    cluster::NodeState,
+    cluster::{Assignment, NodeState},
     lookup::TimelineEvent,
     record::{IdempotencyKey, Record, RequestId},
     storage::SegmentRecord,
     tenant::Principal,
 };
-use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId};
+use pagefork_types::{CellId, Lsn, NodeId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 const COMMAND_OVERHEAD_BYTES: usize = 96;
-const TRIM_POINT_BYTES: usize = 16;
+const TRIM_POINT_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
@@ -22,10 +22,9 @@ pub enum Command {
     /// Does nothing. Its entry advances the time, so that deadlines pass in an idle partition.
     AdvanceTime,
     Configure(PartitionSettings),
-    /// Drops each segment's backlog up to the LSN, which storage nodes hold durably.
-    TrimBacklog(Vec<(SegmentKey, Lsn)>),
-    /// Takes the next step in replacing a segment's lost replicas. Ignored unless the segment's
-    /// placement still has `epoch`.
+    TrimBacklog(Vec<TrimPoint>),
+    /// Takes the next step in moving a segment's replicas. Ignored unless the segment's placement
+    /// still has `epoch`.
     ChangePlacement {
         segment: SegmentKey,
         epoch: u32,
@@ -33,12 +32,22 @@ pub enum Command {
     },
 }
 
+/// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,
+/// because the replicas that hold the records may have been removed since.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TrimPoint {
+    pub segment: SegmentKey,
+    pub epoch: u32,
+    pub durable_lsn: Lsn,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PlacementChange {
     /// Adds a replica that receives records, but serves no reads yet.
     AddReplica(NodeId),
-    /// Makes these replicas, which are complete, the only ones.
-    KeepReplicas(SmallVec<[NodeId; 4]>),
+    /// Makes `replicas` the only ones. Ignored if records after `durable_lsn`, up to which all of
+    /// them are complete, have left the backlog.
+    KeepReplicas { replicas: SmallVec<[NodeId; 4]>, durable_lsn: Lsn },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +78,9 @@ impl Command {
 pub struct PartitionSettings {
     /// The version of the cluster map that these settings come from.
     pub map_version: u64,
-    /// Sorted by ID.
+    /// The partition's cell.
+    pub cell_id: CellId,
+    /// Sorted by ID. A catalog holds those of other cells only if it needs them.
     pub storage_nodes: Vec<StorageNode>,
     pub storage_replica_count: u32,
     /// The memory for records that storage nodes have not made durable yet.
@@ -81,6 +92,7 @@ pub struct StorageNode {
     pub id: NodeId,
     pub failure_domain: String,
     pub state: NodeState,
+    pub assignment: Assignment,
 }
 
 /// What applied commands produced, for the leader to pass on.

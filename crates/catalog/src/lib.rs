@@ -28,8 +28,9 @@ mod written_pages;
 
 pub use catalog::Catalog;
 pub use command::{
-    Command, Effects, PartitionSettings, PlacementChange, RecordCommand, StorageNode,
+    Command, Effects, PartitionSettings, PlacementChange, RecordCommand, StorageNode, TrimPoint,
 };
+pub use placement::PlannedChange;
 pub use segments::Segment;
 pub use tenant::Tenant;
 

@@ -1,12 +1,106 @@
-//! Chooses the replicas of a new segment, and replacements for lost ones, by rendezvous hashing.
+//! Chooses the nodes of a segment by rendezvous hashing within a cell, and plans the moves that bring
+//! its replicas there.
+//!
+//! The nodes that should hold a segment follow from the cluster map alone, so the leaders of all
+//! partitions balance the storage nodes without coordination. Invariants:
+//! - A segment has at least `storage_replica_count` replicas at every step of a move.
+//! - Distinct failure domains take precedence over the cell.
+//! - A node that is merely unreachable causes no move.
 
-use pagefork_protocol::cluster::NodeState;
-use pagefork_types::{NodeId, Result, SegmentKey, ensure};
+use std::collections::BTreeSet;
+
+use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState};
+use pagefork_types::{CellId, NodeId, PartitionId, Result, SegmentKey, ensure, mix_bits};
 use smallvec::SmallVec;
 
-use crate::{PartitionSettings, PlacementChange, Segment, StorageNode};
+use crate::{Catalog, PartitionSettings, PlacementChange, Segment, StorageNode, Tenant};
+
+/// A tenant's first segments are in its partition's cell. Each later one is in any cell.
+const LOCAL_SEGMENT_COUNT: usize = 16;
+
+type NodeList<'a> = SmallVec<[&'a StorageNode; 4]>;
+
+/// The next step for one segment.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct PlannedChange {
+    /// The caller proposes `KeepReplicas` only once those replicas are complete up to its `durable_lsn`.
+    pub change: PlacementChange,
+    /// The segment has lost a replica, so the step does more than balance or drain.
+    pub is_repair: bool,
+}
+
+impl Catalog {
+    /// Returns whether a tenant has, or may soon have, segments outside the partition's cell.
+    pub fn needs_other_cells(&self) -> bool {
+        self.max_segment_count > LOCAL_SEGMENT_COUNT / 2
+    }
+}
+
+impl Tenant {
+    pub fn is_next_segment_local(&self) -> bool {
+        self.segments.by_index.len() < LOCAL_SEGMENT_COUNT
+    }
+}
+
+impl StorageNode {
+    /// A drain of a node that does not respond is the operator's statement that it will not return.
+    fn is_lost(&self) -> bool {
+        self.state == NodeState::Lost || (!self.is_healthy() && self.assignment.is_draining)
+    }
+
+    fn is_healthy(&self) -> bool {
+        self.state == NodeState::Healthy
+    }
+
+    fn is_assignable(&self) -> bool {
+        self.is_healthy() && !self.assignment.is_draining
+    }
+
+    fn count_domain_conflicts(&self, others: &[&Self]) -> usize {
+        others.iter().filter(|other| other.failure_domain == self.failure_domain).count()
+    }
+}
 
 impl PartitionSettings {
+    /// Returns settings with the storage nodes of every cell, and without a backlog budget.
+    pub fn from_map(map: &ClusterMap, partition_id: PartitionId) -> Self {
+        let storage_nodes = map.list_nodes(NodeRole::Storage).map(|node| StorageNode {
+            id: node.id,
+            failure_domain: node.descriptor.failure_domain.clone(),
+            state: node.state,
+            assignment: node.assignment,
+        });
+        Self {
+            map_version: map.version,
+            cell_id: map.get_partition(partition_id).map(|it| it.cell_id).unwrap_or_default(),
+            storage_nodes: storage_nodes.collect(),
+            storage_replica_count: map.storage_replica_count,
+            max_backlog_bytes: 0,
+        }
+    }
+
+    /// Compares everything but `map_version`.
+    pub fn has_same_content(&self, other: &Self) -> bool {
+        *self == Self { map_version: self.map_version, ..other.clone() }
+    }
+
+    /// Does nothing if the partition's cell lacks the nodes or failure domains for a segment.
+    pub fn remove_other_cells(&mut self) {
+        let (cell_id, replica_count) = (self.cell_id, self.storage_replica_count as usize);
+        let count_usable = |is_cell_only: bool| {
+            let nodes = self.storage_nodes.iter().filter(|node| {
+                node.is_assignable()
+                    && !node.assignment.is_disk_full
+                    && (!is_cell_only || node.assignment.cell_id == cell_id)
+            });
+            let domains: BTreeSet<_> = nodes.clone().map(|node| &node.failure_domain).collect();
+            (nodes.count().min(replica_count), domains.len().min(replica_count))
+        };
+        if count_usable(true) == (replica_count, count_usable(false).1) {
+            self.storage_nodes.retain(|node| node.assignment.cell_id == cell_id);
+        }
+    }
+
     pub(crate) fn check_placement_is_possible(&self) -> Result<()> {
         let (node_count, replica_count) =
             (self.storage_nodes.len(), self.storage_replica_count as usize);
@@ -18,66 +112,99 @@ impl PartitionSettings {
         Ok(())
     }
 
-    pub fn place_segment(&self, segment: SegmentKey) -> SmallVec<[NodeId; 4]> {
-        let mut replicas = SmallVec::new();
-        for _ in 0..self.storage_replica_count {
-            replicas.extend(self.choose_node(segment, &replicas).map(|node| node.id));
-        }
-        replicas
+    pub fn place_segment(&self, key: SegmentKey, is_local: bool) -> SmallVec<[NodeId; 4]> {
+        self.choose_nodes(key, is_local, &[], true).iter().map(|node| node.id).collect()
     }
 
-    /// Returns the next step toward a full set of replicas on nodes that are not lost, if one is
-    /// possible now. The caller applies `KeepReplicas` only once those replicas are complete.
+    /// Returns the next step toward the nodes that should hold the segment, if one is possible now.
+    /// `self` must list the nodes of every cell.
     pub fn plan_placement_change(
         &self,
         key: SegmentKey,
         segment: &Segment,
-    ) -> Option<PlacementChange> {
+    ) -> Option<PlannedChange> {
         let replica_count = self.storage_replica_count as usize;
-        let is_live = |node_id: &NodeId| {
-            self.find_node(*node_id).is_none_or(|node| node.state != NodeState::Lost)
-        };
-        let live_replicas: SmallVec<_> =
-            segment.replicas.iter().copied().filter(is_live).take(replica_count).collect();
-        if live_replicas.len() == replica_count {
-            return (segment.replicas.len() > replica_count)
-                .then_some(PlacementChange::KeepReplicas(live_replicas));
+        let replicas = segment.replicas.iter().filter_map(|&node_id| self.find_node(node_id));
+        let live_nodes: NodeList = replicas.filter(|node| !node.is_lost()).collect();
+        let is_repair = live_nodes.len() < segment.replicas.len();
+        let targets = self.choose_nodes(key, segment.is_local, &segment.replicas, is_repair);
+        let is_target = |node: &StorageNode| targets.iter().any(|target| target.id == node.id);
+
+        if live_nodes.is_empty() {
+            // Nothing can be copied until one of its nodes returns.
+            return None;
         }
-        let node = self
-            .choose_node(key, &live_replicas)
-            .filter(|node| node.state == NodeState::Healthy)?;
-        Some(PlacementChange::AddReplica(node.id))
+        if live_nodes.len() >= replica_count && segment.replicas.len() > replica_count {
+            let kept_nodes =
+                select_nodes(live_nodes.iter().copied(), replica_count, |node, kept_nodes| {
+                    let conflict_count = node.count_domain_conflicts(kept_nodes);
+                    (
+                        !node.is_healthy(),
+                        !is_target(node),
+                        conflict_count,
+                        node.assignment.is_draining,
+                    )
+                });
+            let replicas = kept_nodes.iter().map(|node| node.id).collect();
+            let change =
+                PlacementChange::KeepReplicas { replicas, durable_lsn: segment.trimmed_lsn };
+            return Some(PlannedChange { change, is_repair });
+        }
+        if !is_repair && !live_nodes.iter().all(|node| node.is_healthy()) {
+            return None;
+        }
+        let staying_nodes: NodeList =
+            live_nodes.iter().copied().filter(|node| !node.assignment.is_draining).collect();
+        let new_node = (targets.iter())
+            .filter(|node| node.is_assignable() && !segment.replicas.contains(&node.id))
+            .filter(|node| is_repair || !node.assignment.is_disk_full)
+            .min_by_key(|node| node.count_domain_conflicts(&staying_nodes))?;
+        Some(PlannedChange { change: PlacementChange::AddReplica(new_node.id), is_repair })
     }
 
-    /// Chooses a node beside `replicas`. Prefers one that is not lost, then a new failure domain, then
-    /// a healthy one.
-    fn choose_node(&self, segment: SegmentKey, replicas: &[NodeId]) -> Option<&StorageNode> {
-        let segment_hash = mix_bits(mix_bits(segment.tenant_id.0) ^ u64::from(segment.index.0));
-        let used_domains: SmallVec<[_; 4]> = replicas
-            .iter()
-            .filter_map(|&node_id| Some(&self.find_node(node_id)?.failure_domain))
-            .collect();
-        self.storage_nodes.iter().filter(|node| !replicas.contains(&node.id)).min_by_key(|node| {
+    /// A node of `current_ids` stays eligible when its disk is full. An unreachable one stays eligible
+    /// unless `needs_healthy_nodes`.
+    fn choose_nodes(
+        &self,
+        key: SegmentKey,
+        is_local: bool,
+        current_ids: &[NodeId],
+        needs_healthy_nodes: bool,
+    ) -> NodeList<'_> {
+        let segment_hash = mix_bits(mix_bits(key.tenant_id.0) ^ u64::from(key.index.0));
+        let rank_node = |node: &StorageNode, chosen_nodes: &[&StorageNode]| {
+            let (assignment, is_current) = (node.assignment, current_ids.contains(&node.id));
+            let first_cell_id = chosen_nodes.first().map(|first| first.assignment.cell_id);
+            let cell_id: Option<CellId> = is_local.then_some(self.cell_id).or(first_cell_id);
+            let hash = mix_bits(segment_hash ^ u64::from(node.id.0));
             (
-                node.state == NodeState::Lost,
-                used_domains.iter().filter(|&&domain| *domain == node.failure_domain).count(),
-                node.state != NodeState::Healthy,
-                mix_bits(segment_hash ^ u64::from(node.id.0)),
+                (node.is_lost(), assignment.is_draining, assignment.is_disk_full && !is_current),
+                node.count_domain_conflicts(chosen_nodes),
+                needs_healthy_nodes && !node.is_healthy() && !is_current,
+                cell_id.is_some_and(|cell_id| cell_id != assignment.cell_id),
+                hash % 100 < u64::from(assignment.offloaded_percent),
+                hash,
             )
-        })
+        };
+        select_nodes(&self.storage_nodes, self.storage_replica_count as usize, rank_node)
     }
 
     fn find_node(&self, node_id: NodeId) -> Option<&StorageNode> {
-        Some(
-            &self.storage_nodes
-                [self.storage_nodes.binary_search_by_key(&node_id, |node| node.id).ok()?],
-        )
+        let index = self.storage_nodes.binary_search_by_key(&node_id, |node| node.id).ok()?;
+        Some(&self.storage_nodes[index])
     }
 }
 
-/// The SplitMix64 finalizer. Replicas replay placement, so it must not change between releases.
-fn mix_bits(mut value: u64) -> u64 {
-    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
-    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
-    value ^ (value >> 31)
+/// Takes the candidate of the lowest rank, `count` times. `get_rank` receives the nodes taken so far.
+fn select_nodes<'a, K: Ord>(
+    candidates: impl IntoIterator<Item = &'a StorageNode, IntoIter: Clone>,
+    count: usize,
+    get_rank: impl Fn(&StorageNode, &[&StorageNode]) -> K,
+) -> NodeList<'a> {
+    let (candidates, mut nodes) = (candidates.into_iter(), NodeList::new());
+    for _ in 0..count {
+        let others = candidates.clone().filter(|node| nodes.iter().all(|it| it.id != node.id));
+        nodes.extend(others.min_by_key(|node| get_rank(node, &nodes)));
+    }
+    nodes
 }

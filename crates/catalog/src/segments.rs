@@ -12,7 +12,7 @@ use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{PlacementChange, Tenant, tenant::ApplyContext};
+use crate::{PlacementChange, Tenant, TrimPoint, tenant::ApplyContext};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Segments {
@@ -29,6 +29,8 @@ pub struct Segment {
     serving_count: u8,
     /// Increases with every change of `replicas`.
     pub placement_epoch: u32,
+    /// It belongs in the partition's cell, as the first segments of every tenant do.
+    pub(crate) is_local: bool,
     pub last_write_lsn: Lsn,
     /// The LSN of the last change that clients must learn: a write, or new serving replicas.
     changed_lsn: Lsn,
@@ -79,8 +81,10 @@ impl Tenant {
         context: &mut ApplyContext,
     ) {
         let (key, lsn) = (SegmentKey { tenant_id: self.id, index }, self.last_lsn);
+        let is_local = self.is_next_segment_local();
         let segment = self.segments.by_index.entry(index).or_insert_with(|| Segment {
-            replicas: context.settings.place_segment(key),
+            replicas: context.settings.place_segment(key, is_local),
+            is_local,
             serving_count: context.settings.storage_replica_count as u8,
             placement_epoch: 0,
             last_write_lsn: Lsn::ZERO,
@@ -111,8 +115,18 @@ impl Tenant {
         epoch: u32,
         change: PlacementChange,
     ) {
-        if self.segments.by_index.get(&index).is_none_or(|segment| segment.placement_epoch != epoch)
-        {
+        let is_valid = |segment: &Segment| {
+            segment.placement_epoch == epoch
+                && match &change {
+                    PlacementChange::AddReplica(node_id) => !segment.replicas.contains(node_id),
+                    PlacementChange::KeepReplicas { replicas, durable_lsn } => {
+                        *durable_lsn >= segment.trimmed_lsn
+                            && replicas.len() == usize::from(segment.serving_count)
+                            && replicas.iter().all(|node_id| segment.replicas.contains(node_id))
+                    }
+                }
+        };
+        if !self.segments.by_index.get(&index).is_some_and(is_valid) {
             return;
         }
         let lsn = self.allocate_lsn();
@@ -120,7 +134,7 @@ impl Tenant {
         segment.placement_epoch += 1;
         match change {
             PlacementChange::AddReplica(node_id) => segment.replicas.push(node_id),
-            PlacementChange::KeepReplicas(replicas) => {
+            PlacementChange::KeepReplicas { replicas, .. } => {
                 (segment.serving_count, segment.replicas) = (replicas.len() as u8, replicas);
                 self.segments
                     .by_changed_lsn
@@ -140,10 +154,11 @@ impl Tenant {
         }
     }
 
-    pub(crate) fn trim_backlog(&mut self, index: SegmentIndex, durable_lsn: Lsn) {
-        let Some(segment) = self.segments.by_index.get_mut(&index) else { return };
+    pub(crate) fn trim_backlog(&mut self, point: TrimPoint) {
+        let segment = self.segments.by_index.get_mut(&point.segment.index);
+        let Some(segment) = segment.filter(|it| it.placement_epoch == point.epoch) else { return };
         while let Some(&(lsn, ref record)) = segment.backlog.get_min()
-            && lsn <= durable_lsn
+            && lsn <= point.durable_lsn
         {
             self.segments.backlog_bytes -= record.get_size_bytes() as u64;
             segment.backlog.remove(&lsn);

@@ -1,4 +1,4 @@
-//! `pagefork cluster`: creates a cluster's credentials, shows its nodes, and verifies its replicas.
+//! `pagefork cluster`: creates a cluster's credentials, shows and changes its nodes, and verifies its replicas.
 
 use std::{
     io::{self, IsTerminal, Write},
@@ -9,7 +9,10 @@ use std::{
 use anyhow::{Result, ensure};
 use pagefork_launcher::Credentials;
 
-use crate::client_commands::ClientOptions;
+use crate::{
+    client_commands::ClientOptions,
+    node_operations::{DrainCommand, RemoveCommand, StatusCommand},
+};
 
 #[derive(clap::Subcommand)]
 pub enum ClusterCommand {
@@ -20,7 +23,12 @@ pub enum ClusterCommand {
         output_directory: PathBuf,
     },
     /// Show the nodes, the log partitions and the segments that lack a replica. Requires the admin token.
-    Status(ClientOptions),
+    Status(StatusCommand),
+    /// Move the replicas of live or dead nodes to others, and wait until they hold none. Requires the
+    /// admin token.
+    Drain(DrainCommand),
+    /// Remove drained nodes, or query nodes, from the cluster. Requires the admin token.
+    Remove(RemoveCommand),
     /// Compare the replicas of every segment and check their checksums. Exits with 1 if one differs,
     /// is corrupt or is incomplete. Requires the admin token.
     Verify(ClientOptions),
@@ -30,7 +38,9 @@ impl ClusterCommand {
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Init { output_directory } => initialize_cluster(&output_directory),
-            Self::Status(options) => print_status(options).await,
+            Self::Status(command) => command.run().await,
+            Self::Drain(command) => command.run().await,
+            Self::Remove(command) => command.run().await,
             Self::Verify(options) => verify_replicas(options).await,
         }
     }
@@ -52,32 +62,6 @@ fn initialize_cluster(output_directory: &Path) -> Result<ExitCode> {
         credentials.admin_token_path.display()
     )?;
     Ok(ExitCode::SUCCESS)
-}
-
-async fn print_status(options: ClientOptions) -> Result<ExitCode> {
-    let result = options.run_command(async |client, output| {
-        let status = client.get_cluster_status().await?;
-        if output.is_json {
-            return Ok(output.print_json(&status)?);
-        }
-        output.print_list(
-            &status.nodes,
-            &["id", "role", "state", "address", "failure_domain", "url"],
-        )?;
-        writeln!(output.writer, "\nLog partitions, with the preferred leader first:")?;
-        output.print_list(
-            &status.partitions,
-            &["id", "replicas", "segment_count", "degraded_segment_count"],
-        )?;
-        let summary = match status.count_degraded_segments() {
-            Some(0) => "every segment has all of them".to_owned(),
-            Some(count) => format!("{count} segments lack at least one"),
-            None => "a partition's leader did not report its segments".to_owned(),
-        };
-        let replica_count = status.storage_replica_count;
-        Ok(writeln!(output.writer, "\nReplicas of each segment: {replica_count}; {summary}")?)
-    });
-    result.await
 }
 
 async fn verify_replicas(options: ClientOptions) -> Result<ExitCode> {

@@ -4,6 +4,7 @@ mod client_commands;
 mod cluster_command;
 mod memory;
 mod node_command;
+mod node_operations;
 mod node_options;
 mod process;
 mod tls_options;

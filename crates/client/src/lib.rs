@@ -8,6 +8,7 @@ mod client;
 mod commit;
 mod lock;
 mod metrics;
+mod moved_replicas;
 mod page_cache;
 mod quota;
 mod renewal;

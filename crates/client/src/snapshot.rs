@@ -151,10 +151,10 @@ impl Snapshot {
         page_numbers: Vec<PageNumber>,
         last_change_lsn: Lsn,
     ) -> Result<Vec<Bytes>> {
-        let SnapshotState { client, tenant_id, view, info } = &*self.0;
+        let SnapshotState { tenant_id, view, info, .. } = &*self.0;
         let index = info.layout.get_segment_index(page_numbers[0]);
         let segment = view.read().segments.get(&index).cloned();
-        let Some(mut segment) = segment.filter(|_| last_change_lsn > Lsn::ZERO) else {
+        let Some(segment) = segment.filter(|_| last_change_lsn > Lsn::ZERO) else {
             return Ok(vec![get_zero_page(info.layout); page_numbers.len()]);
         };
         let request = ReadPages {
@@ -164,6 +164,6 @@ impl Snapshot {
             wait_lsn: last_change_lsn.min(segment.last_write_lsn),
             page_numbers,
         };
-        client.0.storage_reader.read_pages(&request, info.layout, &mut segment.replicas).await
+        self.read_from_current_replicas(&request, segment.replicas).await
     }
 }

@@ -6,7 +6,6 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
-    cluster::HEARTBEAT_INTERVAL,
     directory::{
         CreateTenant, DeleteTenant, DirectoryChanges, DirectoryEntry, DirectoryRequestKey,
         ListTenants, ResolveTenant, RestoreTenant, WatchDirectory,
@@ -88,10 +87,10 @@ impl Controller {
     async fn watch_directory(self: Arc<Self>, request: WatchDirectory) -> Result<DirectoryChanges> {
         self.read_directory().await?;
         let version = request.known_version;
-        let changes = self
-            .state_machine
-            .wait_for_state(|state| state.directory.name_changes.list_changes(version));
-        let changes = time::timeout(HEARTBEAT_INTERVAL, changes).await;
+        let mut versions = self.state_machine.subscribe_to_directory_version();
+        self.wait_for_change(async { drop(versions.wait_for(|&latest| latest > version).await) })
+            .await;
+        let changes = self.state_machine.read_state().directory.name_changes.list_changes(version);
         Ok(changes.unwrap_or(DirectoryChanges { version, changes: Vec::new() }))
     }
 

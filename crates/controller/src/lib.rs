@@ -8,7 +8,9 @@
 
 mod access_service;
 mod directory_service;
+mod load_tracker;
 mod membership_service;
+mod partition_moves;
 mod state;
 mod state_machine;
 
@@ -22,7 +24,9 @@ use pagefork_types::{NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::{state::ClusterSettings, state_machine::ControllerStateMachine};
+use crate::{
+    load_tracker::LoadTracker, state::ClusterSettings, state_machine::ControllerStateMachine,
+};
 
 const GROUP_ID: u32 = 0;
 const PAGE_SIZE: u32 = 4096;
@@ -39,11 +43,11 @@ pub struct ControllerConfig {
     pub log_replica_count: u32,
     /// Fixed when the cluster is created.
     pub storage_replica_count: u32,
-    /// `None` creates one partition per log node. Fixed when the cluster is created.
+    /// `None` creates one partition per log node, also for those that join later. Fixed when the cluster is created.
     pub partition_count: Option<u32>,
     /// Applies to new tenants.
     pub tenant_layout: TenantLayout,
-    /// A node is unreachable after this long without a heartbeat.
+    /// A node is unreachable after this long without a heartbeat. It grows with the heartbeat interval.
     pub failure_timeout: Duration,
     /// A node is lost, and its replicas are replaced, after it has been unreachable for this long.
     pub replacement_timeout: Duration,
@@ -81,6 +85,8 @@ struct Controller {
     config: ControllerConfig,
     /// On the leader, the number of failure checks since each node's last heartbeat.
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
+    /// On the leader, what the heartbeats have reported.
+    load_tracker: Mutex<LoadTracker>,
 }
 
 /// Opens this replica of the controller and registers its routes. Does not wait for its peers.
@@ -118,6 +124,7 @@ pub async fn start_controller(
         initial_settings,
         config,
         missed_check_counts: Mutex::default(),
+        load_tracker: Mutex::default(),
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);
@@ -136,6 +143,8 @@ async fn run_leader_tasks(controller: Arc<Controller>) {
             tokio::join!(
                 biased;
                 controller.detect_failures(),
+                controller.publish_loads(),
+                controller.move_partitions(),
                 controller.complete_operations(),
                 controller.expire_deadlines(),
             )

@@ -1,10 +1,11 @@
-//! Serves heartbeats, detects nodes whose heartbeats have stopped, and replaces lost log nodes and
-//! controllers.
+//! Serves heartbeats, drains and removals, and detects nodes whose heartbeats have stopped.
 
 use std::{sync::Arc, time::Duration};
 
+use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
-    ClusterMap, HEARTBEAT_INTERVAL, HeartbeatResponse, NodeRole, NodeState, SendHeartbeat,
+    AnnounceShutdown, DrainNode, GetControllerStatus, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo,
+    NodeRole, NodeState, RemoveNode, SendHeartbeat,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{NodeId, Result, ensure, error};
@@ -13,39 +14,89 @@ use tokio::time::{self, Instant};
 use crate::{Controller, ControllerConfig, state::Command};
 
 const FAILURE_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-/// A changed map is held back for this long per node of the cluster, so that a burst of changes sends
-/// few maps: the leader sends about 1,000 a second at most, whatever the cluster's size.
-const MAP_DELAY_PER_NODE: Duration = Duration::from_millis(1);
+/// The failure timeout grows by this many times as much as the heartbeat interval does.
+const MAX_MISSED_HEARTBEATS: u32 = 4;
+/// A change is held back for this long per node of the cluster, so that a burst of changes causes few
+/// responses: the leader sends about 1,000 a second at most, whatever the cluster's size.
+const CHANGE_DELAY_PER_NODE: Duration = Duration::from_millis(1);
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_heartbeat);
+    router.add_route(controller.clone(), Controller::handle_shutdown);
+    router.add_route(controller.clone(), Controller::drain_node);
+    router.add_route(controller.clone(), Controller::remove_node);
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, GetControllerStatus| {
+            controller.group.get_status().await
+        },
+    );
 }
 
 impl Controller {
     async fn handle_heartbeat(
         self: Arc<Self>,
         request: SendHeartbeat,
-    ) -> Result<HeartbeatResponse> {
-        let deadline = Instant::now() + HEARTBEAT_INTERVAL;
+    ) -> Result<Option<MapUpdate>> {
         // A deposed leader that kept accepting heartbeats would hide the nodes from its successor.
         self.group.confirm_leadership().await?;
         let node_id = self.register_node(&request).await?;
         self.missed_check_counts.lock().remove(&node_id);
+        if let Some(load) = request.load {
+            self.load_tracker.lock().record_load(node_id, load, Instant::now());
+        }
+        let (mut maps, version) =
+            (self.state_machine.subscribe_to_map(), request.known_map_version);
+        self.wait_for_change(async { drop(maps.wait_for(|map| map.version > version).await) })
+            .await;
+        Ok(self.state_machine.read_state().membership.create_map_update(version))
+    }
 
-        let is_newer = |map: &Arc<ClusterMap>| map.version > request.known_map_version;
-        let mut maps = self.state_machine.subscribe_to_map();
-        let wait_for_map = async {
-            let node_count = maps.wait_for(is_newer).await.map_or(0, |map| map.nodes.len());
-            time::sleep(MAP_DELAY_PER_NODE * node_count as u32).await;
+    /// Delays a response that every node waits for, until shortly after `change` or for at most the
+    /// heartbeat interval.
+    pub(crate) async fn wait_for_change(&self, change: impl Future<Output = ()>) {
+        let (interval, node_count) = {
+            let map = self.cluster.get_map();
+            (map.get_heartbeat_interval(), map.nodes.len() as u32)
         };
-        let _ = time::timeout_at(deadline, wait_for_map).await;
-        let map = Some(self.cluster.get_map()).filter(is_newer).map(Arc::unwrap_or_clone);
-        Ok(HeartbeatResponse { node_id, map })
+        let wait = async {
+            change.await;
+            time::sleep(CHANGE_DELAY_PER_NODE * node_count).await;
+        };
+        let _ = time::timeout(interval, wait).await;
+    }
+
+    async fn handle_shutdown(self: Arc<Self>, request: AnnounceShutdown) -> Result<()> {
+        self.group.confirm_leadership().await?;
+        let node_id = self.cluster.get_map().find_node(&request.address).map(|node| node.id);
+        self.group.propose(Command::MarkUnreachable(node_id.into_iter().collect())).await?
+    }
+
+    async fn drain_node(self: Arc<Self>, request: DrainNode) -> Result<NodeInfo> {
+        let DrainNode { node_id, is_draining } = request;
+        self.group.propose(Command::SetDraining { node_id, is_draining }).await??;
+        self.state_machine.read_state().membership.require_node(node_id).cloned()
+    }
+
+    async fn remove_node(self: Arc<Self>, RemoveNode { node_id }: RemoveNode) -> Result<()> {
+        self.group.confirm_leadership().await?;
+        let membership = self.state_machine.read_state().membership.clone();
+        if membership.was_removed(node_id) {
+            return Ok(());
+        }
+        let node = membership.require_node(node_id)?;
+        if node.descriptor.role != NodeRole::Query
+            && let Some(reason) =
+                ClusterHealth::collect(&self.cluster).await.assess_node(node).removal_blocker
+        {
+            return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
+        }
+        self.group.propose(Command::RemoveNode { node_id, version: node.version }).await?
     }
 
     /// Proposes a command only if the node is new, has changed or was unreachable.
     async fn register_node(&self, request: &SendHeartbeat) -> Result<NodeId> {
-        let SendHeartbeat { descriptor, known_map_version } = request;
+        let SendHeartbeat { descriptor, known_map_version, .. } = request;
         let address = &descriptor.address;
         let membership = self.state_machine.read_state().membership.clone();
         // Adopting such nodes would hand out partition and tenant IDs that already hold data.
@@ -55,8 +106,8 @@ impl Controller {
             is_known || *known_map_version == 0,
             Unavailable,
             "controller {} did not issue the cluster map of node {address} (version \
-             {known_map_version}): the controllers have lost their data, or the node belongs to \
-             another cluster",
+             {known_map_version}): the node was removed and can join again only with an empty data \
+             directory, or the controllers have lost their data",
             self.config.address
         );
         if let Some(node_id) = membership.find_registered_node(descriptor) {
@@ -101,6 +152,8 @@ impl Controller {
     fn count_missed_check(&self) -> Vec<Command> {
         let membership = self.state_machine.read_state().membership.clone();
         let ControllerConfig { failure_timeout, replacement_timeout, .. } = self.config;
+        let added_interval = membership.get_map().get_heartbeat_interval() - MIN_HEARTBEAT_INTERVAL;
+        let failure_timeout = failure_timeout + added_interval * MAX_MISSED_HEARTBEATS;
         let (mut unreachable_ids, mut lost_ids) = (Vec::new(), Vec::new());
         let mut missed_check_counts = self.missed_check_counts.lock();
         for node in &membership.get_map().nodes {
@@ -117,12 +170,12 @@ impl Controller {
                 _ => {}
             }
         }
+        missed_check_counts.retain(|&node_id, _| membership.get_map().get_node(node_id).is_some());
         drop(missed_check_counts);
-        let can_replace = membership.has_replaceable_replica(self.group.get_quorum_time());
         let commands = [
             (!unreachable_ids.is_empty()).then_some(Command::MarkUnreachable(unreachable_ids)),
             (!lost_ids.is_empty()).then_some(Command::MarkLost(lost_ids)),
-            can_replace.then_some(Command::ReplaceLostReplicas),
+            membership.find_replaced_controller().map(|_| Command::RemoveReplacedController),
         ];
         commands.into_iter().flatten().collect()
     }

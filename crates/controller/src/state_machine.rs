@@ -17,6 +17,7 @@ pub(crate) struct ControllerStateMachine {
     state: RwLock<ControllerState>,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     members_sender: watch::Sender<Vec<String>>,
+    directory_version_sender: watch::Sender<u64>,
     entry_sender: watch::Sender<()>,
 }
 
@@ -27,6 +28,7 @@ impl ControllerStateMachine {
             state: RwLock::default(),
             map_sender: watch::Sender::default(),
             members_sender: watch::Sender::new(initial_members),
+            directory_version_sender: watch::Sender::default(),
             entry_sender: watch::Sender::default(),
         }
     }
@@ -41,6 +43,10 @@ impl ControllerStateMachine {
 
     pub fn subscribe_to_members(&self) -> watch::Receiver<Vec<String>> {
         self.members_sender.subscribe()
+    }
+
+    pub fn subscribe_to_directory_version(&self) -> watch::Receiver<u64> {
+        self.directory_version_sender.subscribe()
     }
 
     /// Evaluates `read` now and after each applied entry, until it returns a value.
@@ -64,6 +70,9 @@ impl ControllerStateMachine {
         {
             self.members_sender.send_replace(settings.controller_addresses.clone());
         }
+        let version = self.read_state().directory.name_changes.get_listed_version();
+        self.directory_version_sender
+            .send_if_modified(|current| std::mem::replace(current, version) != version);
         self.entry_sender.send_replace(());
     }
 }

@@ -30,6 +30,11 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<audit::AppendAuditEvents>();
     fuzz_request::<audit::ListAuditEvents>();
     fuzz_request::<cluster::SendHeartbeat>();
+    fuzz_request::<cluster::AnnounceShutdown>();
+    fuzz_request::<cluster::DrainNode>();
+    fuzz_request::<cluster::RemoveNode>();
+    fuzz_request::<cluster::GetControllerStatus>();
+    fuzz_request::<cluster::GetPartitionStatus>();
     fuzz_request::<directory::CreateTenant>();
     fuzz_request::<directory::DeleteTenant>();
     fuzz_request::<directory::RestoreTenant>();
@@ -84,9 +89,11 @@ fn create_catalog() -> (Catalog, [record::Record; 3]) {
         id: NodeId(1),
         failure_domain: "a".into(),
         state: cluster::NodeState::Healthy,
+        assignment: Default::default(),
     };
     let settings = PartitionSettings {
         map_version: 1,
+        cell_id: Default::default(),
         storage_nodes: vec![node],
         storage_replica_count: 1,
         max_backlog_bytes: 1 << 20,

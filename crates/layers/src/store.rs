@@ -213,6 +213,11 @@ impl Store {
         self.files.unflushed_memory.get_bytes()
     }
 
+    /// Returns the size of the data files.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.files.files.lock().values().map(|file| file.length.load(Ordering::Relaxed)).sum()
+    }
+
     /// Visits every segment.
     pub fn get_statistics(&self) -> StoreStatistics {
         let counters = &self.files.counters;

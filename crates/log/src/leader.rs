@@ -2,9 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_catalog::{Command, PartitionSettings, StorageNode};
+use pagefork_catalog::{Command, PartitionSettings};
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::{ClusterMap, NodeRole};
+use pagefork_protocol::cluster::ClusterMap;
+use pagefork_types::PartitionId;
 use tokio::time;
 
 use crate::{
@@ -21,6 +22,7 @@ const BACKLOG_BUDGET_DIVISOR: u64 = 2;
 
 pub(crate) async fn run_leader_terms(
     partition: Arc<Partition>,
+    partition_id: PartitionId,
     context: NodeContext,
     config: LogConfig,
 ) {
@@ -33,9 +35,9 @@ pub(crate) async fn run_leader_terms(
         tokio::select! {
             biased;
             _ = leadership.wait_for(|new_term| new_term.is_none() || *new_term != term) => {}
-            () = install_settings(&partition, &context) => {}
+            () = install_settings(&partition, partition_id, &context) => {}
             () = run_timers(&partition) => {}
-            () = run_delivery(&partition, delivery, &context.cluster, &config) => {}
+            () = run_delivery(&partition, delivery, &context.cluster, partition_id, &config) => {}
         }
         partition.machine.0.write().leader = None;
         partition.locks.clear();
@@ -54,41 +56,37 @@ async fn run_timers(partition: &Partition) {
     }
 }
 
-/// Keeps the catalog's list of storage nodes equal to the cluster map's.
-async fn install_settings(partition: &Partition, context: &NodeContext) {
-    let mut map_receiver = context.cluster.subscribe_to_map();
+/// Keeps the catalog's list of storage nodes equal to the part of the cluster map that it needs.
+async fn install_settings(partition: &Partition, partition_id: PartitionId, context: &NodeContext) {
+    let mut installed_inputs = None;
     loop {
-        let settings = create_settings(&map_receiver.borrow_and_update(), context);
-        let is_installed = {
-            let state = partition.machine.0.read();
-            let installed_settings = state.catalog.get_settings();
-            *installed_settings == settings || installed_settings.map_version > settings.map_version
-        };
-        if !is_installed && partition.group.propose(Command::Configure(settings)).await.is_err() {
-            time::sleep(TIMER_INTERVAL).await;
-        } else if map_receiver.changed().await.is_err() {
-            return std::future::pending().await;
+        let map = context.cluster.get_map();
+        let needs_other_cells = partition.machine.0.read().catalog.needs_other_cells();
+        let inputs = Some((map.version, needs_other_cells));
+        if installed_inputs != inputs {
+            let mut settings = PartitionSettings::from_map(&map, partition_id);
+            settings.max_backlog_bytes = compute_backlog_budget(&map, context);
+            if !needs_other_cells {
+                settings.remove_other_cells();
+            }
+            let is_installed = {
+                let state = partition.machine.0.read();
+                let installed = state.catalog.get_settings();
+                installed.map_version > map.version || installed.has_same_content(&settings)
+            };
+            if is_installed || partition.group.propose(Command::Configure(settings)).await.is_ok() {
+                installed_inputs = inputs;
+            }
         }
+        let mut maps = context.cluster.subscribe_to_map();
+        let new_map = maps.wait_for(|new_map| new_map.version != map.version);
+        let _ = time::timeout(TIMER_INTERVAL, new_map).await;
     }
 }
 
-fn create_settings(map: &ClusterMap, context: &NodeContext) -> PartitionSettings {
-    let storage_nodes = map.list_nodes(NodeRole::Storage).map(|node| StorageNode {
-        id: node.id,
-        failure_domain: node.descriptor.failure_domain.clone(),
-        state: node.state,
-    });
-    let hosted_count = map
-        .partitions
-        .iter()
-        .filter(|partition| map.list_replica_addresses(partition.id).contains(&context.address))
-        .count();
-    PartitionSettings {
-        map_version: map.version,
-        storage_nodes: storage_nodes.collect(),
-        storage_replica_count: map.storage_replica_count,
-        max_backlog_bytes: context.memory_budget_bytes
-            / BACKLOG_BUDGET_DIVISOR
-            / hosted_count.max(1) as u64,
-    }
+fn compute_backlog_budget(map: &ClusterMap, context: &NodeContext) -> u64 {
+    let node_id = map.find_node(&context.address).map(|node| node.id);
+    let replica_ids = map.partitions.iter().flat_map(|partition| &partition.replicas);
+    let hosted_count = replica_ids.filter(|&&id| Some(id) == node_id).count();
+    context.memory_budget_bytes / BACKLOG_BUDGET_DIVISOR / hosted_count.max(1) as u64
 }

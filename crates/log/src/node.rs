@@ -1,8 +1,15 @@
-//! Starts a log node, and opens the partitions of the cluster map.
+//! Starts a log node, and opens the partitions that it holds or is assigned.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use pagefork_membership::NodeContext;
+use pagefork_protocol::cluster::NodeLoad;
 use pagefork_replication::{ReplicationConfig, ReplicationHost};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, error};
@@ -39,12 +46,30 @@ impl Default for LogConfig {
 
 pub(crate) struct LogNode {
     pub context: NodeContext,
-    partitions: RwLock<FxHashMap<PartitionId, Arc<Partition>>>,
+    partitions: RwLock<FxHashMap<PartitionId, OpenPartition>>,
+}
+
+struct OpenPartition {
+    partition: Arc<Partition>,
+    request_count: AtomicU64,
 }
 
 impl LogNode {
+    fn measure_load(&self) -> NodeLoad {
+        let partitions = self.partitions.read();
+        let led_partitions =
+            partitions.iter().filter(|(_, open)| open.partition.group.check_leadership().is_ok());
+        let request_counts =
+            led_partitions.map(|(&id, open)| (id, open.request_count.load(Ordering::Relaxed)));
+        NodeLoad::Log { request_counts: request_counts.collect() }
+    }
+
+    /// Counts one request toward the partition's load.
     pub fn find_partition(&self, partition_id: PartitionId) -> Result<Arc<Partition>> {
-        let partition = self.partitions.read().get(&partition_id).cloned();
+        let partition = self.partitions.read().get(&partition_id).map(|open| {
+            open.request_count.fetch_add(1, Ordering::Relaxed);
+            open.partition.clone()
+        });
         partition.ok_or_else(|| {
             error!(
                 Unavailable,
@@ -69,6 +94,9 @@ pub async fn start_log_node(
     let node = Arc::new(LogNode { context, partitions: RwLock::default() });
     add_routes(&node, router);
     crate::replica_status::add_routes(&node, router);
+
+    let measured_node = node.clone();
+    node.context.cluster.set_load_source(move || measured_node.measure_load());
 
     let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
     opener.apply_map().await?;
@@ -96,25 +124,35 @@ impl PartitionOpener {
     async fn apply_map(&mut self) -> Result<()> {
         let context = &self.node.context;
         let map = context.cluster.get_map();
-        for partition_id in map.partitions.iter().map(|partition| partition.id) {
+        let node_id = map.find_node(&context.address).map(|node| node.id);
+        // The node may hold a partition from an earlier assignment, and drops it only while it is open.
+        let stored_ids = self.host.list_unopened_groups();
+        for partition in &map.partitions {
+            let partition_id = partition.id;
+            if !node_id.is_some_and(|node_id| partition.replicas.contains(&node_id))
+                && !stored_ids.contains(&partition_id.0)
+                && !self.member_senders.contains_key(&partition_id)
+            {
+                continue;
+            }
             let addresses = map.list_replica_addresses(partition_id);
             if let Some(sender) = self.member_senders.get(&partition_id) {
                 if *sender.borrow() != addresses {
                     sender.send_replace(addresses);
                 }
             } else {
-                // A partition that is assigned elsewhere is opened too: this node may hold its data
-                // from an earlier assignment, or receive it later.
                 let (sender, members) = watch::channel(addresses);
                 let machine = Arc::<PartitionMachine>::default();
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
                 let partition = Arc::new(Partition { group, machine, locks: LockTable::default() });
                 tokio::spawn(run_leader_terms(
                     partition.clone(),
+                    partition_id,
                     context.clone(),
                     self.config.clone(),
                 ));
-                self.node.partitions.write().insert(partition_id, partition);
+                let open_partition = OpenPartition { partition, request_count: AtomicU64::new(0) };
+                self.node.partitions.write().insert(partition_id, open_partition);
                 self.member_senders.insert(partition_id, sender);
             }
         }

@@ -1,20 +1,34 @@
-//! Tells an operator which segments exist, and whether each has its full set of replicas.
+//! Tells an operator which segments exist, and whether they and the partition have all their replicas.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use pagefork_catalog::Segment;
+use futures_util::future::join_all;
+use pagefork_catalog::{Catalog, PartitionSettings, Segment};
+use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
-    cluster::NodeState,
+    cluster::{ClusterMap, GetPartitionStatus, NodeState},
+    storage::GetSegmentStatus,
     verification::{CountSegments, ListSegments, SegmentCounts, SegmentPlacement},
 };
 use pagefork_rpc::Router;
-use pagefork_types::{NodeId, Result, SegmentKey, error};
+use pagefork_types::{Lsn, NodeId, Result, SegmentKey};
+use rustc_hash::FxHashMap;
+use tokio::time;
 
-use crate::node::LogNode;
+use crate::{delivery::MIN_DURABLE_REPLICA_COUNT, node::LogNode};
+
+/// The replicas of a storage node that takes longer to respond count as incomplete.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SEGMENTS_PER_REQUEST: usize = 8192;
+
+type AppliedLsns = FxHashMap<(NodeId, SegmentKey), Lsn>;
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), list_segments);
     router.add_route(node.clone(), count_segments);
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionStatus| {
+        node.find_partition(request.partition_id)?.group.get_status().await
+    });
 }
 
 async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<SegmentPlacement>> {
@@ -33,26 +47,64 @@ async fn list_segments(node: Arc<LogNode>, request: ListSegments) -> Result<Vec<
 async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<SegmentCounts> {
     let partition = node.find_partition(request.partition_id)?;
     partition.group.confirm_leadership().await?;
-    let (catalog, delivery) = {
-        let state = partition.machine.0.read();
-        let leader = state.leader.as_ref();
-        let leader =
-            leader.ok_or_else(|| error!(Unavailable, "the leader is starting its term"))?;
-        (state.catalog.clone(), leader.delivery.clone())
-    };
-    let map = node.context.cluster.get_map();
-    let count_degraded = move || {
-        let mut counts = SegmentCounts::default();
-        for (key, segment) in catalog.list_segments() {
-            let is_complete = |&node_id: &NodeId| {
-                map.get_node(node_id).is_some_and(|node| node.state == NodeState::Healthy)
-                    && !delivery.is_awaiting_repair(node_id, key, segment)
-            };
-            counts.total_count += 1;
-            counts.degraded_count +=
-                u64::from(!segment.list_serving_replicas().iter().all(is_complete));
+    let NodeContext { cluster, environment, .. } = &node.context;
+    let (map, catalog) = (cluster.get_map(), partition.machine.0.read().catalog.clone());
+    let applied_lsns = fetch_applied_lsns(cluster, &map, &catalog).await;
+    let settings = PartitionSettings::from_map(&map, request.partition_id);
+    Ok(environment.run_blocking(move || count_replicas(&catalog, &settings, &applied_lsns)).await)
+}
+
+/// Omits the replicas whose node does not respond.
+async fn fetch_applied_lsns(cluster: &Cluster, map: &ClusterMap, catalog: &Catalog) -> AppliedLsns {
+    let mut keys_by_node = BTreeMap::<NodeId, Vec<SegmentKey>>::new();
+    for (key, segment) in catalog.list_segments() {
+        for &node_id in segment.list_serving_replicas() {
+            keys_by_node.entry(node_id).or_default().push(key);
         }
-        counts
+        tokio::task::coop::consume_budget().await;
+    }
+    keys_by_node.retain(|&id, _| map.get_node(id).is_some_and(|it| it.state == NodeState::Healthy));
+    let fetch_chunk = async |node_id, segments: Vec<SegmentKey>| {
+        let request = GetSegmentStatus { segments, request_flush: false };
+        let response = time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));
+        let statuses = request.segments.into_iter().zip(response.await.ok()?.ok()?.statuses);
+        Some(statuses.map(move |(key, status)| ((node_id, key), status.applied_lsn)))
     };
-    Ok(node.context.environment.run_blocking(count_degraded).await)
+    let mut fetches = Vec::new();
+    for (&node_id, keys) in &keys_by_node {
+        for chunk in keys.chunks(MAX_SEGMENTS_PER_REQUEST) {
+            fetches.push(fetch_chunk(node_id, chunk.to_vec()));
+        }
+    }
+    join_all(fetches).await.into_iter().flatten().flatten().collect()
+}
+
+fn count_replicas(
+    catalog: &Catalog,
+    settings: &PartitionSettings,
+    applied_lsns: &AppliedLsns,
+) -> SegmentCounts {
+    let mut counts = SegmentCounts::default();
+    let installed_nodes = catalog.get_settings().storage_nodes.iter();
+    for node in installed_nodes.filter(|node| !node.assignment.is_draining) {
+        counts.nodes.entry(node.id).or_default();
+    }
+    for (key, segment) in catalog.list_segments() {
+        // A replica that has every trimmed record receives the others from the backlog.
+        let is_complete = |node_id: NodeId| {
+            applied_lsns.get(&(node_id, key)).is_some_and(|&lsn| lsn >= segment.trimmed_lsn)
+        };
+        let serving_ids = segment.list_serving_replicas();
+        let complete_count = serving_ids.iter().filter(|&&id| is_complete(id)).count();
+        counts.total_count += 1;
+        counts.degraded_count += u64::from(complete_count < serving_ids.len());
+        counts.moving_count += u64::from(settings.plan_placement_change(key, segment).is_some());
+        for &node_id in &segment.replicas {
+            let node_counts = counts.nodes.entry(node_id).or_default();
+            node_counts.total_count += 1;
+            node_counts.required_count +=
+                u64::from(is_complete(node_id) && complete_count <= MIN_DURABLE_REPLICA_COUNT);
+        }
+    }
+    counts
 }

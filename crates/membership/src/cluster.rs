@@ -1,30 +1,36 @@
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagefork_protocol::{
     Request,
-    cluster::{ClusterMap, NodeRole},
+    cluster::{AnnounceShutdown, ClusterMap, NodeLoad, NodeRole},
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, NodeId, PartitionId, Result, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::sync::watch;
+use tokio::{sync::watch, task::AbortHandle};
 
-use crate::leader_route::LeaderRoute;
+use crate::leader_route::{LeaderRoute, RetryPolicy};
 
 /// How long a request to a leader is retried, beyond any wait that the request itself asks for.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A handle to the cluster. Clones share their state.
 #[derive(Clone)]
-pub struct Cluster(Arc<ClusterState>);
+pub struct Cluster(pub(crate) Arc<ClusterState>);
 
-struct ClusterState {
+pub(crate) struct ClusterState {
     rpc: RpcClient,
     join_addresses: Vec<String>,
     map: watch::Receiver<Arc<ClusterMap>>,
     controller_route: LeaderRoute,
     partition_routes: RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>,
+    pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
+    /// The node's address and heartbeat task, once it has joined.
+    pub heartbeat: OnceLock<(String, AbortHandle)>,
 }
 
 impl Cluster {
@@ -40,6 +46,8 @@ impl Cluster {
             map,
             controller_route: LeaderRoute::default(),
             partition_routes: RwLock::default(),
+            load_source: OnceLock::new(),
+            heartbeat: OnceLock::new(),
         }))
     }
 
@@ -53,6 +61,20 @@ impl Cluster {
 
     pub fn subscribe_to_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.0.map.clone()
+    }
+
+    /// Makes each heartbeat carry the result of `measure_load`.
+    pub fn set_load_source(&self, measure_load: impl Fn() -> NodeLoad + Send + Sync + 'static) {
+        let result = self.0.load_source.set(Box::new(measure_load));
+        assert!(result.is_ok(), "a node has one load source");
+    }
+
+    /// Ends the heartbeats, and with them the updates of the map. Tells the controller, so that other
+    /// nodes stop sending clients here.
+    pub async fn announce_shutdown(&self) -> Result<()> {
+        let (address, task) = self.0.heartbeat.get().expect("the node has joined the cluster");
+        task.abort();
+        self.submit_to_controller(&AnnounceShutdown { address: address.clone() }).await
     }
 
     /// Sends `request` to one node, once, as [`RpcClient::send_request`] does.
@@ -73,6 +95,26 @@ impl Cluster {
 
     /// Sends an idempotent change to the controller leader, with retries.
     pub async fn submit_to_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
+        self.call_controller(request, RetryPolicy::new(LEADER_TIMEOUT)).await
+    }
+
+    /// Like [`Self::query_controller`], for a request that every node repeats for ever, and that the
+    /// leader delays by the heartbeat interval. Its retries slow down as the cluster grows.
+    pub async fn wait_on_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
+        let interval = self.get_map().get_heartbeat_interval();
+        let policy = RetryPolicy {
+            timeout: LEADER_TIMEOUT + interval * 2,
+            expected_wait: interval,
+            max_retry_delay: interval / 10,
+        };
+        self.call_controller(request, policy).await.map_err(convert_read_error)
+    }
+
+    async fn call_controller<R: Request>(
+        &self,
+        request: &R,
+        policy: RetryPolicy,
+    ) -> Result<R::Response> {
         let list_addresses = || {
             let map = self.get_map();
             let members =
@@ -83,12 +125,8 @@ impl Cluster {
             addresses.dedup();
             addresses
         };
-        let response = self.0.controller_route.call_leader(
-            &self.0.rpc,
-            list_addresses,
-            request,
-            LEADER_TIMEOUT,
-        );
+        let response =
+            self.0.controller_route.call_leader(&self.0.rpc, list_addresses, request, policy);
         response
             .await
             .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
@@ -140,7 +178,8 @@ impl Cluster {
         let route = route.unwrap_or_else(|| {
             self.0.partition_routes.write().entry(partition_id).or_default().clone()
         });
-        let response = route.call_leader(&self.0.rpc, list_addresses, request, timeout);
+        let response =
+            route.call_leader(&self.0.rpc, list_addresses, request, RetryPolicy::new(timeout));
         response.await.map_err(|error| {
             name_unreachable_group(error, format_args!("log partition {partition_id}"))
         })

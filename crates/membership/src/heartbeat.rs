@@ -6,12 +6,14 @@ use std::{
 };
 
 use pagefork_platform::{Environment, MetadataFormat};
-use pagefork_protocol::cluster::{ClusterMap, HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat};
+use pagefork_protocol::cluster::{
+    ClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat,
+};
 use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, Result};
 use tokio::sync::watch;
 
-use crate::Cluster;
+use crate::{Cluster, cell::keep_peers_alive};
 
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 1 };
 const MAP_FILE_NAME: &str = "cluster-map";
@@ -52,14 +54,17 @@ pub async fn join_cluster(
             result => result?,
         }
     }
-    tokio::spawn(async move {
+    let address = heartbeat.descriptor.address.clone();
+    tokio::spawn(keep_peers_alive(cluster.clone(), address.clone()));
+    let task = tokio::spawn(async move {
         loop {
             if let Err(error) = heartbeat.send_heartbeat().await {
                 tracing::warn!(%error, "heartbeat failed");
-                tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+                tokio::time::sleep(MIN_HEARTBEAT_INTERVAL).await;
             }
         }
     });
+    cluster.0.heartbeat.get_or_init(|| (address, task.abort_handle()));
     Ok(cluster)
 }
 
@@ -73,11 +78,15 @@ struct Heartbeat {
 
 impl Heartbeat {
     async fn send_heartbeat(&self) -> Result<()> {
-        let known_map_version = self.cluster.get_map().version;
-        let request = SendHeartbeat { descriptor: self.descriptor.clone(), known_map_version };
-        let response = self.cluster.query_controller(&request).await?;
-        if let Some(map) = response.map.filter(|map| map.version > known_map_version).map(Arc::new)
-        {
+        let known_map = self.cluster.get_map();
+        let request = SendHeartbeat {
+            descriptor: self.descriptor.clone(),
+            known_map_version: known_map.version,
+            load: self.cluster.0.load_source.get().map(|measure_load| measure_load()),
+        };
+        let update = self.cluster.wait_on_controller(&request).await?;
+        if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
+            let map = Arc::new(update.apply_to(&known_map));
             self.map_sender.send_replace(map.clone());
             let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
             let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);

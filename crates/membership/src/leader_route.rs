@@ -9,11 +9,24 @@ use pagefork_types::{Error, ErrorCode, Result, error};
 use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
-/// While a request is unanswered, it is also sent to another member this often. That member either
-/// names the same leader, or is the successor of a leader that is paused or cut off.
-const PROBE_INTERVAL: Duration = Duration::from_millis(200);
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+
+#[derive(Clone, Copy)]
+pub(crate) struct RetryPolicy {
+    pub timeout: Duration,
+    /// The leader is expected to take this long, so no other member is probed meanwhile.
+    pub expected_wait: Duration,
+    /// While a request is unanswered, it is also sent to another member at twice this interval. That
+    /// member either names the same leader, or is the successor of a leader that is paused or cut off.
+    pub max_retry_delay: Duration,
+}
+
+impl RetryPolicy {
+    pub fn new(timeout: Duration) -> Self {
+        Self { timeout, expected_wait: Duration::ZERO, max_retry_delay: MAX_RETRY_DELAY }
+    }
+}
 
 /// Remembers the member that last answered as leader.
 #[derive(Default)]
@@ -28,7 +41,7 @@ impl LeaderRoute {
         rpc: &RpcClient,
         list_addresses: impl Fn() -> Vec<String>,
         request: &R,
-        timeout: Duration,
+        RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
     ) -> Result<R::Response> {
         let deadline = Instant::now() + timeout;
         let known_leader = self.leader_address.read().clone();
@@ -50,7 +63,8 @@ impl LeaderRoute {
                 attempts.push(rpc.send_request(&address, request).map(|result| (address, result)));
             }
 
-            let mut wake_time = Instant::now() + PROBE_INTERVAL;
+            let mut wake_time =
+                Instant::now() + std::mem::take(&mut expected_wait) + max_retry_delay * 2;
             loop {
                 let (address, result) = tokio::select! {
                     biased;
@@ -72,7 +86,7 @@ impl LeaderRoute {
                             .is_some_and(|address| pending_addresses.contains(address))
                         {
                             wake_time = Instant::now() + retry_delay;
-                            retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+                            retry_delay = (retry_delay * 2).clamp(MIN_RETRY_DELAY, max_retry_delay);
                         } else {
                             next_address = None;
                         }

@@ -2,13 +2,17 @@
 //!
 //! Invariant: a node that has joined once starts and serves without the controller.
 
+mod cell;
 mod cluster;
+mod health;
 mod heartbeat;
 mod leader_route;
 
 use std::path::PathBuf;
 
+pub use cell::{list_cell_partitions, list_preferred_query_nodes};
 pub use cluster::Cluster;
+pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;
 use pagefork_scheduler::Isolation;

@@ -1,6 +1,8 @@
 //! Membership: requests to the controller leader, and the map that it publishes.
 
-use pagefork_types::{NodeId, PartitionId};
+use std::time::Duration;
+
+use pagefork_types::{CellId, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, keys::TokenKeys};
@@ -36,18 +38,60 @@ pub enum NodeState {
     Lost,
 }
 
+/// What the operator and the controller have decided about a node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Applies to storage and query nodes.
+    pub cell_id: CellId,
+    /// The node receives nothing new, and its replicas move to other nodes.
+    pub is_draining: bool,
+    /// A storage node keeps its segments, but others take the new ones.
+    pub is_disk_full: bool,
+    /// The share of a storage node's segments that other nodes hold instead, because of its load or
+    /// disk use.
+    pub offloaded_percent: u8,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeInfo {
     pub id: NodeId,
+    /// The version of the map in which this entry last changed.
+    pub version: u64,
     pub descriptor: NodeDescriptor,
     pub state: NodeState,
+    pub assignment: Assignment,
+}
+
+impl NodeInfo {
+    pub fn new(id: NodeId, descriptor: NodeDescriptor) -> Self {
+        let assignment = Assignment::default();
+        Self { id, version: 0, descriptor, state: NodeState::Healthy, assignment }
+    }
+
+    /// Returns whether the node may be given new replicas or clients.
+    pub fn is_assignable(&self) -> bool {
+        self.state == NodeState::Healthy && !self.assignment.is_draining
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartitionInfo {
     pub id: PartitionId,
-    /// The log nodes that should replicate the partition. The first is the preferred leader.
+    /// The version of the map in which this entry last changed. It fences changes of `replicas`.
+    pub version: u64,
+    /// The log nodes that should replicate the partition. The first is the preferred leader. While a
+    /// replica moves, its old node is listed last, in addition to `log_replica_count` others.
     pub replicas: Vec<NodeId>,
+    /// The cell of its tenants' first segments and of their preferred query nodes.
+    pub cell_id: CellId,
+    /// The leader's recent load, to within a factor of two. Zero if it is light.
+    pub requests_per_second: u32,
+}
+
+impl PartitionInfo {
+    pub fn new(id: PartitionId, replicas: Vec<NodeId>) -> Self {
+        Self { id, version: 0, replicas, cell_id: CellId::default(), requests_per_second: 0 }
+    }
 }
 
 /// The controller's intended state. Every node caches it and converges on it.
@@ -55,12 +99,46 @@ pub struct PartitionInfo {
 pub struct ClusterMap {
     /// Increases with every change.
     pub version: u64,
+    pub log_replica_count: u32,
     pub storage_replica_count: u32,
     /// Sorted by ID.
     pub nodes: Vec<NodeInfo>,
     /// Sorted by ID.
     pub partitions: Vec<PartitionInfo>,
     pub token_keys: TokenKeys,
+}
+
+/// What a node needs to bring its copy of the map to `changes.version`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MapUpdate {
+    /// Lists only the nodes and partitions that changed, unless `removed_node_ids` is `None`.
+    pub changes: ClusterMap,
+    /// `None` if `changes` is the whole map.
+    pub removed_node_ids: Option<Vec<NodeId>>,
+}
+
+impl MapUpdate {
+    pub fn apply_to(self, map: &ClusterMap) -> ClusterMap {
+        let Self { changes, removed_node_ids: Some(removed_ids) } = self else {
+            return self.changes;
+        };
+        let mut nodes = merge_entries(changes.nodes, &map.nodes, |node| node.id);
+        nodes.retain(|node| !removed_ids.contains(&node.id));
+        let partitions = merge_entries(changes.partitions, &map.partitions, |it| it.id);
+        ClusterMap { nodes, partitions, ..changes }
+    }
+}
+
+/// Returns one entry per key, sorted. An entry of `new_entries` replaces one of `old_entries`.
+fn merge_entries<T: Clone, K: Ord>(
+    mut new_entries: Vec<T>,
+    old_entries: &[T],
+    get_key: fn(&T) -> K,
+) -> Vec<T> {
+    new_entries.extend_from_slice(old_entries);
+    new_entries.sort_by_key(get_key);
+    new_entries.dedup_by_key(|entry| get_key(entry));
+    new_entries
 }
 
 impl ClusterMap {
@@ -87,24 +165,82 @@ impl ClusterMap {
     pub fn list_nodes(&self, role: NodeRole) -> impl Iterator<Item = &NodeInfo> {
         self.nodes.iter().filter(move |node| node.descriptor.role == role)
     }
+
+    pub fn find_node(&self, address: &str) -> Option<&NodeInfo> {
+        self.nodes.iter().find(|node| node.descriptor.address == address)
+    }
+
+    /// Grows with the cluster, so that the controller receives a bounded number of heartbeats a second.
+    pub fn get_heartbeat_interval(&self) -> Duration {
+        (HEARTBEAT_INTERVAL_PER_NODE * self.nodes.len() as u32).max(MIN_HEARTBEAT_INTERVAL)
+    }
 }
+
+pub const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 
 /// Registers the node if the controller does not know it, and reports that it is alive.
 ///
 /// If `known_map_version` is current, the controller delays its response until the map changes, for
-/// at most [`HEARTBEAT_INTERVAL`]. The node sends the next heartbeat as soon as it has the response.
+/// at most the heartbeat interval. The node sends the next heartbeat as soon as it has the response.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendHeartbeat {
     pub descriptor: NodeDescriptor,
     pub known_map_version: u64,
+    pub load: Option<NodeLoad>,
 }
-define_request!(100, SendHeartbeat => HeartbeatResponse);
+// The update is present if the map is newer than `known_map_version`.
+define_request!(100, SendHeartbeat => Option<MapUpdate>);
 
-pub const HEARTBEAT_INTERVAL: std::time::Duration = std::time::Duration::from_secs(1);
+/// Counts are totals since the node started.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum NodeLoad {
+    Log { request_counts: Vec<(PartitionId, u64)> },
+    Storage { used_bytes: u64, available_bytes: u64, page_read_count: u64 },
+}
+
+/// Marks the node as unreachable without waiting for the failure timeout.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceShutdown {
+    pub address: String,
+}
+define_request!(101, AnnounceShutdown => ());
+
+/// Starts or cancels the drain of a node. Fails with `NodeRequired` if too few others would remain.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainNode {
+    pub node_id: NodeId,
+    pub is_draining: bool,
+}
+define_request!(102, DrainNode => NodeInfo);
+
+/// Removes a node from the map. Fails with `NodeRequired` unless it is drained. Succeeds if an earlier
+/// request has removed it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveNode {
+    pub node_id: NodeId,
+}
+define_request!(103, RemoveNode => ());
+
+/// The addresses of a Raft group's members, as its confirmed leader sees them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GroupStatus {
+    pub voters: Vec<String>,
+    /// The voters that respond, are trusted, can write, and have caught up with the log.
+    pub ready_voters: Vec<String>,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct HeartbeatResponse {
-    pub node_id: NodeId,
-    /// Present if it is newer than `known_map_version`. It contains `node_id`.
-    pub map: Option<ClusterMap>,
+pub struct GetControllerStatus;
+define_request!(104, GetControllerStatus => GroupStatus);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetPartitionStatus {
+    pub partition_id: PartitionId,
 }
+define_request!(233, GetPartitionStatus => GroupStatus);
+
+/// The RPC server of every node answers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Ping;
+define_request!(0, Ping => ());

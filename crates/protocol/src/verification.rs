@@ -1,5 +1,7 @@
 //! Requests that check the replicas of segments, for an operator.
 
+use std::collections::BTreeMap;
+
 use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey};
 use serde::{Deserialize, Serialize};
 
@@ -23,18 +25,29 @@ pub struct SegmentPlacement {
     pub replicas: Vec<NodeId>,
 }
 
-/// Answered by the partition's leader from its own state, without asking a storage node.
+/// Answered by the partition's leader, which asks the storage node of every replica.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountSegments {
     pub partition_id: PartitionId,
 }
 define_request!(232, CountSegments => SegmentCounts);
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SegmentCounts {
     pub total_count: u64,
-    /// Segments with a replica that is on a node that is not healthy, or that awaits a copy.
+    /// Segments with a serving replica that does not respond, or that awaits a copy.
     pub degraded_count: u64,
+    /// Segments that are not yet on the nodes that should hold them.
+    pub moving_count: u64,
+    /// Lists the storage nodes that hold a replica, and those on which the catalog may place one.
+    pub nodes: BTreeMap<NodeId, ReplicaCounts>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct ReplicaCounts {
+    pub total_count: u64,
+    /// Complete replicas without which their segment would have too few to be read and written.
+    pub required_count: u64,
 }
 
 /// Verifies the checksum of every block in the segment's layer files. A failure with `Corrupt` also

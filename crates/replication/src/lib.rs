@@ -16,6 +16,7 @@ mod config;
 mod convergence;
 mod disk_space;
 mod group;
+mod group_status;
 mod handlers;
 mod host;
 mod identity;

@@ -134,6 +134,20 @@ impl ApiClient {
         self.get_json("/v1/cluster").await
     }
 
+    /// Returns once the drain has begun.
+    pub async fn drain_node(&self, node_id: u32) -> Result<pagefork_api::NodeDrain> {
+        let path = format!("/v1/cluster/nodes/{node_id}/drain");
+        self.send_json(Method::POST, &path, &serde_json::Map::new()).await
+    }
+
+    pub async fn cancel_drain(&self, node_id: u32) -> Result<()> {
+        self.send_delete(&format!("/v1/cluster/nodes/{node_id}/drain")).await
+    }
+
+    pub async fn remove_node(&self, node_id: u32) -> Result<()> {
+        self.send_delete(&format!("/v1/cluster/nodes/{node_id}")).await
+    }
+
     /// Verifies every segment's replicas. Calls `report_progress` with the total after each response.
     pub async fn verify_cluster(
         &self,

@@ -12,6 +12,7 @@ mod config;
 mod export;
 mod flush;
 mod ingest;
+mod load_report;
 mod node;
 mod pacer;
 mod policy;

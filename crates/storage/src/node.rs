@@ -135,6 +135,7 @@ pub async fn start_storage_node(
     });
     node.set_baselines(node.config.baselines);
     add_routes(&node, router);
+    node.start_load_reports();
     tokio::spawn(node.clone().run_flushes());
     tokio::spawn(node.clone().run_compactions());
     tokio::spawn(node.clone().run_sweeps());

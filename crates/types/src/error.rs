@@ -24,7 +24,10 @@ pub enum ErrorCode {
     PermissionDenied,
     TenantNotFound,
     BranchNotFound,
+    NodeNotFound,
     AlreadyExists,
+    /// The cluster cannot spare the node that the request would drain or remove.
+    NodeRequired,
     /// The branch is protected from deletion and reset.
     Protected,
     /// The position is no longer retained, or precedes the branch's fork point.

@@ -24,6 +24,10 @@ define_id! {
     NodeId(u32)
 }
 define_id! {
+    /// A group of storage nodes, with the partitions and query nodes that use them.
+    CellId(u32)
+}
+define_id! {
     /// One Raft group of the log service.
     PartitionId(u32)
 }
@@ -97,4 +101,11 @@ impl fmt::Display for SegmentKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}/{}", self.tenant_id, self.index)
     }
+}
+
+/// The SplitMix64 finalizer. Replicas replay placement, so it must not change between releases.
+pub fn mix_bits(mut value: u64) -> u64 {
+    value = (value ^ (value >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    value = (value ^ (value >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    value ^ (value >> 31)
 }

@@ -11,8 +11,8 @@ mod timestamp;
 
 pub use error::{Error, ErrorCode, Result};
 pub use ids::{
-    BranchId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId, TimelineId,
-    TokenId,
+    BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
+    TimelineId, TokenId, mix_bits,
 };
 pub use layout::{PageNumber, PageRange, TenantLayout};
 pub use names::{MAIN_BRANCH, validate_branch_name, validate_tenant_name};

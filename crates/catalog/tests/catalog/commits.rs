@@ -1,6 +1,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
-use pagefork_catalog::Command;
+use pagefork_catalog::{Command, TrimPoint};
 use pagefork_protocol::{
     record::{Commit, Record, RecordOutcome},
     storage::SegmentChange,
@@ -108,8 +108,11 @@ fn refuse_only_the_tenant_with_the_large_backlog() {
     fixture.write_branch("main", 1).unwrap();
 
     fixture.tenant_id = TENANT_ID;
-    let points = (0..100)
-        .map(|index| (SegmentKey { tenant_id: TENANT_ID, index: SegmentIndex(index) }, Lsn::MAX));
+    let points = (0..100).map(|index| TrimPoint {
+        segment: SegmentKey { tenant_id: TENANT_ID, index: SegmentIndex(index) },
+        epoch: 0,
+        durable_lsn: Lsn::MAX,
+    });
     fixture
         .catalog
         .apply_command(Command::TrimBacklog(points.collect()), &mut fixture.effects)

@@ -61,9 +61,11 @@ impl Fixture {
             id: NodeId(id),
             failure_domain: (id % 3).to_string(),
             state: NodeState::Healthy,
+            assignment: Default::default(),
         });
         let settings = PartitionSettings {
             map_version: 1,
+            cell_id: Default::default(),
             storage_nodes: storage_nodes.collect(),
             storage_replica_count: 3,
             max_backlog_bytes: MAX_BACKLOG_BYTES,

@@ -2,8 +2,8 @@
 
 mod branch;
 mod branch_tree;
-mod duration;
-mod output;
+pub mod duration;
+pub mod output;
 mod sql;
 mod sql_output;
 mod sql_splitter;

@@ -121,7 +121,7 @@ async fn start_nodes_in_any_order_and_add_more_later() {
     ]);
     assert!(status.wait_for_exit().await.success(), "{}", status.read_output());
     let count_words = |word| status.read_output().matches(word).count();
-    assert_eq!((count_words("healthy"), count_words("unreachable")), (13, 1));
+    assert_eq!((count_words(" healthy "), count_words("unreachable")), (13, 1));
 }
 
 #[tokio::test]

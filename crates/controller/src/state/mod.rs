@@ -4,12 +4,13 @@
 //! the state machine's `FORMAT_VERSION`.
 
 mod audit_log;
+mod cells;
 mod directory;
 mod membership;
 mod name_changes;
 mod placement;
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;
 
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 pub(crate) use membership::{ClusterSettings, Membership};
@@ -19,7 +20,8 @@ use pagefork_protocol::{
     directory::DirectoryRequestKey,
     keys::ChangeTokenKeys,
 };
-use pagefork_types::{NodeId, Result, Timestamp};
+use pagefork_types::{NodeId, PartitionId, Result, Timestamp};
+pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -34,8 +36,24 @@ pub(crate) enum Command {
     MarkUnreachable(Vec<NodeId>),
     /// Applies to unreachable nodes.
     MarkLost(Vec<NodeId>),
-    /// Replaces at most one lost log node in each partition, and one lost controller.
-    ReplaceLostReplicas,
+    /// Removes one lost controller from the group, if another has taken its place.
+    RemoveReplacedController,
+    SetDraining {
+        node_id: NodeId,
+        is_draining: bool,
+    },
+    /// Fails unless the node's entry in the map still has `version`.
+    RemoveNode {
+        node_id: NodeId,
+        version: u64,
+    },
+    /// Ignored unless the partition's entry in the map still has `version`.
+    SetReplicas {
+        partition_id: PartitionId,
+        version: u64,
+        replicas: Vec<NodeId>,
+    },
+    ChangeLoad(LoadChange),
     /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
     /// `request_key`.
     BeginChange {
@@ -50,6 +68,13 @@ pub(crate) enum Command {
     },
     ChangeTokenKeys(ChangeTokenKeys),
     AppendAuditEvents(AppendAuditEvents),
+}
+
+/// A measurement that has changed enough to be published in the map.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum LoadChange {
+    Partition { partition_id: PartitionId, requests_per_second: u32 },
+    StorageNode { node_id: NodeId, is_disk_full: bool, offloaded_percent: u8 },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -85,7 +110,17 @@ impl ControllerState {
             Command::MarkLost(node_ids) => {
                 self.membership.change_states(&node_ids, NodeState::Unreachable, NodeState::Lost)
             }
-            Command::ReplaceLostReplicas => self.membership.replace_lost_replicas(self.time),
+            Command::RemoveReplacedController => self.membership.remove_replaced_controller(),
+            Command::SetDraining { node_id, is_draining } => {
+                self.membership.set_draining(node_id, is_draining)?
+            }
+            Command::RemoveNode { node_id, version } => {
+                self.membership.remove_node(node_id, version)?
+            }
+            Command::SetReplicas { partition_id, version, replicas } => {
+                self.membership.set_replicas(partition_id, version, replicas)
+            }
+            Command::ChangeLoad(change) => self.membership.apply_load_change(change),
             Command::BeginChange { request_key, name, change } => self.directory.begin_change(
                 request_key,
                 name,

@@ -37,6 +37,11 @@ impl NameChanges {
         }
     }
 
+    /// Returns the version of the last change that is still listed, or 0.
+    pub fn get_listed_version(&self) -> u64 {
+        self.by_version.get_max().map_or(0, |&(version, _)| version)
+    }
+
     /// Returns `None` if nothing changed after `known_version`.
     pub fn list_changes(&self, known_version: u64) -> Option<DirectoryChanges> {
         let mut version = None;

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use pagefork_protocol::{
-    cluster::{ClusterMap, NodeRole},
+    cluster::{ClusterMap, NodeInfo, NodeRole},
     directory::{DirectoryEntry, ListTenants},
     tenant::{Engine, TenantSettings},
 };
@@ -9,7 +9,6 @@ use pagefork_types::{ErrorCode, PartitionId, TenantId, codec, error};
 
 use super::{
     directory::{OUTCOME_RETENTION, REMOVAL_RETENTION},
-    membership::MIN_REPLACEMENT_INTERVAL,
     *,
 };
 use crate::ControllerConfig;
@@ -24,14 +23,14 @@ fn get_create_change() -> DirectoryChange {
 }
 
 #[derive(Default)]
-struct Fixture {
-    state: ControllerState,
+pub(crate) struct Fixture {
+    pub state: ControllerState,
     time: Timestamp,
     last_request_key: DirectoryRequestKey,
 }
 
 impl Fixture {
-    fn new(log_replica_count: u32, partition_count: Option<u32>) -> Self {
+    pub fn new(log_replica_count: u32, partition_count: Option<u32>) -> Self {
         let mut fixture = Self::default();
         let settings = ClusterSettings {
             controller_addresses: vec!["controller:1".to_owned()],
@@ -52,7 +51,7 @@ impl Fixture {
     }
 
     /// Also passes the state through its stored encoding, as a snapshot does.
-    fn apply_command(&mut self, command: Command) -> Result<()> {
+    pub fn apply_command(&mut self, command: Command) -> Result<()> {
         self.state = codec::decode(&codec::encode(&self.state)).unwrap();
         self.state.apply_entry(self.time, vec![command]).remove(0)
     }
@@ -62,30 +61,30 @@ impl Fixture {
         self.apply_command(Command::AdvanceTime).unwrap();
     }
 
-    fn get_map(&self) -> &ClusterMap {
+    pub fn get_map(&self) -> &ClusterMap {
         self.state.membership.get_map()
     }
 
-    fn register_node(&mut self, role: NodeRole, address: &str, domain: &str) -> Result<()> {
+    pub fn register_node(&mut self, role: NodeRole, address: &str, domain: &str) -> Result<()> {
         let (address, failure_domain) = (address.to_owned(), domain.to_owned());
         let descriptor = NodeDescriptor { role, address, failure_domain, public_url: None };
         self.apply_command(Command::RegisterNode(descriptor))
     }
 
-    fn add_log_nodes(&mut self, domains: &[&str]) {
+    pub fn add_log_nodes(&mut self, domains: &[&str]) {
         for domain in domains {
             let address = format!("log:{}", self.get_map().nodes.len());
             self.register_node(NodeRole::Log, &address, domain).unwrap();
         }
     }
 
-    fn lose_nodes(&mut self, node_ids: &[u32]) {
+    pub fn lose_nodes(&mut self, node_ids: &[u32]) {
         let node_ids: Vec<_> = node_ids.iter().copied().map(NodeId).collect();
         self.apply_command(Command::MarkUnreachable(node_ids.clone())).unwrap();
         self.apply_command(Command::MarkLost(node_ids)).unwrap();
     }
 
-    fn list_replica_domains(&self) -> Vec<String> {
+    pub fn list_replica_domains(&self) -> Vec<String> {
         let map = self.get_map();
         let get_domain =
             |&id: &NodeId| map.get_node(id).unwrap().descriptor.failure_domain.as_str();
@@ -172,31 +171,6 @@ fn place_at_most_two_of_five_replicas_in_one_failure_domain() {
 }
 
 #[test]
-fn replace_one_lost_replica_at_a_time() {
-    let mut fixture = Fixture::new(5, Some(1));
-    fixture.add_log_nodes(&["a", "b", "c", "d", "e", "f", "g"]);
-    fixture.apply_command(Command::MarkLost(vec![NodeId(3)])).unwrap();
-    fixture.lose_nodes(&[1, 2]);
-    for expected_domains in ["bcdef", "bcdef", "cdefg", "cdefg"] {
-        fixture.apply_command(Command::ReplaceLostReplicas).unwrap();
-        assert_eq!(fixture.list_replica_domains(), [expected_domains]);
-        fixture.advance_time(MIN_REPLACEMENT_INTERVAL / 2);
-    }
-}
-
-#[test]
-fn keep_lost_replicas_without_a_majority_or_a_spare_domain() {
-    for (lost_ids, spare_domain, is_replaceable) in
-        [(&[1][..], "a", true), (&[1], "b", false), (&[1, 2], "d", false)]
-    {
-        let mut fixture = Fixture::new(3, Some(1));
-        fixture.add_log_nodes(&["a", "b", "c", spare_domain]);
-        fixture.lose_nodes(lost_ids);
-        assert_eq!(fixture.state.membership.has_replaceable_replica(fixture.time), is_replaceable);
-    }
-}
-
-#[test]
 fn keep_node_id_and_role_of_an_address() {
     let mut fixture = Fixture::create_serving();
     let map = fixture.get_map().clone();
@@ -209,7 +183,8 @@ fn keep_node_id_and_role_of_an_address() {
     }
     assert_eq!(fixture.get_map().nodes[3].state, NodeState::Unreachable);
     fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
-    assert_eq!(*fixture.get_map(), ClusterMap { version: map.version + 2, ..map });
+    let expected_node = NodeInfo { version: map.version + 2, ..map.nodes[3].clone() };
+    assert_eq!(fixture.get_map().nodes[3..], [expected_node]);
 }
 
 #[test]
@@ -317,7 +292,7 @@ fn list_only_the_last_change_of_each_name() {
 fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
     let mut fixture = Fixture::new(1, None);
     let list_members = |fixture: &mut Fixture| {
-        fixture.apply_command(Command::ReplaceLostReplicas).unwrap();
+        fixture.apply_command(Command::RemoveReplacedController).unwrap();
         fixture.state.membership.get_settings().unwrap().controller_addresses.join(",")
     };
     fixture.register_node(NodeRole::Controller, "controller:1", "a").unwrap();

@@ -36,7 +36,7 @@ impl Delivery {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {
                 Some(segment) => segment.replicas.clone(),
-                None => catalog.get_settings().place_segment(key),
+                None => catalog.get_settings().place_segment(key, tenant.is_next_segment_local()),
             };
             let writable_count = replicas.iter().filter(|id| !low_node_ids.contains(id)).count();
             ensure!(

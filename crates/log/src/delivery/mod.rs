@@ -17,11 +17,12 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::SegmentRecord;
-use pagefork_types::{NodeId, SegmentKey};
+use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Notify, task::JoinSet, time};
 
+pub(crate) use self::trimmer::MIN_DURABLE_REPLICA_COUNT;
 use self::{cursors::Cursors, sender::Sender};
 use crate::{LogConfig, partition::Partition};
 
@@ -62,13 +63,6 @@ impl Delivery {
         }
     }
 
-    /// Returns whether the replica is known to lack records that have left the backlog.
-    pub fn is_awaiting_repair(&self, node_id: NodeId, key: SegmentKey, segment: &Segment) -> bool {
-        let queue = self.get_queue(node_id);
-        let cursors = queue.cursors.lock();
-        cursors.by_segment.get(&key).is_some_and(|cursor| cursor.sent_lsn < segment.trimmed_lsn)
-    }
-
     /// Makes the next status reports check every replica of the segment.
     fn track_replicas(&self, key: SegmentKey, segment: &Segment) {
         for &node_id in &segment.replicas {
@@ -91,6 +85,7 @@ pub(crate) async fn run_delivery(
     partition: &Partition,
     delivery: Arc<Delivery>,
     cluster: &Cluster,
+    partition_id: PartitionId,
     config: &LogConfig,
 ) {
     let start_senders = async {
@@ -126,7 +121,7 @@ pub(crate) async fn run_delivery(
                 time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
         }
     };
-    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery));
+    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pagefork_catalog::Command;
+use pagefork_catalog::{Command, TrimPoint};
 use pagefork_types::{Lsn, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time;
@@ -12,7 +12,7 @@ use crate::{LogConfig, partition::Partition};
 
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
-pub(super) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
+pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
 /// From this backlog share on, a stalled replica is left behind after `PRESSURE_STALL_TIMEOUT`, so
 /// that it does not stop the tenant's writes.
 pub(super) const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
@@ -37,7 +37,7 @@ fn list_trim_points(
     partition: &Partition,
     delivery: &Delivery,
     config: &LogConfig,
-) -> Vec<(SegmentKey, Lsn)> {
+) -> Vec<TrimPoint> {
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
     let mut reports: FxHashMap<SegmentKey, Vec<ReplicaProgress>> = FxHashMap::default();
@@ -60,8 +60,9 @@ fn list_trim_points(
         let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
         let stall_timeout =
             if is_under_pressure { PRESSURE_STALL_TIMEOUT } else { config.replica_stall_timeout };
-        Some((key, compute_trim_lsn(&mut replicas, stall_timeout)))
-            .filter(|&(_, lsn)| lsn > segment.trimmed_lsn)
+        let durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
+        let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
+        (durable_lsn > segment.trimmed_lsn).then_some(point)
     };
     reports.into_iter().filter_map(find_trim_point).collect()
 }

@@ -7,6 +7,7 @@ mod error;
 mod history;
 mod idempotency;
 mod keys;
+mod nodes;
 mod operations;
 mod paging;
 mod request;
@@ -85,7 +86,9 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(branches::read_page))
         .routes(routes!(history::list_history))
-        .routes(routes!(operations::get_cluster_status))
+        .routes(routes!(nodes::get_cluster_status))
+        .routes(routes!(nodes::drain_node, nodes::cancel_drain))
+        .routes(routes!(nodes::remove_node))
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
         .routes(routes!(operations::check_health))

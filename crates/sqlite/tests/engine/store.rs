@@ -221,8 +221,8 @@ impl TestStore {
         };
         tokio::spawn(router.serve(listener));
         let map = watch::Sender::new(Arc::new(ClusterMap {
-            nodes: vec![NodeInfo { id: NODE_ID, descriptor, state: NodeState::Healthy }],
-            partitions: vec![PartitionInfo { id: PartitionId(0), replicas: vec![NODE_ID] }],
+            nodes: vec![NodeInfo::new(NODE_ID, descriptor)],
+            partitions: vec![PartitionInfo::new(PartitionId(0), vec![NODE_ID])],
             ..ClusterMap::default()
         }));
         let directory = tempfile::tempdir().unwrap();

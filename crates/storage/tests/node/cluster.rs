@@ -13,7 +13,7 @@ use pagefork_layers::tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID, Ten
 use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
     Request,
-    cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo},
+    cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, PartitionInfo},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     storage::{
         GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus, SegmentStatusResponse,
@@ -86,9 +86,9 @@ fn create_map() -> ClusterMap {
     let nodes = roles.into_iter().enumerate().map(|(index, role)| {
         let (address, failure_domain) = (get_address(index), HOST_NAMES[index].to_owned());
         let descriptor = NodeDescriptor { role, address, failure_domain, public_url: None };
-        NodeInfo { id: NodeId(index as u32), descriptor, state: NodeState::Healthy }
+        NodeInfo::new(NodeId(index as u32), descriptor)
     });
-    let partitions = vec![PartitionInfo { id: PartitionId(0), replicas: vec![LOG_NODE_ID] }];
+    let partitions = vec![PartitionInfo::new(PartitionId(0), vec![LOG_NODE_ID])];
     ClusterMap {
         version: 1,
         storage_replica_count: 2,

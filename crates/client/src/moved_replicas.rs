@@ -1,0 +1,54 @@
+//! Follows a segment whose replicas move while a snapshot is open. Only the opening of a snapshot
+//! updates the tenant's view, so a long transaction can outlive every replica that it knows.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use pagefork_protocol::{retention::ListReplicas, storage::ReadPages};
+use pagefork_types::{NodeId, Result, SegmentKey};
+use smallvec::SmallVec;
+use tokio::time;
+
+use crate::Snapshot;
+
+/// While a read is unanswered, the log is asked for the segment's replicas this often.
+const CHECK_INTERVAL: Duration = Duration::from_millis(300);
+
+type Replicas = SmallVec<[NodeId; 4]>;
+
+impl Snapshot {
+    pub(crate) async fn read_from_current_replicas(
+        &self,
+        request: &ReadPages,
+        mut replicas: Replicas,
+    ) -> Result<Vec<Bytes>> {
+        let (reader, layout) = (&self.0.client.0.storage_reader, self.0.info.layout);
+        loop {
+            let known_replicas = replicas.clone();
+            replicas = tokio::select! {
+                biased;
+                result = reader.read_pages(request, layout, &mut replicas) => return result,
+                replicas = self.wait_for_new_replica(request.segment, &known_replicas) => replicas,
+            };
+        }
+    }
+
+    /// Returns the segment's replicas, and stores them in the view, once one is not in `known_replicas`.
+    async fn wait_for_new_replica(
+        &self,
+        segment: SegmentKey,
+        known_replicas: &[NodeId],
+    ) -> Replicas {
+        let (cluster, request) = (&self.0.client.0.cluster, ListReplicas { segment });
+        loop {
+            time::sleep(CHECK_INTERVAL).await;
+            let response = cluster.query_partition(segment.tenant_id.get_partition_id(), &request);
+            let replicas = Replicas::from(Box::pin(response).await.unwrap_or_default());
+            if replicas.iter().any(|node_id| !known_replicas.contains(node_id)) {
+                let segments = &mut self.0.view.write().segments;
+                segments.entry(segment.index).and_modify(|it| it.replicas.clone_from(&replicas));
+                return replicas;
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! What a node derives from the cells of the cluster map: its peers, and a tenant's query nodes.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping};
+use pagefork_types::{NodeId, TenantId, mix_bits};
+use tokio::time;
+
+use crate::Cluster;
+
+/// Some networks forget a pair of peers after 30 s of silence, and then delay its next packet.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+const MIN_QUERY_NODE_COUNT: usize = 2;
+/// A tenant gets one more query node for this much load on its partition.
+const REQUESTS_PER_QUERY_NODE: u32 = 4000;
+
+/// Returns the query nodes that should serve the tenant, best first: those of its partition's cell
+/// with the lowest rendezvous hash, and those of other cells only if that cell has too few.
+pub fn list_preferred_query_nodes(map: &ClusterMap, tenant_id: TenantId) -> Vec<&NodeInfo> {
+    let Some(partition) = map.get_partition(tenant_id.get_partition_id()) else {
+        return Vec::new();
+    };
+    let count =
+        MIN_QUERY_NODE_COUNT + (partition.requests_per_second / REQUESTS_PER_QUERY_NODE) as usize;
+    let is_in_cell = |node: &&NodeInfo| node.assignment.cell_id == partition.cell_id;
+    let candidates = || map.list_nodes(NodeRole::Query).filter(|node| node.is_assignable());
+    let mut nodes: Vec<_> = candidates().filter(is_in_cell).collect();
+    if nodes.len() < count {
+        nodes = candidates().collect();
+    }
+    let tenant_hash = mix_bits(tenant_id.0);
+    nodes.sort_by_key(|node| (!is_in_cell(node), mix_bits(tenant_hash ^ u64::from(node.id.0))));
+    nodes.truncate(count);
+    nodes
+}
+
+/// Returns the partitions of the cell of the query or storage node at `address`.
+pub fn list_cell_partitions<'a>(
+    map: &'a ClusterMap,
+    address: &str,
+) -> impl Iterator<Item = &'a PartitionInfo> + use<'a> {
+    let cell_id = map.find_node(address).map(|node| node.assignment.cell_id);
+    map.partitions.iter().filter(move |partition| Some(partition.cell_id) == cell_id)
+}
+
+/// Returns the nodes that the node at `address` needs without delay after a failure: for an election,
+/// a new leader's deliveries, or a hedged read. Their number depends on the size of a cell alone.
+fn list_peers(map: &ClusterMap, address: &str) -> BTreeSet<NodeId> {
+    let Some(node) = map.find_node(address) else { return BTreeSet::new() };
+    let partitions: Vec<_> = match node.descriptor.role {
+        NodeRole::Query => list_cell_partitions(map, address).collect(),
+        NodeRole::Log => {
+            map.partitions.iter().filter(|it| it.replicas.contains(&node.id)).collect()
+        }
+        NodeRole::Controller => {
+            return map.list_nodes(NodeRole::Controller).map(|peer| peer.id).collect();
+        }
+        // Its responses keep its peers alive.
+        NodeRole::Storage => Vec::new(),
+    };
+    let storage_nodes = map.list_nodes(NodeRole::Storage).filter(|peer| {
+        partitions.iter().any(|partition| partition.cell_id == peer.assignment.cell_id)
+    });
+    let log_node_ids = partitions.iter().flat_map(|partition| partition.replicas.iter().copied());
+    storage_nodes.map(|peer| peer.id).chain(log_node_ids).collect()
+}
+
+pub(crate) async fn keep_peers_alive(cluster: Cluster, address: String) {
+    loop {
+        time::sleep(KEEPALIVE_INTERVAL).await;
+        let map = cluster.get_map();
+        for peer in list_peers(&map, &address).into_iter().filter_map(|id| map.get_node(id)) {
+            if peer.state == NodeState::Healthy && peer.descriptor.address != address {
+                drop(cluster.send_to_node(peer.id, &Ping));
+            }
+        }
+    }
+}

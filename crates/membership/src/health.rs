@@ -1,0 +1,192 @@
+//! Asks the leader of every group for its replicas, and concludes which nodes the cluster can spare.
+//!
+//! Invariant: a leader that does not respond makes every node that it may depend on count as required.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use futures_util::{StreamExt, stream};
+use pagefork_protocol::{
+    cluster::{
+        ClusterMap, GetControllerStatus, GetPartitionStatus, GroupStatus, NodeInfo, NodeRole,
+        NodeState,
+    },
+    verification::{CountSegments, SegmentCounts},
+};
+use pagefork_types::{NodeId, PartitionId, Result};
+use tokio::time;
+
+use crate::Cluster;
+
+/// The status must be available while a group has no leader.
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_CONCURRENT_PARTITIONS: usize = 128;
+
+pub struct ClusterHealth {
+    pub map: Arc<ClusterMap>,
+    /// `None` if no leader responded.
+    pub controller: Option<GroupStatus>,
+    /// Omits the partitions whose leader did not respond.
+    pub partitions: BTreeMap<PartitionId, PartitionHealth>,
+}
+
+pub struct PartitionHealth {
+    pub group: GroupStatus,
+    pub segments: SegmentCounts,
+}
+
+#[derive(Debug, Default)]
+pub struct NodeHealth {
+    /// The segments or Raft groups of which the node holds a replica.
+    pub replica_count: u64,
+    /// Why data would become unavailable if the node stopped now.
+    pub stop_blocker: Option<String>,
+    /// Why the node cannot be removed from the cluster now.
+    pub removal_blocker: Option<String>,
+}
+
+async fn wait_for_leader<T>(response: impl Future<Output = Result<T>>) -> Option<T> {
+    time::timeout(LEADER_TIMEOUT, response).await.ok()?.ok()
+}
+
+impl ClusterHealth {
+    pub async fn collect(cluster: &Cluster) -> Self {
+        let map = cluster.get_map();
+        let ask_partition = async |partition_id| {
+            let requests = (GetPartitionStatus { partition_id }, CountSegments { partition_id });
+            let (group, segments) = tokio::join!(
+                biased;
+                wait_for_leader(cluster.query_partition(partition_id, &requests.0)),
+                wait_for_leader(cluster.query_partition(partition_id, &requests.1)),
+            );
+            Some((partition_id, PartitionHealth { group: group?, segments: segments? }))
+        };
+        let partition_ids: Vec<_> = map.partitions.iter().map(|partition| partition.id).collect();
+        let responses = stream::iter(partition_ids).map(ask_partition);
+        let (controller, partitions) = tokio::join!(
+            biased;
+            wait_for_leader(cluster.query_controller(&GetControllerStatus)),
+            responses.buffer_unordered(MAX_CONCURRENT_PARTITIONS).collect::<Vec<_>>(),
+        );
+        Self { map, controller, partitions: partitions.into_iter().flatten().collect() }
+    }
+
+    /// Lists what is failing or short of replicas. A healthy cluster has no problem.
+    pub fn list_problems(&self) -> Vec<String> {
+        let mut problems = Vec::new();
+        for node in &self.map.nodes {
+            if node.state != NodeState::Healthy && !node.assignment.is_draining {
+                problems.push(format!("node {} sends no heartbeats", node.id));
+            }
+        }
+        if self.map.partitions.is_empty() {
+            problems.push("too few log nodes have joined to create a partition".to_owned());
+        }
+        problems.extend(describe_group_problem("the controller", self.controller.as_ref(), 1));
+        for partition in &self.map.partitions {
+            let (name, health) =
+                (format!("partition {}", partition.id), self.partitions.get(&partition.id));
+            let voter_count = self.map.log_replica_count as usize;
+            problems.extend(describe_group_problem(&name, health.map(|it| &it.group), voter_count));
+            if let Some(count @ 1..) = health.map(|health| health.segments.degraded_count) {
+                problems.push(format!("{count} segments of {name} lack a replica"));
+            }
+        }
+        problems
+    }
+
+    /// Returns the number of segments and partitions whose replicas are moving, or waiting to.
+    pub fn count_moves(&self) -> u64 {
+        let replica_count = self.map.log_replica_count as usize;
+        let moving_partitions =
+            self.map.partitions.iter().filter(|partition| partition.replicas.len() > replica_count);
+        let segment_counts = self.partitions.values().map(|health| health.segments.moving_count);
+        moving_partitions.count() as u64 + segment_counts.sum::<u64>()
+    }
+
+    pub fn assess_node(&self, node: &NodeInfo) -> NodeHealth {
+        let mut health = NodeHealth::default();
+        match node.descriptor.role {
+            NodeRole::Query => return health,
+            NodeRole::Controller => {
+                let is_member = !node.assignment.is_draining;
+                health.add_group(node, "the controller", self.controller.as_ref(), is_member);
+            }
+            NodeRole::Log => {
+                for partition in &self.map.partitions {
+                    let group = self.partitions.get(&partition.id).map(|health| &health.group);
+                    let name = format_args!("partition {}", partition.id);
+                    health.add_group(node, name, group, partition.replicas.contains(&node.id));
+                }
+            }
+            NodeRole::Storage => {
+                for partition in &self.map.partitions {
+                    let counts = self.partitions.get(&partition.id).map(|health| &health.segments);
+                    health.add_segments(node.id, partition.id, counts);
+                }
+            }
+        }
+        if !node.assignment.is_draining {
+            health.removal_blocker = Some("it is not draining; drain it first".to_owned());
+        } else if health.replica_count > 0 {
+            health.removal_blocker = Some(format!("it holds {} replicas", health.replica_count));
+        }
+        health
+    }
+}
+
+fn describe_group_problem(
+    name: &str,
+    group: Option<&GroupStatus>,
+    min_voter_count: usize,
+) -> Option<String> {
+    let Some(group) = group else { return Some(format!("{name} has no leader that responds")) };
+    let (ready_count, voter_count) =
+        (group.ready_voters.len(), group.voters.len().max(min_voter_count));
+    (ready_count < voter_count)
+        .then(|| format!("{ready_count} of the {voter_count} voters of {name} are ready"))
+}
+
+impl NodeHealth {
+    /// `is_member` tells whether the map assigns the node to the group.
+    fn add_group(
+        &mut self,
+        node: &NodeInfo,
+        name: impl std::fmt::Display,
+        group: Option<&GroupStatus>,
+        is_member: bool,
+    ) {
+        let address = &node.descriptor.address;
+        let Some(GroupStatus { voters, ready_voters }) = group else {
+            // A former member stays a voter until the group has committed its removal.
+            self.replica_count += u64::from(is_member);
+            return self.add_silent_group(name, is_member || node.assignment.is_draining);
+        };
+        self.replica_count += u64::from(is_member || voters.contains(address));
+        if ready_voters.contains(address) && (ready_voters.len() - 1) * 2 <= voters.len() {
+            self.stop_blocker.get_or_insert_with(|| format!("{name} would lose its quorum"));
+        }
+    }
+
+    fn add_segments(&mut self, node_id: NodeId, id: PartitionId, counts: Option<&SegmentCounts>) {
+        let Some(counts) = counts else {
+            return self.add_silent_group(format_args!("partition {id}"), true);
+        };
+        let Some(node_counts) = counts.nodes.get(&node_id) else { return };
+        self.replica_count += node_counts.total_count;
+        self.removal_blocker
+            .get_or_insert_with(|| format!("partition {id} may still place segments on it"));
+        if let count @ 1.. = node_counts.required_count {
+            self.stop_blocker.get_or_insert_with(|| {
+                format!("{count} segments of partition {id} have too few other complete replicas")
+            });
+        }
+    }
+
+    fn add_silent_group(&mut self, name: impl std::fmt::Display, may_depend_on_node: bool) {
+        if may_depend_on_node {
+            let reason = || format!("{name} has no leader that responds");
+            self.stop_blocker.get_or_insert_with(reason);
+            self.removal_blocker.get_or_insert_with(reason);
+        }
+    }
+}

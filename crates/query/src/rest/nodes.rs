@@ -1,0 +1,112 @@
+//! Routes that show, drain and remove nodes. The status does not need the controller.
+
+use axum::{Json, http::StatusCode};
+use pagefork_api::{ClusterStatus, Node, NodeDrain, Partition};
+use pagefork_membership::ClusterHealth;
+use pagefork_protocol::cluster::{
+    DrainNode, NodeInfo, NodeRole, NodeState, PartitionInfo, RemoveNode,
+};
+use pagefork_types::NodeId;
+
+use super::{error::RestResult, request::RestRequest};
+
+/// Get the nodes, the log partitions and the cluster's health (admin)
+#[utoipa::path(get, path = "/v1/cluster",
+    responses((status = 200, description = "The cluster", body = ClusterStatus)))]
+pub(super) async fn get_cluster_status(
+    RestRequest { context, .. }: RestRequest,
+) -> RestResult<Json<ClusterStatus>> {
+    context.require_admin(None)?;
+    let health = ClusterHealth::collect(&context.state.cluster).await;
+    let describe_cluster = move || {
+        let (map, problems) = (&health.map, health.list_problems());
+        ClusterStatus {
+            version: map.version,
+            healthy: problems.is_empty(),
+            problems,
+            moving_count: health.count_moves(),
+            storage_replica_count: map.storage_replica_count,
+            nodes: map.nodes.iter().map(|node| describe_node(node, &health)).collect(),
+            partitions: map.partitions.iter().map(|it| describe_partition(it, &health)).collect(),
+        }
+    };
+    Ok(Json(context.state.environment.run_blocking(describe_cluster).await))
+}
+
+/// Start to move a node's replicas to other nodes (admin)
+#[utoipa::path(post, path = "/v1/cluster/nodes/{id}/drain", params(("id" = u32, Path)),
+    responses((status = 202, description = "The drain has begun", body = NodeDrain)))]
+pub(super) async fn drain_node(
+    RestRequest { context, path: id, .. }: RestRequest<u32>,
+) -> RestResult<(StatusCode, Json<NodeDrain>)> {
+    context.require_admin(None)?;
+    let request = DrainNode { node_id: NodeId(id), is_draining: true };
+    let node = context.state.cluster.submit_to_controller(&request).await?;
+    Ok((StatusCode::ACCEPTED, Json(NodeDrain { id, version: node.version })))
+}
+
+/// Return a draining node to service (admin)
+#[utoipa::path(delete, path = "/v1/cluster/nodes/{id}/drain", params(("id" = u32, Path)),
+    responses((status = 204, description = "The node is not draining")))]
+pub(super) async fn cancel_drain(
+    RestRequest { context, path: id, .. }: RestRequest<u32>,
+) -> RestResult<StatusCode> {
+    context.require_admin(None)?;
+    let request = DrainNode { node_id: NodeId(id), is_draining: false };
+    context.state.cluster.submit_to_controller(&request).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// Remove a drained node, or a query node, from the cluster (admin)
+#[utoipa::path(delete, path = "/v1/cluster/nodes/{id}", params(("id" = u32, Path)),
+    responses((status = 204, description = "Removed")))]
+pub(super) async fn remove_node(
+    RestRequest { context, path: id, .. }: RestRequest<u32>,
+) -> RestResult<StatusCode> {
+    context.require_admin(None)?;
+    context.state.cluster.submit_to_controller(&RemoveNode { node_id: NodeId(id) }).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+fn describe_partition(partition: &PartitionInfo, health: &ClusterHealth) -> Partition {
+    let counts = health.partitions.get(&partition.id).map(|health| &health.segments);
+    Partition {
+        id: partition.id.0,
+        replicas: partition.replicas.iter().map(|node_id| node_id.0).collect(),
+        cell: partition.cell_id.0,
+        requests_per_second: partition.requests_per_second,
+        segment_count: counts.map(|counts| counts.total_count),
+        degraded_segment_count: counts.map(|counts| counts.degraded_count),
+    }
+}
+
+fn describe_node(node: &NodeInfo, health: &ClusterHealth) -> Node {
+    let (role, has_cell) = match node.descriptor.role {
+        NodeRole::Controller => ("controller", false),
+        NodeRole::Log => ("log", false),
+        NodeRole::Storage => ("storage", true),
+        NodeRole::Query => ("query", true),
+    };
+    let state = match node.state {
+        NodeState::Healthy => "healthy",
+        NodeState::Unreachable => "unreachable",
+        NodeState::Lost => "lost",
+    };
+    let node_health = health.assess_node(node);
+    Node {
+        id: node.id.0,
+        role: role.to_owned(),
+        state: state.to_owned(),
+        address: node.descriptor.address.clone(),
+        failure_domain: node.descriptor.failure_domain.clone(),
+        url: node.descriptor.public_url.clone(),
+        cell: has_cell.then_some(node.assignment.cell_id.0),
+        draining: node.assignment.is_draining,
+        disk_full: node.assignment.is_disk_full,
+        offloaded_percent: node.assignment.offloaded_percent,
+        replica_count: node_health.replica_count,
+        safe_to_stop: node_health.stop_blocker.is_none(),
+        stop_blocker: node_health.stop_blocker,
+        removal_blocker: node_health.removal_blocker,
+    }
+}

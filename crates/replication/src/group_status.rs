@@ -1,0 +1,32 @@
+//! Tells the controller and the operator which voters a group can rely on.
+
+use openraft::async_runtime::WatchReceiver;
+use pagefork_protocol::cluster::GroupStatus;
+use pagefork_types::Result;
+
+use crate::{Group, StateMachine, messages::Trust, raft_types::get_address};
+
+/// A follower of a busy group lags by the entries in flight, and still counts as ready.
+const MAX_READY_LAG_ENTRIES: u64 = 64;
+
+impl<S: StateMachine> Group<S> {
+    /// Asks every voter. Fails unless this node leads the group and no change of members is uncommitted.
+    pub async fn get_status(&self) -> Result<GroupStatus> {
+        let group = &self.proposer.group;
+        let membership = group.confirm_membership().await?;
+        let committed = group.get_replica()?.get_raft()?.metrics().borrow_watched().local_committed;
+        let min_index = committed.map_or(0, |id| id.index.saturating_sub(MAX_READY_LAG_ENTRIES));
+        let get_voter_address = |id| Some(get_address(&membership, id)?.to_owned());
+        let mut voters: Vec<_> = membership.voter_ids().filter_map(get_voter_address).collect();
+        voters.sort();
+        voters.dedup();
+        let mut statuses = group.collect_statuses(voters.clone()).await;
+        statuses.retain(|_, status| {
+            membership.get_joint_config().iter().all(|ids| ids.contains(&status.replica_id))
+                && status.trust == Trust::Verified
+                && status.is_healthy
+                && status.last_log_id.is_some_and(|id| id.index >= min_index)
+        });
+        Ok(GroupStatus { voters, ready_voters: statuses.into_keys().collect() })
+    }
+}
