@@ -15,6 +15,7 @@ mod commits;
 mod deadlines;
 mod history;
 mod lookups;
+mod ownership;
 mod placement;
 mod recovery;
 mod retention;

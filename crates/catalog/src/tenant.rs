@@ -243,6 +243,12 @@ impl Tenant {
                     context.now,
                 )
             }
+            Record::AcquireOwnership { timeline_id, previous_epoch, address } => {
+                self.acquire_ownership(principal, timeline_id, previous_epoch, address, context)
+            }
+            Record::ReleaseOwnership { timeline_id, epoch } => {
+                self.release_ownership(principal, timeline_id, epoch)
+            }
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
                 self.token_generation = self.token_generation.checked_add(1).ok_or_else(|| {

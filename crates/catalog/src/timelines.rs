@@ -7,8 +7,9 @@ use std::sync::Arc;
 use arcstr::ArcStr;
 use pagefork_protocol::{
     lookup::TimelineEvent,
+    ownership::BranchOwner,
     retention::TimelineLink,
-    tenant::{BranchInfo, Principal, TimelineAttributes},
+    tenant::{BranchInfo, Engine, Principal, TimelineAttributes},
 };
 use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, error};
 use serde::{Deserialize, Serialize};
@@ -39,6 +40,7 @@ pub(crate) struct CommitState {
     pub retained_from: Lsn,
     /// Ascending. `None` for the root, and once there are too many.
     pub written_pages: Option<Vec<PageNumber>>,
+    pub owner: Option<Box<BranchOwner>>,
 }
 
 impl Timeline {
@@ -59,6 +61,10 @@ impl Timeline {
         self.commits.as_ref().map_or(Some(&[]), |commits| commits.written_pages.as_deref())
     }
 
+    pub fn get_owner(&self) -> Option<&BranchOwner> {
+        self.commits.as_ref()?.owner.as_deref()
+    }
+
     pub fn get_commits_mut(&mut self) -> &mut CommitState {
         self.commits.get_or_insert_with(|| {
             Box::new(CommitState {
@@ -66,6 +72,7 @@ impl Timeline {
                 head_attributes: self.fork_attributes,
                 retained_from: self.link.fork_lsn,
                 written_pages: self.link.parent_id.map(|_| Vec::new()),
+                owner: None,
             })
         })
     }
@@ -173,7 +180,11 @@ impl Tenant {
     }
 
     pub(crate) fn get_logical_bytes(&self, attributes: TimelineAttributes) -> u64 {
-        u64::from(attributes.page_count) * u64::from(self.layout.page_size)
+        let page_count = match self.engine {
+            Engine::Sqlite => attributes.page_count.into(),
+            Engine::Postgres { .. } => attributes.engine_tag.min(attributes.page_count.into()),
+        };
+        page_count * u64::from(self.layout.page_size)
     }
 
     pub(crate) fn describe_branch(&self, timeline_id: TimelineId) -> BranchInfo {

@@ -94,6 +94,12 @@ impl CommitBuilder {
         Ok(())
     }
 
+    /// Builds on a later commit of the same timeline. The commits in between must not have changed any
+    /// page that this one writes or discards.
+    pub fn replace_base(&mut self, base: Snapshot) {
+        self.base = base;
+    }
+
     /// Commits, releases `lock`, and returns a snapshot at the commit's LSN.
     ///
     /// Fails with `HeadMoved` or `TimelineReplaced` if the base is no longer the branch's head.

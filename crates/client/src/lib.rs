@@ -9,6 +9,7 @@ mod commit;
 mod lock;
 mod metrics;
 mod moved_replicas;
+mod ownership;
 mod page_cache;
 mod quota;
 mod renewal;

@@ -5,6 +5,7 @@ use futures_util::future::try_join_all;
 use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
     storage::{MAX_PAGES_PER_READ, ReadPages},
+    tenant::Engine,
 };
 use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
@@ -34,7 +35,10 @@ pub(crate) struct SnapshotState {
 impl Snapshot {
     pub(crate) fn new(state: SnapshotState) -> Self {
         let state = Arc::new(state);
-        state.client.0.renewals.add_snapshot(&state);
+        // Only its owner reads a PostgreSQL branch, and only at the head, which needs no lease.
+        if !matches!(state.info.engine, Engine::Postgres { .. }) {
+            state.client.0.renewals.add_snapshot(&state);
+        }
         Self(state)
     }
 

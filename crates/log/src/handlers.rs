@@ -32,6 +32,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
+    crate::ownership::add_routes(node, router);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetWrittenPages| {
         let partition = find_led_partition(&node, request.tenant_id)?;
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();

@@ -11,6 +11,7 @@ mod handlers;
 mod leader;
 mod locks;
 mod node;
+mod ownership;
 mod partition;
 mod replica_status;
 

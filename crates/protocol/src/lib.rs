@@ -9,6 +9,7 @@ pub mod directory;
 pub mod history;
 pub mod keys;
 pub mod lookup;
+pub mod ownership;
 pub mod quota;
 pub mod record;
 pub mod retention;

@@ -107,6 +107,12 @@ pub enum Record {
     RevokeToken { token_id: TokenId },
     /// Revokes every token by starting a new `token_generation`. Outcome: `Tenant`.
     RevokeAllTokens,
+
+    /// Makes the query node at `address` the owner. Rejected with `HeadMoved` unless the current owner
+    /// has `previous_epoch`. Outcome: `OwnershipAcquired`.
+    AcquireOwnership { timeline_id: TimelineId, previous_epoch: Option<Lsn>, address: String },
+    /// Idempotent. Outcome: `Done`.
+    ReleaseOwnership { timeline_id: TimelineId, epoch: Lsn },
 }
 
 impl Record {
@@ -167,4 +173,9 @@ pub enum RecordOutcome {
     },
     Committed(Lsn),
     StageBegun(StageId),
+    /// `epoch` is also the timeline's new head.
+    OwnershipAcquired {
+        epoch: Lsn,
+        attributes: TimelineAttributes,
+    },
 }

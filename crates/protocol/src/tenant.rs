@@ -90,8 +90,9 @@ pub struct TenantUsage {
 pub struct TimelineAttributes {
     /// Pages at or past this number read as zeros.
     pub page_count: u32,
-    /// Opaque to the catalog, and 0 in a new tenant. SQLite stores a value that identifies the
-    /// schema, so that branches with the same schema can share parsed connections.
+    /// 0 in a new tenant. SQLite stores a value that identifies the schema, so that branches with the
+    /// same schema can share parsed connections. PostgreSQL's page numbers are sparse, so it stores
+    /// the number of pages in use, which is the branch's logical size.
     pub engine_tag: u64,
 }
 

@@ -1,0 +1,84 @@
+//! The owner of each branch.
+//!
+//! Invariant: a change of owner moves the head, so no commit that a previous owner built is accepted.
+
+use pagefork_protocol::{
+    lookup::OpenSnapshot,
+    ownership::{BranchOwner, FindOwner, OwnerInfo, OwnershipClaim},
+    record::{Commit, RecordOutcome},
+    tenant::{Position, Principal},
+};
+use pagefork_types::{Lsn, PageBatch, Result, TimelineId, ensure};
+
+use crate::{Catalog, Tenant, access::require_admin, tenant::ApplyContext, timelines::Timeline};
+
+fn get_epoch(timeline: &Timeline) -> Option<Lsn> {
+    timeline.get_owner().map(|owner| owner.epoch)
+}
+
+impl Tenant {
+    pub(crate) fn acquire_ownership(
+        &mut self,
+        principal: Principal,
+        timeline_id: TimelineId,
+        previous_epoch: Option<Lsn>,
+        address: String,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        require_admin(principal)?;
+        let timeline = self.find_writable_timeline(principal, timeline_id)?;
+        let epoch = get_epoch(timeline);
+        ensure!(
+            epoch == previous_epoch,
+            HeadMoved,
+            "the branch's owner has epoch={epoch:?}, expected {previous_epoch:?}"
+        );
+        let attributes = timeline.get_head_attributes();
+        let commit = Commit {
+            timeline_id,
+            base_lsn: timeline.get_head_lsn(),
+            attributes,
+            discards: Vec::new(),
+            stage_id: None,
+            pages: PageBatch::default(),
+        };
+        self.apply_commit(principal, commit, context)?;
+        let epoch = self.last_lsn;
+        self.get_timeline_mut(timeline_id).get_commits_mut().owner =
+            Some(BranchOwner { address, epoch }.into());
+        Ok(RecordOutcome::OwnershipAcquired { epoch, attributes })
+    }
+
+    pub(crate) fn release_ownership(
+        &mut self,
+        principal: Principal,
+        timeline_id: TimelineId,
+        epoch: Lsn,
+    ) -> Result<RecordOutcome> {
+        require_admin(principal)?;
+        if self.timelines.get(&timeline_id).and_then(|timeline| get_epoch(timeline)) == Some(epoch)
+        {
+            self.get_timeline_mut(timeline_id).get_commits_mut().owner = None;
+        }
+        Ok(RecordOutcome::Done)
+    }
+}
+
+impl Catalog {
+    pub fn find_owner(&self, request: FindOwner) -> Result<OwnerInfo> {
+        let FindOwner { tenant_id, principal, branch } = request;
+        let tenant = self.find_tenant(tenant_id, principal)?;
+        let (position, known_lsn) = (Position::Head, Lsn::ZERO);
+        let request =
+            OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
+        let snapshot = tenant.open_snapshot(&request, self.get_time())?;
+        let owner = tenant.timelines[&snapshot.timeline.id].get_owner().cloned();
+        Ok(OwnerInfo { snapshot, owner })
+    }
+
+    pub fn is_claim_valid(&self, claim: OwnershipClaim) -> bool {
+        self.find_tenant(claim.tenant_id, Principal::Admin)
+            .and_then(|tenant| tenant.find_writable_timeline(Principal::Admin, claim.timeline_id))
+            .is_ok_and(|timeline| get_epoch(timeline) == Some(claim.epoch))
+    }
+}

@@ -1,0 +1,80 @@
+//! Finds, takes, checks and releases the ownership of a branch.
+
+use pagefork_protocol::{
+    lookup::SnapshotInfo,
+    ownership::{CheckOwnership, FindOwner, GetTenantUpdate, OwnerInfo, OwnershipClaim},
+    record::{AppendRecord, Record, RecordOutcome},
+    tenant::Principal,
+};
+use pagefork_types::{Result, TenantId, ensure, error};
+
+use crate::{BranchAddress, Client, Snapshot, snapshot::SnapshotState};
+
+impl Client {
+    /// Linearizable. Requires read access.
+    pub async fn find_owner(&self, branch: &BranchAddress) -> Result<OwnerInfo> {
+        let BranchAddress { tenant_id, principal, name } = branch.clone();
+        let request = FindOwner { tenant_id, principal, branch: name };
+        self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+    }
+
+    /// Makes the node at `address` the owner, and returns the head, whose LSN is the new epoch. Fails with
+    /// `HeadMoved` if the owner is no longer the one in `info`.
+    pub async fn acquire_ownership(
+        &self,
+        tenant_id: TenantId,
+        info: &OwnerInfo,
+        address: String,
+    ) -> Result<Snapshot> {
+        let view = self.0.views.get_view(tenant_id);
+        let known_lsn = view.read().known_lsn;
+        let request = AppendRecord {
+            tenant_id,
+            principal: Principal::Admin,
+            request_id: None,
+            idempotency_key: None,
+            record: Record::AcquireOwnership {
+                timeline_id: info.snapshot.timeline.id,
+                previous_epoch: info.owner.as_ref().map(|owner| owner.epoch),
+                address,
+            },
+            release_lock: None,
+            known_lsn: Some(known_lsn),
+        };
+        let response = self.send_append(request).await?;
+        let (RecordOutcome::OwnershipAcquired { epoch, attributes }, Some(update)) =
+            (response.outcome, response.update)
+        else {
+            return Err(error!(TenantNotFound, "the tenant was purged"));
+        };
+        self.0.views.apply_update(tenant_id, &view, update, &self.0.cache);
+        let info = SnapshotInfo { lsn: epoch, attributes, is_writable: true, ..info.snapshot };
+        Ok(Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info }))
+    }
+
+    /// Does nothing if the claim is no longer valid.
+    pub async fn release_ownership(&self, claim: OwnershipClaim) -> Result<()> {
+        let OwnershipClaim { tenant_id, timeline_id, epoch } = claim;
+        let record = Record::ReleaseOwnership { timeline_id, epoch };
+        self.append_record(tenant_id, Principal::Admin, record, None).await.map(drop)
+    }
+
+    /// Returns whether each claim is valid. Linearizable. There must be at least one claim, and all in one
+    /// partition.
+    pub async fn check_ownership(&self, claims: Vec<OwnershipClaim>) -> Result<Vec<bool>> {
+        let (partition_id, claim_count) = (claims[0].tenant_id.get_partition_id(), claims.len());
+        let results =
+            self.0.cluster.query_partition(partition_id, &CheckOwnership { claims }).await?;
+        ensure!(results.len() == claim_count, Corrupt, "expected {claim_count} ownership results");
+        Ok(results)
+    }
+
+    /// Learns where the tenant's segments are now, for a snapshot that has been open for long.
+    pub async fn refresh_placement(&self, tenant_id: TenantId) -> Result<()> {
+        let view = self.0.views.get_view(tenant_id);
+        let request = GetTenantUpdate { tenant_id, known_lsn: view.read().known_lsn };
+        let update = self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
+        self.0.views.apply_update(tenant_id, &view, update, &self.0.cache);
+        Ok(())
+    }
+}

@@ -1,0 +1,174 @@
+//! The uncommitted state of a file system, and the sets of changes that its owner commits.
+
+use std::{ops::Range, sync::Arc};
+
+use bytes::Bytes;
+use pagefork_types::PageNumber;
+use rustc_hash::FxHashMap;
+
+use crate::{
+    ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, PageSource, Transaction,
+    postgres,
+};
+
+/// A domain's changes, newest first.
+pub(crate) struct Layers {
+    pub active: DirtyPages,
+    /// The changes that are being committed.
+    frozen: Option<Arc<DirtyPages>>,
+}
+
+impl Layers {
+    pub fn read_page(&self, page_number: PageNumber) -> std::io::Result<Option<Bytes>> {
+        match (self.active.read_page(page_number)?, &self.frozen) {
+            (None, Some(frozen)) => frozen.read_page(page_number),
+            (page, _) => Ok(page),
+        }
+    }
+}
+
+pub struct FileSystem {
+    budget: Arc<MemoryBudget>,
+    /// Indexed by domain, as is `max_bytes`.
+    pub(crate) layers: [Layers; 3],
+    pub(crate) max_bytes: [u64; 3],
+    /// The last whole content of each page that is partly overwritten.
+    pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
+    pub(crate) reference_counts: FxHashMap<InodeId, u64>,
+    pub(crate) control: ControlState,
+    pub(crate) written_wal: Option<Range<u64>>,
+    is_new: bool,
+}
+
+/// All changes to one domain up to one instant. They must be committed atomically, and those of the
+/// `Data` domain only after all earlier changes to the `Wal` domain.
+pub struct Changes {
+    pub pages: Arc<DirtyPages>,
+    /// The size of the domain's files.
+    pub used_page_count: u32,
+    pub control: ControlState,
+    /// The WAL segments that are not needed once these changes to the `Data` domain are committed.
+    pub removed_wal_names: Vec<Bytes>,
+}
+
+impl FileSystem {
+    /// Opens the file system in `source`, or creates one if its `Data` domain has never been committed.
+    /// The number of pages that it reads does not depend on the number of files.
+    pub fn open(budget: Arc<MemoryBudget>, source: PageSource<'_>) -> FileResult<Self> {
+        let create_layers = |_| Layers { active: DirtyPages::new(budget.clone()), frozen: None };
+        let mut file_system = Self {
+            layers: Domain::ALL.map(create_layers),
+            budget,
+            max_bytes: [u64::MAX; 3],
+            torn_pages: FxHashMap::default(),
+            reference_counts: FxHashMap::default(),
+            control: ControlState::default(),
+            written_wal: None,
+            is_new: false,
+        };
+        file_system.run_transaction(source, |transaction| transaction.load_domains())?;
+        Ok(file_system)
+    }
+
+    /// Returns whether [`Self::open`] created the file system.
+    pub fn is_new(&self) -> bool {
+        self.is_new
+    }
+
+    /// Makes files fail to grow with `NoSpace` once the domain has this size.
+    pub fn set_size_limit(&mut self, domain: Domain, max_bytes: u64) {
+        self.max_bytes[domain as usize] = max_bytes;
+    }
+
+    /// Returns the state of `pg_control`, including uncommitted writes.
+    pub fn get_control_state(&self) -> ControlState {
+        self.control
+    }
+
+    /// Returns the positions of the WAL pages that have been written since [`Self::open`].
+    pub fn get_written_wal(&self) -> Range<u64> {
+        self.written_wal.clone().unwrap_or_default()
+    }
+
+    /// Returns the changes since the last [`Self::freeze_changes`].
+    pub fn get_dirty_pages(&self, domain: Domain) -> &DirtyPages {
+        &self.layers[domain as usize].active
+    }
+
+    pub(crate) fn get_layers_mut(&mut self, page_number: PageNumber) -> &mut Layers {
+        &mut self.layers[Domain::from_page_number(page_number) as usize]
+    }
+
+    /// Begins a commit. Operations continue meanwhile, and belong to the next one.
+    pub fn freeze_changes(
+        &mut self,
+        domain: Domain,
+        source: PageSource<'_>,
+    ) -> FileResult<Changes> {
+        assert!(
+            domain != Domain::Local && self.layers[domain as usize].frozen.is_none(),
+            "domain={domain:?} cannot begin a commit"
+        );
+        let (mut used_page_count, mut removed_wal_names) = (0, Vec::new());
+        let mut active = DirtyPages::new(self.budget.clone());
+        if domain == Domain::Data {
+            self.run_transaction(source, |transaction| {
+                used_page_count = transaction.read_superblock(domain)?.used_page_count;
+                let entries = transaction.list_all_entries(InodeId::REMOVED_WAL)?;
+                removed_wal_names.extend(entries.into_iter().map(|entry| entry.name));
+                Ok(())
+            })?;
+            let frozen = &mut self.layers[domain as usize].active;
+            for (&page_number, whole_page) in &self.torn_pages {
+                let torn_page = frozen.read_page(page_number)?.expect("a torn page is dirty");
+                active.write_page(page_number, torn_page)?;
+                frozen.write_page(page_number, whole_page.clone())?;
+            }
+        }
+        let layers = &mut self.layers[domain as usize];
+        let pages = layers.frozen.insert(std::mem::replace(&mut layers.active, active).into());
+        Ok(Changes {
+            pages: pages.clone(),
+            used_page_count,
+            control: self.control,
+            removed_wal_names,
+        })
+    }
+
+    /// Ends a commit. From now on, every [`PageSource`] must include it.
+    pub fn release_changes(&mut self, domain: Domain) {
+        self.layers[domain as usize].frozen = None;
+    }
+}
+
+impl Transaction<'_> {
+    fn load_domains(&mut self) -> FileResult<()> {
+        let stored_domains = [Domain::Wal, Domain::Data];
+        self.read_pages(
+            stored_domains.map(|domain| Some(domain.get_superblock_page())).into_iter(),
+        )?;
+        self.format_domain(Domain::Local)?;
+        if self.find_superblock(Domain::Data)?.is_none() {
+            // An initialization was interrupted after it had committed WAL.
+            if self.find_superblock(Domain::Wal)?.is_some() {
+                let ranges = Domain::Wal.list_page_ranges().iter().cloned();
+                ranges.for_each(|range| self.discard_pages(range));
+            }
+            self.file_system.is_new = true;
+            return stored_domains.into_iter().try_for_each(|domain| self.format_domain(domain));
+        }
+        for domain in stored_domains {
+            for orphan in self.list_all_entries(InodeId::get_orphan_directory(domain))? {
+                self.free_orphan(orphan.inode_id)?;
+            }
+        }
+        let [directory_name, control_name] = postgres::CONTROL_PATH;
+        if let Some(directory) = self.find_file(InodeId::ROOT, directory_name)?
+            && let Some(file) = self.find_file(directory.inode_id, control_name)?
+        {
+            let page = self.read_file_page(&self.read_inode(file.inode_id)?, 0)?;
+            self.file_system.control = ControlState::decode(&page);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,144 @@
+//! Reads, writes and resizes files.
+//!
+//! Invariant: the bytes of a file's extents past its size are zeros.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+
+use crate::{
+    ControlState, Domain, FileError, FileResult, InodeId, Transaction,
+    dirty_pages::ZERO_PAGE,
+    format::{Inode, Kind, MAX_FILE_BYTES, PAGE_BYTES, PAGE_SIZE, Role},
+    postgres,
+};
+
+/// Divides a byte range into page indexes, each with the range within that page.
+fn split_into_pages(bytes: Range<u64>) -> impl Iterator<Item = (u32, Range<usize>)> + Clone {
+    let end_index = if bytes.is_empty() { 0 } else { bytes.end.div_ceil(PAGE_BYTES) };
+    (bytes.start / PAGE_BYTES..end_index).map(move |page_index| {
+        let clamp = |offset: u64| offset.saturating_sub(page_index * PAGE_BYTES).min(PAGE_BYTES);
+        (page_index as u32, clamp(bytes.start) as usize..clamp(bytes.end) as usize)
+    })
+}
+
+fn add_length(offset: u64, length: u64) -> FileResult<u64> {
+    offset.checked_add(length).filter(|&end| end <= MAX_FILE_BYTES).ok_or(FileError::FileTooLarge)
+}
+
+impl Transaction<'_> {
+    fn read_file_inode(&self, id: InodeId) -> FileResult<Inode> {
+        let inode = self.read_inode(id)?;
+        match inode.kind {
+            Kind::File => Ok(inode),
+            Kind::Directory => Err(FileError::IsDirectory),
+            Kind::Free => Err(FileError::NotFound),
+        }
+    }
+
+    pub(crate) fn read_file_page(&self, inode: &Inode, page_index: u32) -> FileResult<Bytes> {
+        inode.find_page(page_index).map_or(Ok(ZERO_PAGE.clone()), |number| self.read_page(number))
+    }
+
+    /// Returns consecutive slices. Together they are shorter than `length` only at the end of the file.
+    pub fn read_file(&self, id: InodeId, offset: u64, length: u32) -> FileResult<Vec<Bytes>> {
+        let inode = self.read_file_inode(id)?;
+        let parts = split_into_pages(offset..offset.saturating_add(length.into()).min(inode.size));
+        let pages = self.read_pages(parts.clone().map(|(index, _)| inode.find_page(index)))?;
+        Ok(pages.iter().zip(parts).map(|(page, (_, range))| page.slice(range)).collect())
+    }
+
+    pub fn write_file(&mut self, id: InodeId, offset: u64, data: &[u8]) -> FileResult<()> {
+        let old_inode = self.read_file_inode(id)?;
+        let end = add_length(offset, data.len() as u64)?;
+        let mut inode = old_inode;
+        if end > inode.size && !data.is_empty() {
+            self.resize_file(id.domain, &mut inode, end)?;
+        }
+        let mut remainder = data;
+        for (page_index, range) in split_into_pages(offset..end) {
+            let part;
+            (part, remainder) = remainder.split_at(range.len());
+            if old_inode.find_page(page_index).is_none() && ZERO_PAGE.starts_with(part) {
+                continue;
+            }
+            let page_number = self.allocate_page(id.domain, &mut inode, page_index)?;
+            if part.len() == PAGE_SIZE {
+                self.write_page(page_number, Bytes::copy_from_slice(part));
+                continue;
+            }
+            let old_page = self.read_file_page(&old_inode, page_index)?;
+            self.edit_page(page_number, &old_page, |page| {
+                page[range.clone()].copy_from_slice(part)
+            });
+            // The kernel can split one `write` call anywhere.
+            if matches!(inode.role, Role::Relation | Role::Control)
+                && range.end < PAGE_SIZE
+                && end < old_inode.size
+            {
+                self.torn_page = Some((page_number, old_page));
+            }
+        }
+        if inode != old_inode {
+            self.write_inode(id, &inode)?;
+        }
+
+        if inode.role == Role::Control && end == PAGE_BYTES {
+            self.file_system.control = ControlState::decode(&self.read_file_page(&inode, 0)?);
+        } else if id.domain == Domain::Wal
+            && let Some(positions) = postgres::find_wal_positions(offset, data)
+        {
+            let start = self.file_system.written_wal.as_ref().unwrap_or(&positions).start;
+            self.file_system.written_wal = Some(start..positions.end);
+        }
+        Ok(())
+    }
+
+    pub fn set_file_size(&mut self, id: InodeId, size: u64) -> FileResult<()> {
+        let mut inode = self.read_file_inode(id)?;
+        self.resize_file(id.domain, &mut inode, add_length(size, 0)?)?;
+        self.write_inode(id, &inode)
+    }
+
+    /// Grows the file, if necessary, to contain the range.
+    pub fn extend_file(&mut self, id: InodeId, offset: u64, length: u64) -> FileResult<()> {
+        self.set_file_size(id, add_length(offset, length)?.max(self.read_file_inode(id)?.size))
+    }
+
+    /// The caller writes the inode.
+    pub(crate) fn resize_file(
+        &mut self,
+        domain: Domain,
+        inode: &mut Inode,
+        size: u64,
+    ) -> FileResult<()> {
+        let (old_count, new_count) = (inode.get_page_count(), size.div_ceil(PAGE_BYTES) as u32);
+        let tail_offset = (size % PAGE_BYTES) as usize;
+        if size < inode.size
+            && tail_offset > 0
+            && let Some(page_number) = inode.find_page(new_count - 1)
+        {
+            let page = self.read_page(page_number)?;
+            self.edit_page(page_number, &page, |page| page[tail_offset..].fill(0));
+        }
+        if new_count < old_count {
+            self.free_pages(domain, inode, new_count)?;
+        }
+        if new_count != old_count {
+            let mut superblock = self.read_superblock(domain)?;
+            superblock.used_page_count =
+                superblock.used_page_count.saturating_sub(old_count).saturating_add(new_count);
+            // Directories may always grow, so that files can be removed at the limit.
+            if new_count > old_count
+                && inode.kind == Kind::File
+                && u64::from(superblock.used_page_count) * PAGE_BYTES
+                    > self.file_system.max_bytes[domain as usize]
+            {
+                return Err(FileError::NoSpace);
+            }
+            self.write_superblock(domain, &superblock);
+        }
+        inode.size = size;
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! What the file system knows about PostgreSQL's data directory. It holds for versions 15 to 18.
+
+use std::ops::Range;
+
+use bytes::Buf;
+
+use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
+
+pub(crate) const WAL_DIRECTORY: &[u8] = b"pg_wal";
+pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
+
+/// These files and directory contents are also left out of a base backup.
+const LOCAL_NAME_PREFIXES: [&[u8]; 3] = [b"postmaster.", b"pg_internal.init", b"pgsql_tmp"];
+const LOCAL_PARENTS: [&[u8]; 6] =
+    [b"pg_dynshmem", b"pg_notify", b"pg_serial", b"pg_snapshots", b"pg_stat_tmp", b"pg_subtrans"];
+
+/// Offsets in `ControlFileData` and in `XLogPageHeaderData`.
+const CONTROL_STATE_OFFSET: usize = 16;
+const CONTROL_REDO_OFFSET: usize = 40;
+const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
+const DB_SHUTDOWNED: u32 = 1;
+
+pub(crate) fn is_local_name(name: &[u8]) -> bool {
+    let is_temporary_relation = matches!(name, [b't', b'0'..=b'9', ..]);
+    is_temporary_relation || LOCAL_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+}
+
+pub(crate) fn is_wal_segment_name(name: &[u8]) -> bool {
+    name.len() == 24 && name.iter().all(u8::is_ascii_hexdigit)
+}
+
+/// Returns the role of a new file in the `Data` domain.
+pub(crate) fn get_role(name: &[u8], is_directory: bool) -> Role {
+    match name {
+        _ if is_directory && LOCAL_PARENTS.contains(&name) => Role::LocalParent,
+        _ if is_directory => Role::Other,
+        [b'0'..=b'9', ..] => Role::Relation,
+        _ if name == CONTROL_PATH[1] => Role::Control,
+        _ => Role::Other,
+    }
+}
+
+/// Returns the WAL positions that a write to a segment covers, if it consists of whole WAL pages.
+pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>> {
+    let is_aligned = offset.is_multiple_of(PAGE_BYTES) && data.len().is_multiple_of(PAGE_SIZE);
+    let start = data.get(WAL_PAGE_ADDRESS_OFFSET..).filter(|_| is_aligned)?.get_u64_le();
+    (start != 0).then(|| start..start.saturating_add(data.len() as u64))
+}
+
+/// The fields of `pg_control` that decide which WAL a start replays.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ControlState {
+    /// A start replays nothing, and overwrites any WAL after the last checkpoint.
+    pub is_shut_down: bool,
+    pub redo_position: u64,
+}
+
+impl ControlState {
+    pub(crate) fn decode(page: &[u8]) -> Self {
+        Self {
+            is_shut_down: (&page[CONTROL_STATE_OFFSET..]).get_u32_le() == DB_SHUTDOWNED,
+            redo_position: (&page[CONTROL_REDO_OFFSET..]).get_u64_le(),
+        }
+    }
+}

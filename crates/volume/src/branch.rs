@@ -1,0 +1,246 @@
+//! An attached branch: its file system, and the committed pages under it.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use pagefork_client::{Client, Snapshot};
+use pagefork_pagefs::{
+    FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource, Transaction,
+};
+use pagefork_protocol::ownership::OwnershipClaim;
+use pagefork_types::{Error, ErrorCode, PageNumber, Result, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::time;
+use tokio_util::sync::CancellationToken;
+
+use crate::{commits::Commits, policy::PersistPolicy};
+
+/// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A read of this size comes from the kernel's readahead, and so from a scan.
+const SCAN_READ_BYTES: u32 = 64 << 10;
+const PREFETCH_WINDOW_BYTES: u64 = 1 << 20;
+/// How many windows a prefetch is ahead of the scan.
+const PREFETCH_DISTANCE: u64 = 2;
+
+pub(crate) struct Branch {
+    pub client: Client,
+    pub claim: OwnershipClaim,
+    pub uid: u32,
+    pub gid: u32,
+    pub state: Mutex<BranchState>,
+    pub commits: Commits,
+    /// Held during an ownership check, so that concurrent callers share the next one.
+    pub check_lock: tokio::sync::Mutex<()>,
+    pub fenced: CancellationToken,
+    fence_cause: OnceLock<Error>,
+}
+
+pub(crate) struct BranchState {
+    pub file_system: FileSystem,
+    /// The last commit. It changes atomically with `FileSystem::release_changes`.
+    pub head: Snapshot,
+    pub policy: PersistPolicy,
+    /// This node was the owner at some later time.
+    pub confirmed_time: Instant,
+}
+
+/// The pages that one operation has fetched. It holds them because the cache might not.
+#[derive(Default)]
+pub(crate) struct FetchedPages {
+    head: Option<Snapshot>,
+    pages: FxHashMap<PageNumber, Bytes>,
+}
+
+impl FetchedPages {
+    fn provide_source<T>(&self, head: &Snapshot, operation: impl FnOnce(PageSource<'_>) -> T) -> T {
+        let is_current = self.is_current(head);
+        operation(&|page_number| {
+            let page = self.pages.get(&page_number).filter(|_| is_current).cloned();
+            page.or_else(|| head.get_cached_page(page_number))
+        })
+    }
+
+    fn is_current(&self, head: &Snapshot) -> bool {
+        self.head.as_ref().is_some_and(|own| own.get_info().lsn == head.get_info().lsn)
+    }
+
+    async fn fetch_pages(&mut self, head: Snapshot, page_numbers: &[PageNumber]) -> Result<()> {
+        if !self.is_current(&head) {
+            self.pages.clear();
+        }
+        let pages = self.head.insert(head).read_pages(page_numbers.iter().copied()).await?;
+        self.pages.extend(page_numbers.iter().copied().zip(pages));
+        Ok(())
+    }
+}
+
+/// The inner result is the operation's. The outer one fails once the branch is fenced.
+pub(crate) type OperationResult<T> = Result<FileResult<T>>;
+
+pub(crate) fn convert_file_error(error: FileError) -> Error {
+    let code = match error {
+        FileError::Corrupt(_) => ErrorCode::Corrupt,
+        FileError::NoSpace => ErrorCode::StorageFull,
+        _ => ErrorCode::Internal,
+    };
+    Error::new(code, error.to_string())
+}
+
+pub(crate) async fn open_file_system(
+    head: &Snapshot,
+    budget: &Arc<MemoryBudget>,
+) -> Result<FileSystem> {
+    let page_size = head.get_info().layout.page_size;
+    if page_size as usize != PAGE_SIZE {
+        return Err(error!(InvalidArgument, "page_size={page_size}, expected {PAGE_SIZE}"));
+    }
+    let mut fetched = FetchedPages::default();
+    loop {
+        match fetched.provide_source(head, |source| FileSystem::open(budget.clone(), source)) {
+            Err(FileError::MissingPages(numbers)) => {
+                fetched.fetch_pages(head.clone(), &numbers).await?;
+            }
+            result => return result.map_err(convert_file_error),
+        }
+    }
+}
+
+impl Branch {
+    pub fn new(
+        client: Client,
+        claim: OwnershipClaim,
+        user: (u32, u32),
+        state: BranchState,
+    ) -> Self {
+        Self {
+            client,
+            claim,
+            uid: user.0,
+            gid: user.1,
+            state: Mutex::new(state),
+            commits: Commits::default(),
+            check_lock: tokio::sync::Mutex::new(()),
+            fenced: CancellationToken::new(),
+            fence_cause: OnceLock::new(),
+        }
+    }
+
+    /// Makes every operation fail from now on. Returns the first cause.
+    pub fn fence_branch(&self, cause: Error) -> Error {
+        let cause = self.fence_cause.get_or_init(|| cause).clone();
+        self.fenced.cancel();
+        self.commits.fail_waiters(&cause);
+        cause
+    }
+
+    pub fn check_is_unfenced(&self) -> Result<()> {
+        self.fence_cause.get().cloned().map_or(Ok(()), Err)
+    }
+
+    /// Repeats `attempt` while its error is transient. Any final error fences the branch.
+    pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
+        &self,
+        mut attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
+        let deadline = Instant::now() + RETRY_TIMEOUT;
+        loop {
+            self.check_is_unfenced()?;
+            let error = match attempt().await {
+                Ok(output) => return Ok(output),
+                Err(error) => error,
+            };
+            let is_final = matches!(
+                error.code,
+                HeadMoved | TimelineReplaced | TenantNotFound | InvalidArgument | TooLarge
+            );
+            if is_final || Instant::now() > deadline {
+                return Err(self.fence_branch(error));
+            }
+            time::sleep(RETRY_DELAY).await;
+        }
+    }
+
+    /// Fails with `MissingPages` instead of waiting.
+    pub fn try_operation<T>(
+        &self,
+        fetched: &FetchedPages,
+        operation: impl FnOnce(&mut FileSystem, &mut PersistPolicy, PageSource<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        self.check_is_unfenced()?;
+        let BranchState { file_system, head, policy, .. } = &mut *self.state.lock();
+        match fetched.provide_source(head, |source| operation(file_system, policy, source)) {
+            Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
+                Err(self.fence_branch(convert_file_error(error)))
+            }
+            result => Ok(result),
+        }
+    }
+
+    /// Repeats `operation` until it has all its pages.
+    pub async fn run_operation<T>(
+        &self,
+        operation: impl Fn(&mut FileSystem, &mut PersistPolicy, PageSource<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        let mut fetched = FetchedPages::default();
+        loop {
+            let page_numbers = match self.try_operation(&fetched, &operation)? {
+                Err(FileError::MissingPages(page_numbers)) => page_numbers,
+                result => return Ok(result),
+            };
+            let fetch = || self.fetch_pages(std::mem::take(&mut fetched), &page_numbers);
+            fetched = Box::pin(self.retry_or_fence(fetch)).await?;
+        }
+    }
+
+    pub async fn run_transaction<T>(
+        &self,
+        operation: impl Fn(&mut Transaction<'_>) -> FileResult<T>,
+    ) -> OperationResult<T> {
+        self.run_operation(|file_system, _, source| file_system.run_transaction(source, &operation))
+            .await
+    }
+
+    async fn fetch_pages(
+        &self,
+        mut fetched: FetchedPages,
+        page_numbers: &[PageNumber],
+    ) -> Result<FetchedPages> {
+        let head = self.state.lock().head.clone();
+        if let Err(error) = fetched.fetch_pages(head, page_numbers).await {
+            self.client.refresh_placement(self.claim.tenant_id).await?;
+            return Err(error);
+        }
+        Ok(fetched)
+    }
+
+    /// Returns the pages that a scan needs soon after this read. There are some once in each window.
+    pub fn list_prefetch_pages(&self, id: InodeId, offset: u64, length: u32) -> Vec<PageNumber> {
+        let window_start = offset.next_multiple_of(PREFETCH_WINDOW_BYTES);
+        if length < SCAN_READ_BYTES || window_start >= offset + u64::from(length) {
+            return Vec::new();
+        }
+        let start = window_start + PREFETCH_DISTANCE * PREFETCH_WINDOW_BYTES;
+        let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
+            file_system.run_transaction(source, |transaction| {
+                transaction.read_file(id, start, PREFETCH_WINDOW_BYTES as u32)
+            })
+        });
+        match result {
+            Ok(Err(FileError::MissingPages(page_numbers))) => page_numbers,
+            _ => Vec::new(),
+        }
+    }
+
+    /// Adds pages to the shared cache. A read that needs them reports any error.
+    pub async fn prefetch_pages(self: Arc<Self>, page_numbers: Vec<PageNumber>) {
+        let head = self.state.lock().head.clone();
+        let _ = head.read_pages(page_numbers).await;
+    }
+}

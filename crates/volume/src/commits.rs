@@ -1,0 +1,199 @@
+//! Commits a branch's `Wal` and `Data` domains, each in its own task. Writes that arrive during a commit
+//! share the next one.
+//!
+//! Invariant: a commit of the `Data` domain follows the commit of all WAL that was written before it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use pagefork_pagefs::{Changes, Domain};
+use pagefork_protocol::tenant::TimelineAttributes;
+use pagefork_types::{Error, Lsn, PageNumber, Result};
+use tokio::sync::{Notify, watch};
+
+use crate::{
+    branch::{Branch, BranchState, convert_file_error},
+    encoding::build_commit,
+    policy::{Phase, Urgency},
+};
+
+/// With this much uncommitted WAL, a write waits.
+const MAX_DIRTY_WAL_BYTES: u64 = 8 << 20;
+
+#[derive(Default)]
+pub(crate) struct Commits {
+    wal: CommitQueue,
+    data: CommitQueue,
+    /// Held while a commit record is in flight, because each is built on the one before.
+    head_lock: tokio::sync::Mutex<()>,
+}
+
+/// Commits are numbered from 1.
+struct CommitQueue {
+    /// This changes only under the lock of the branch's state.
+    frozen_count: AtomicU64,
+    requested_count: AtomicU64,
+    has_request: Notify,
+    committed_count: watch::Sender<Result<u64>>,
+}
+
+impl Default for CommitQueue {
+    fn default() -> Self {
+        Self {
+            frozen_count: AtomicU64::new(0),
+            requested_count: AtomicU64::new(0),
+            has_request: Notify::new(),
+            committed_count: watch::Sender::new(Ok(0)),
+        }
+    }
+}
+
+/// Identifies the commit that contains all of a domain's writes up to some instant.
+#[derive(Clone, Copy)]
+pub(crate) struct CommitTicket(Domain, u64);
+
+impl Commits {
+    fn get_queue(&self, domain: Domain) -> &CommitQueue {
+        if domain == Domain::Wal { &self.wal } else { &self.data }
+    }
+
+    pub fn fail_waiters(&self, cause: &Error) {
+        for queue in [&self.wal, &self.data] {
+            queue.committed_count.send_modify(|count| *count = Err(cause.clone()));
+        }
+    }
+
+    /// Taking `state` proves that the caller holds its lock.
+    fn request_commit(&self, state: &BranchState, domain: Domain) -> CommitTicket {
+        let queue = self.get_queue(domain);
+        // A commit of the `Data` domain also purges WAL, so it is useful without dirty pages.
+        let is_needed =
+            domain == Domain::Data || !state.file_system.get_dirty_pages(domain).is_empty();
+        let count = queue.frozen_count.load(Relaxed) + u64::from(is_needed);
+        if queue.requested_count.fetch_max(count, Relaxed) < count {
+            queue.has_request.notify_one();
+        }
+        CommitTicket(domain, count)
+    }
+}
+
+impl Branch {
+    pub fn start_commit_tasks(self: &Arc<Self>) {
+        for domain in [Domain::Wal, Domain::Data] {
+            let branch = self.clone();
+            tokio::spawn(async move {
+                let commits = branch.fenced.run_until_cancelled(branch.run_commits(domain));
+                if let Some(Err(error)) = commits.await {
+                    branch.fence_branch(error);
+                }
+            });
+        }
+    }
+
+    /// Returns the head's LSN once it contains the domain's writes so far.
+    pub async fn commit_domain(&self, domain: Domain) -> Result<Lsn> {
+        let ticket = self.commits.request_commit(&self.state.lock(), domain);
+        self.wait_for_commit(ticket).await?;
+        Ok(self.state.lock().head.get_info().lsn)
+    }
+
+    pub async fn wait_for_commit(&self, CommitTicket(domain, count): CommitTicket) -> Result<()> {
+        let mut receiver = self.commits.get_queue(domain).committed_count.subscribe();
+        let is_done = |result: &Result<u64>| !result.as_ref().is_ok_and(|&done| done < count);
+        receiver.wait_for(is_done).await.expect("the branch holds the sender").clone().map(drop)
+    }
+
+    /// Starts the commits that a write makes due. Returns one that the write must wait for.
+    pub fn handle_write(&self, domain: Domain, is_synchronous: bool) -> Option<CommitTicket> {
+        let state = &mut *self.state.lock();
+        match domain {
+            // The commit starts before the `fdatasync` that follows, and overlaps its round trip.
+            Domain::Wal => Some(self.commits.request_commit(state, domain)).filter(|_| {
+                let dirty_bytes = state.file_system.get_dirty_pages(domain).get_size_bytes();
+                is_synchronous || dirty_bytes >= MAX_DIRTY_WAL_BYTES
+            }),
+            Domain::Data => {
+                let urgency = state.policy.assess_urgency(&state.file_system);
+                (urgency != Urgency::NotDue)
+                    .then(|| self.commits.request_commit(state, domain))
+                    .filter(|_| urgency == Urgency::Blocking)
+            }
+            Domain::Local => None,
+        }
+    }
+
+    /// Starts the commit that lets a removed WAL segment be purged, unless commits are deferred.
+    pub fn handle_wal_removal(&self) {
+        let state = self.state.lock();
+        if state.policy.phase == Phase::Persisting {
+            self.commits.request_commit(&state, Domain::Data);
+        }
+    }
+
+    async fn run_commits(&self, domain: Domain) -> Result<()> {
+        let queue = self.commits.get_queue(domain);
+        loop {
+            while queue.requested_count.load(Relaxed) <= queue.frozen_count.load(Relaxed) {
+                queue.has_request.notified().await;
+            }
+            let freeze = self.run_operation(|file_system, policy, source| {
+                let changes = file_system.freeze_changes(domain, source)?;
+                if domain == Domain::Data {
+                    policy.frozen_control = changes.control;
+                }
+                Ok((changes, queue.frozen_count.fetch_add(1, Relaxed) + 1))
+            });
+            let (changes, count) = freeze.await?.map_err(convert_file_error)?;
+            if domain == Domain::Data {
+                self.commit_domain(Domain::Wal).await?;
+            }
+            if changes.pages.is_empty() {
+                self.state.lock().file_system.release_changes(domain);
+            } else {
+                // An attempt that was applied despite an error makes the next one fail with `HeadMoved`.
+                self.retry_or_fence(|| self.commit_changes(domain, &changes)).await?;
+            }
+            for name in &changes.removed_wal_names {
+                let purge = self.run_transaction(|transaction| transaction.purge_wal_segment(name));
+                purge.await?.map_err(convert_file_error)?;
+            }
+            if !changes.removed_wal_names.is_empty() {
+                self.handle_write(Domain::Wal, false);
+            }
+            queue.committed_count.send_modify(|result| {
+                result.iter_mut().for_each(|committed_count| *committed_count = count);
+            });
+        }
+    }
+
+    async fn commit_changes(&self, domain: Domain, changes: &Changes) -> Result<()> {
+        let base = self.state.lock().head.clone();
+        let mut builder = build_commit(base, &changes.pages).await?;
+
+        let _head_guard = self.commits.head_lock.lock().await;
+        // Only the other domain has committed meanwhile, and the domains share no page.
+        let base = self.state.lock().head.clone();
+        let mut attributes =
+            TimelineAttributes { page_count: PageNumber::MAX, ..base.get_info().attributes };
+        if domain == Domain::Data {
+            attributes.engine_tag = changes.used_page_count.into();
+        }
+        builder.replace_base(base);
+        let start_time = Instant::now();
+        let head = builder.commit(attributes, None).await?;
+
+        let state = &mut *self.state.lock();
+        state.head = head;
+        state.file_system.release_changes(domain);
+        state.confirmed_time = state.confirmed_time.max(start_time);
+        if domain == Domain::Data {
+            state.policy.committed_control = changes.control;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,45 @@
+//! Turns dirty pages into a commit.
+
+use std::cmp::Reverse;
+
+use pagefork_client::{CommitBuilder, Snapshot};
+use pagefork_pagefs::DirtyPages;
+use pagefork_protocol::tenant::Principal;
+use pagefork_types::{PageBatchBuilder, PageRange, Result};
+
+/// A shorter range is written as pages of zeros. They take 60 bytes each, whereas every node forgets a
+/// timeline's cached pages after some dozens of discards.
+const MIN_DISCARD_PAGE_COUNT: usize = 33;
+/// The catalog's limit for one commit.
+const MAX_DISCARD_COUNT: usize = 4096;
+
+/// Returns a builder that has all of `pages`. Large commits have been staged by then.
+pub(crate) async fn build_commit(base: Snapshot, pages: &DirtyPages) -> Result<CommitBuilder> {
+    let mut discards: Vec<PageRange> = pages.list_discards().collect();
+    discards.sort_unstable_by_key(|range| Reverse(range.len()));
+    let discard_count = discards.partition_point(|range| range.len() >= MIN_DISCARD_PAGE_COUNT);
+    let zeroed_ranges = discards.split_off(discard_count.min(MAX_DISCARD_COUNT));
+    let mut page_numbers: Vec<_> =
+        pages.list_page_numbers().chain(zeroed_ranges.into_iter().flatten()).collect();
+    page_numbers.sort();
+    page_numbers.dedup();
+
+    let mut builder = CommitBuilder::new(base, Principal::Admin, discards);
+    for page_number in page_numbers {
+        let page = pages.read_page(page_number)?.expect("the page is dirty");
+        builder.write_page(page_number, page).await?;
+        tokio::task::coop::consume_budget().await;
+    }
+    Ok(builder)
+}
+
+/// Returns whether the written pages take at most `max_bytes` in a commit.
+pub(crate) fn is_within_size(base: &Snapshot, pages: &DirtyPages, max_bytes: u64) -> bool {
+    let mut builder = PageBatchBuilder::default();
+    pages.list_page_numbers().all(|page_number| {
+        let Ok(Some(page)) = pages.read_page(page_number) else { return false };
+        let base_page = base.get_cached_page(page_number);
+        builder.add_page(base.get_tenant_id(), page_number, &page, base_page.as_deref());
+        builder.get_size_bytes() as u64 <= max_bytes
+    })
+}

@@ -1,0 +1,482 @@
+//! Answers the kernel's FUSE requests. One that cannot finish at once continues in a task.
+//!
+//! Every change to a volume passes through this kernel, so it caches names, attributes, listings and
+//! file contents indefinitely. Writes are passed on at once. Opening and closing a file send no request.
+
+use std::{
+    ffi::OsStr,
+    io::{self, IoSlice},
+    os::unix::ffi::OsStrExt,
+    sync::Arc,
+    task::{Context, Waker},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use fuser::{
+    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
+    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
+    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request,
+    SecurityContext, SetAttr, WriteFlags,
+};
+use pagefork_pagefs::{Domain, FileError, InodeId, Metadata, PAGE_SIZE};
+use rustix::fs::OFlags;
+use tokio::runtime::Handle;
+
+use crate::{
+    LSN_FILE_NAME,
+    branch::{Branch, FetchedPages, OperationResult},
+    mount::BranchTable,
+    node_id::{Node, complete_lsn, decode_node, encode_node},
+};
+
+const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
+const MAX_WRITE_BYTES: u32 = 1 << 20;
+const GENERATION: Generation = Generation(0);
+const ROOT_ATTRIBUTES: FileAttr = FileAttr {
+    ino: INodeNo::ROOT,
+    size: 0,
+    blocks: 0,
+    atime: UNIX_EPOCH,
+    mtime: UNIX_EPOCH,
+    ctime: UNIX_EPOCH,
+    crtime: UNIX_EPOCH,
+    kind: FileType::Directory,
+    perm: 0o711,
+    nlink: 1,
+    uid: 0,
+    gid: 0,
+    rdev: 0,
+    blksize: PAGE_SIZE as u32,
+    flags: 0,
+};
+/// Inode number 0 lets the kernel cache that a name does not exist.
+const ABSENT_ATTRIBUTES: FileAttr = FileAttr { ino: INodeNo(0), ..ROOT_ATTRIBUTES };
+
+pub(crate) struct FuseAdapter {
+    pub table: Arc<BranchTable>,
+    pub runtime: Handle,
+}
+
+/// The volume that a request is for.
+struct Target {
+    volume_id: u64,
+    branch: Arc<Branch>,
+}
+
+/// Evaluates to the value of a `Result<_, Errno>`, or replies with the error and returns.
+macro_rules! unwrap_or_reply {
+    ($reply:ident, $result:expr) => {
+        match $result {
+            Ok(value) => value,
+            Err(errno) => return $reply.error(errno),
+        }
+    };
+}
+
+fn convert_result<T>(result: OperationResult<T>) -> Result<T, Errno> {
+    result.or(Err(Errno::EIO))?.map_err(|error| match error {
+        FileError::NotFound => Errno::ENOENT,
+        FileError::AlreadyExists => Errno::EEXIST,
+        FileError::NotDirectory => Errno::ENOTDIR,
+        FileError::IsDirectory => Errno::EISDIR,
+        FileError::NotEmpty => Errno::ENOTEMPTY,
+        FileError::NameTooLong => Errno::ENAMETOOLONG,
+        FileError::CrossesDomains => Errno::EXDEV,
+        FileError::NotPermitted => Errno::EPERM,
+        FileError::NoSpace => Errno::ENOSPC,
+        FileError::FileTooLarge => Errno::EFBIG,
+        FileError::MissingPages(_) | FileError::Corrupt(_) | FileError::Spill(_) => Errno::EIO,
+    })
+}
+
+fn send_empty_reply(reply: ReplyEmpty, result: OperationResult<()>) {
+    unwrap_or_reply!(reply, convert_result(result));
+    reply.ok();
+}
+
+fn get_file_type(is_directory: bool) -> FileType {
+    if is_directory { FileType::Directory } else { FileType::RegularFile }
+}
+
+impl Target {
+    fn create_attributes(&self, node: Node, is_directory: bool, size: u64) -> FileAttr {
+        FileAttr {
+            ino: encode_node(self.volume_id, node),
+            size,
+            blocks: size.div_ceil(512),
+            kind: get_file_type(is_directory),
+            perm: if is_directory { 0o700 } else { 0o600 },
+            uid: self.branch.uid,
+            gid: self.branch.gid,
+            ..ROOT_ATTRIBUTES
+        }
+    }
+
+    fn convert_metadata(&self, metadata: Metadata) -> FileAttr {
+        self.create_attributes(Node::File(metadata.inode_id), metadata.is_directory, metadata.size)
+    }
+
+    fn format_lsn(&self, file_lsn: pagefork_types::Lsn) -> String {
+        complete_lsn(file_lsn, self.branch.state.lock().head.get_info().lsn).to_string()
+    }
+
+    async fn get_attributes(&self, node: Node) -> Result<FileAttr, Errno> {
+        match node {
+            Node::LsnFile(lsn) => {
+                Ok(self.create_attributes(node, false, self.format_lsn(lsn).len() as u64))
+            }
+            Node::File(id) => {
+                let result = self.branch.run_transaction(|files| files.get_metadata(id)).await;
+                Ok(self.convert_metadata(convert_result(result)?))
+            }
+        }
+    }
+
+    /// Returns the attributes, and for how long the kernel may cache the name.
+    async fn look_up_name(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+    ) -> Result<(FileAttr, Duration), Errno> {
+        if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
+            let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
+            return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
+        }
+        let lookup = self.branch.run_transaction(|files| {
+            Ok(files.find_file(parent, name)?.inspect(|file| files.add_reference(file.inode_id)))
+        });
+        let metadata = convert_result(lookup.await)?;
+        Ok((metadata.map_or(ABSENT_ATTRIBUTES, |file| self.convert_metadata(file)), CACHE_TTL))
+    }
+
+    async fn create_file(
+        &self,
+        parent: InodeId,
+        name: &[u8],
+        is_directory: bool,
+    ) -> Result<FileAttr, Errno> {
+        let create = self.branch.run_transaction(|files| {
+            let result = files.create_file(parent, name, is_directory);
+            result.inspect(|file| files.add_reference(file.inode_id))
+        });
+        Ok(self.convert_metadata(convert_result(create.await)?))
+    }
+}
+
+impl FuseAdapter {
+    fn find_node(&self, number: INodeNo) -> Result<(Target, Node), Errno> {
+        let (volume_id, node) = decode_node(number);
+        let branch = self.table.get_branch(volume_id).ok_or(Errno::ENOENT)?;
+        Ok((Target { volume_id, branch }, node))
+    }
+
+    fn find_file(&self, number: INodeNo) -> Result<(Target, InodeId), Errno> {
+        match self.find_node(number)? {
+            (target, Node::File(id)) => Ok((target, id)),
+            (_, Node::LsnFile(_)) => Err(Errno::EPERM),
+        }
+    }
+
+    /// Polls `request` once on this thread, which completes nearly all of them.
+    fn run_request(&self, request: impl Future<Output = ()> + Send + 'static) {
+        let (_runtime_guard, mut request) = (self.runtime.enter(), Box::pin(request));
+        if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+            self.runtime.spawn(request);
+        }
+    }
+
+    fn remove_file(&self, parent: INodeNo, name: &OsStr, is_directory: bool, reply: ReplyEmpty) {
+        let (Target { branch, .. }, parent) = unwrap_or_reply!(reply, self.find_file(parent));
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move {
+            let result = branch
+                .run_transaction(|files| files.remove_file(parent, &name, is_directory))
+                .await;
+            if parent.domain == Domain::Wal {
+                branch.handle_wal_removal();
+            }
+            send_empty_reply(reply, result);
+        });
+    }
+}
+
+impl Filesystem for FuseAdapter {
+    fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
+        let flags = InitFlags::FUSE_PARALLEL_DIROPS
+            | InitFlags::FUSE_NO_OPEN_SUPPORT
+            | InitFlags::FUSE_NO_OPENDIR_SUPPORT;
+        config
+            .add_capabilities(flags)
+            .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))?;
+        config.set_max_write(MAX_WRITE_BYTES).expect("the size is within the library's limits");
+        // Readahead counts against this limit, so a lower one would let a slow tenant stall the others.
+        config.set_max_background(u16::MAX).expect("the limit is not 0");
+        Ok(())
+    }
+
+    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if parent == INodeNo::ROOT {
+            let volume_id = name.to_str().and_then(|name| name.parse::<u32>().ok()).unwrap_or(0);
+            let root = Node::File(InodeId::ROOT);
+            let (target, _) =
+                unwrap_or_reply!(reply, self.find_node(encode_node(volume_id.into(), root)));
+            return reply.entry(&CACHE_TTL, &target.create_attributes(root, true, 0), GENERATION);
+        }
+        let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move {
+            let (attributes, ttl) =
+                unwrap_or_reply!(reply, target.look_up_name(parent, &name).await);
+            reply.entry_with_ttls(&CACHE_TTL, &ttl, &attributes, GENERATION);
+        });
+    }
+
+    fn forget(&self, _: &Request, number: INodeNo, count: u64) {
+        if let Ok((Target { branch, .. }, id)) = self.find_file(number) {
+            // Any error has fenced the branch.
+            self.run_request(async move {
+                let _ = branch.run_transaction(|files| files.drop_references(id, count)).await;
+            });
+        }
+    }
+
+    fn getattr(&self, _: &Request, number: INodeNo, _: Option<FileHandle>, reply: ReplyAttr) {
+        if number == INodeNo::ROOT {
+            return reply.attr(&CACHE_TTL, &ROOT_ATTRIBUTES);
+        }
+        let (target, node) = unwrap_or_reply!(reply, self.find_node(number));
+        self.run_request(async move {
+            let attributes = unwrap_or_reply!(reply, target.get_attributes(node).await);
+            reply.attr(&CACHE_TTL, &attributes);
+        });
+    }
+
+    /// Only the size is stored. The owner and the mode are fixed, so no tenant can open up its files.
+    fn setattr(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        changes: SetAttr,
+        _: Option<FileHandle>,
+        _: bool,
+        reply: ReplyAttr,
+    ) {
+        let (target, id) = unwrap_or_reply!(reply, self.find_file(number));
+        self.run_request(async move {
+            let resize = target.branch.run_transaction(|files| {
+                changes.size.map_or(Ok(()), |size| files.set_file_size(id, size))?;
+                files.get_metadata(id)
+            });
+            let metadata = unwrap_or_reply!(reply, convert_result(resize.await));
+            reply.attr(&CACHE_TTL, &target.convert_metadata(metadata));
+        });
+    }
+
+    fn create(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: OpenFlags,
+        _: bool,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyCreate,
+    ) {
+        let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move {
+            let attributes =
+                unwrap_or_reply!(reply, target.create_file(parent, &name, false).await);
+            reply.created(&CACHE_TTL, &attributes, GENERATION, FileHandle(0), FopenFlags::empty());
+        });
+    }
+
+    fn mkdir(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        _: Mode,
+        _: Mode,
+        _: Owner,
+        _: &[SecurityContext<'_>],
+        reply: ReplyEntry,
+    ) {
+        let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
+        let name = name.as_bytes().to_vec();
+        self.run_request(async move {
+            let attributes = unwrap_or_reply!(reply, target.create_file(parent, &name, true).await);
+            reply.entry(&CACHE_TTL, &attributes, GENERATION);
+        });
+    }
+
+    fn unlink(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_file(parent, name, false, reply);
+    }
+
+    fn rmdir(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEmpty) {
+        self.remove_file(parent, name, true, reply);
+    }
+
+    /// The kernel itself enforces `RENAME_NOREPLACE`.
+    fn rename(
+        &self,
+        _: &Request,
+        parent: INodeNo,
+        name: &OsStr,
+        new_parent: INodeNo,
+        new_name: &OsStr,
+        flags: RenameFlags,
+        _: Option<Owner>,
+        reply: ReplyEmpty,
+    ) {
+        let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
+        let (new_target, new_parent) = unwrap_or_reply!(reply, self.find_file(new_parent));
+        if target.volume_id != new_target.volume_id {
+            return reply.error(Errno::EXDEV);
+        }
+        if !RenameFlags::RENAME_NOREPLACE.contains(flags) {
+            return reply.error(Errno::EINVAL);
+        }
+        let (name, new_name) = (name.as_bytes().to_vec(), new_name.as_bytes().to_vec());
+        self.run_request(async move {
+            let rename = (target.branch).run_transaction(|files| {
+                files.rename_file((parent, &name), (new_parent, &new_name))
+            });
+            send_empty_reply(reply, rename.await);
+        });
+    }
+
+    fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn read(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u32,
+        _: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyData,
+    ) {
+        let (branch, id) = match unwrap_or_reply!(reply, self.find_node(number)) {
+            (target, Node::File(id)) => (target.branch, id),
+            (target, Node::LsnFile(lsn)) => {
+                let text = target.format_lsn(lsn);
+                let bytes = text.bytes().skip(offset as usize).take(length as usize);
+                return reply.data(&Vec::from_iter(bytes));
+            }
+        };
+        let page_numbers = branch.list_prefetch_pages(id, offset, length);
+        if !page_numbers.is_empty() {
+            self.runtime.spawn(branch.clone().prefetch_pages(page_numbers));
+        }
+        self.run_request(async move {
+            let read = branch.run_transaction(|files| files.read_file(id, offset, length));
+            let slices = unwrap_or_reply!(reply, convert_result(read.await));
+            reply.data_vectored(&Vec::from_iter(slices.iter().map(|slice| IoSlice::new(slice))));
+        });
+    }
+
+    fn write(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        data: &[u8],
+        _: WriteFlags,
+        flags: OpenFlags,
+        _: Option<LockOwner>,
+        reply: ReplyWrite,
+    ) {
+        let (Target { branch, .. }, id) = unwrap_or_reply!(reply, self.find_file(number));
+        let length = data.len() as u32;
+        let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::DSYNC);
+        // The first attempt borrows the request's buffer.
+        let mut result =
+            branch.try_operation(&FetchedPages::default(), |file_system, _, source| {
+                file_system.run_transaction(source, |files| files.write_file(id, offset, data))
+            });
+        let retry_data =
+            matches!(result, Ok(Err(FileError::MissingPages(_)))).then(|| data.to_vec());
+        self.run_request(async move {
+            if let Some(data) = retry_data {
+                result = branch.run_transaction(|files| files.write_file(id, offset, &data)).await;
+            }
+            unwrap_or_reply!(reply, convert_result(result));
+            if let Some(ticket) = branch.handle_write(id.domain, is_synchronous) {
+                unwrap_or_reply!(reply, branch.wait_for_commit(ticket).await.or(Err(Errno::EIO)));
+            }
+            reply.written(length);
+        });
+    }
+
+    fn fallocate(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        offset: u64,
+        length: u64,
+        flags: FallocateFlags,
+        reply: ReplyEmpty,
+    ) {
+        let (Target { branch, .. }, id) = unwrap_or_reply!(reply, self.find_file(number));
+        if !flags.is_empty() {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
+        self.run_request(async move {
+            let extend = branch.run_transaction(|files| files.extend_file(id, offset, length));
+            send_empty_reply(reply, extend.await);
+        });
+    }
+
+    /// Only WAL waits for a commit. Any other file is recovered from it.
+    fn fsync(&self, _: &Request, number: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        let (Target { branch, .. }, id) = unwrap_or_reply!(reply, self.find_file(number));
+        if id.domain != Domain::Wal {
+            return reply.ok();
+        }
+        self.run_request(async move {
+            send_empty_reply(reply, branch.commit_domain(Domain::Wal).await.map(|_| Ok(())));
+        });
+    }
+
+    fn readdir(
+        &self,
+        _: &Request,
+        number: INodeNo,
+        _: FileHandle,
+        position: u64,
+        reply: ReplyDirectory,
+    ) {
+        if number == INodeNo::ROOT {
+            return reply.ok();
+        }
+        let (Target { volume_id, branch }, id) = unwrap_or_reply!(reply, self.find_file(number));
+        self.run_request(async move {
+            let mut reply = reply;
+            let list = branch.run_transaction(|files| files.list_directory(id, position));
+            for entry in unwrap_or_reply!(reply, convert_result(list.await)) {
+                let number = encode_node(volume_id, Node::File(entry.inode_id));
+                let (kind, name) =
+                    (get_file_type(entry.is_directory), OsStr::from_bytes(&entry.name));
+                if reply.add(number, entry.next_position, kind, name) {
+                    break;
+                }
+            }
+            reply.ok();
+        });
+    }
+}

@@ -1,0 +1,23 @@
+//! Attaches PostgreSQL branches as directories of one FUSE mount. `pagefork_pagefs` is the file system;
+//! this crate reads and commits its pages, holds the branch's ownership, and answers the kernel.
+//!
+//! Invariants: a FUSE thread never waits for the network. The process that serves the mount never
+//! accesses it with a system call, because it could not be killed while it waits for its own reply.
+
+mod branch;
+mod commits;
+mod encoding;
+mod fuse;
+mod import;
+mod mount;
+mod node_id;
+mod ownership;
+mod policy;
+mod volume;
+
+pub use mount::{Mount, MountConfig};
+pub use volume::Volume;
+
+/// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
+/// is the resulting LSN in decimal.
+pub const LSN_FILE_NAME: &str = "pagefork.lsn";

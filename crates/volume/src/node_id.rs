@@ -1,0 +1,36 @@
+//! The kernel's inode numbers: a volume ID, which is never reused, above the bits of an `InodeId`.
+
+use fuser::INodeNo;
+use pagefork_pagefs::InodeId;
+use pagefork_types::Lsn;
+
+/// No domain has both of the top two bits of an `InodeId`.
+const LSN_FILE_BITS: u64 = 3 << (InodeId::BITS - 2);
+const LSN_MASK: u64 = (1 << (InodeId::BITS - 2)) - 1;
+
+#[derive(Clone, Copy)]
+pub(crate) enum Node {
+    File(InodeId),
+    /// Each LSN is a different file, so the kernel never serves an old one from its cache. Only the
+    /// LSN's low bits are significant.
+    LsnFile(Lsn),
+}
+
+pub(crate) fn encode_node(volume_id: u64, node: Node) -> INodeNo {
+    let bits = match node {
+        Node::File(id) => id.to_bits().into(),
+        Node::LsnFile(lsn) => LSN_FILE_BITS | (lsn.0 & LSN_MASK),
+    };
+    INodeNo(volume_id << InodeId::BITS | bits)
+}
+
+/// The mount's root has volume ID 0.
+pub(crate) fn decode_node(number: INodeNo) -> (u64, Node) {
+    let id = InodeId::from_bits((number.0 % (1 << InodeId::BITS)) as u32);
+    (number.0 >> InodeId::BITS, id.map_or(Node::LsnFile(Lsn(number.0 & LSN_MASK)), Node::File))
+}
+
+/// Returns the last LSN up to `head_lsn` with the low bits of `file_lsn`.
+pub(crate) fn complete_lsn(file_lsn: Lsn, head_lsn: Lsn) -> Lsn {
+    Lsn(head_lsn.0.saturating_sub(head_lsn.0.wrapping_sub(file_lsn.0) & LSN_MASK))
+}

@@ -1,0 +1,102 @@
+//! Decides when the `Data` domain is persisted, that is, committed.
+//!
+//! WAL alone makes a transaction durable, so persisting only shortens the next recovery and lets old WAL
+//! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
+//! has written much WAL of its own, so a throwaway branch never copies them.
+
+use pagefork_pagefs::{ControlState, Domain, FileSystem};
+
+/// A new fork stops deferring once it has written this much WAL.
+const MAX_DEFERRED_WAL_BYTES: u64 = 16 << 20;
+/// Dirty pages of this size are persisted without waiting for a checkpoint.
+const PERSIST_DIRTY_BYTES: u64 = 32 << 20;
+/// With dirty pages of this size, a write waits until they are persisted.
+const MAX_DIRTY_BYTES: u64 = 128 << 20;
+/// What a deferring fork may persist when it stops: this, plus a multiple of its own WAL.
+const MIN_STOP_BYTES: u64 = 256 << 10;
+const STOP_BYTES_PER_WAL_BYTE: u64 = 2;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Phase {
+    /// Nothing has been persisted. The first persist must be explicit, so that it is a whole database.
+    Initializing,
+    Deferring,
+    Persisting,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Urgency {
+    NotDue,
+    Due,
+    /// The write must not return before it is persisted.
+    Blocking,
+}
+
+pub(crate) struct PersistPolicy {
+    pub phase: Phase,
+    /// `pg_control` as of the last persist that began, and as of the last one that ended.
+    pub frozen_control: ControlState,
+    pub committed_control: ControlState,
+}
+
+fn get_written_wal_bytes(file_system: &FileSystem) -> u64 {
+    let positions = file_system.get_written_wal();
+    positions.end.saturating_sub(positions.start)
+}
+
+impl PersistPolicy {
+    /// `is_new_fork`: the timeline had no commit before it was attached.
+    pub fn new(file_system: &FileSystem, is_new_fork: bool) -> Self {
+        let phase = match (file_system.is_new(), is_new_fork) {
+            (true, _) => Phase::Initializing,
+            (false, true) => Phase::Deferring,
+            (false, false) => Phase::Persisting,
+        };
+        let control = file_system.get_control_state();
+        Self { phase, frozen_control: control, committed_control: control }
+    }
+
+    /// Call this after each write.
+    pub fn assess_urgency(&mut self, file_system: &FileSystem) -> Urgency {
+        let control = file_system.get_control_state();
+        // PostgreSQL would ignore the WAL that follows a committed clean shutdown.
+        if (self.frozen_control.is_shut_down || self.committed_control.is_shut_down)
+            && !control.is_shut_down
+        {
+            return Urgency::Blocking;
+        }
+        if self.phase == Phase::Deferring
+            && get_written_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+        {
+            self.phase = Phase::Persisting;
+        }
+        let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
+        if self.phase != Phase::Persisting {
+            Urgency::NotDue
+        } else if dirty_bytes >= MAX_DIRTY_BYTES {
+            Urgency::Blocking
+        } else if dirty_bytes >= PERSIST_DIRTY_BYTES
+            || control.redo_position != self.frozen_control.redo_position
+        {
+            Urgency::Due
+        } else {
+            Urgency::NotDue
+        }
+    }
+
+    /// Returns the largest encoded size that is persisted after a clean stop, or `None` for any size.
+    pub fn get_stop_limit(&self, file_system: &FileSystem) -> Option<u64> {
+        match self.phase {
+            Phase::Initializing => Some(0),
+            Phase::Deferring => {
+                Some(MIN_STOP_BYTES + STOP_BYTES_PER_WAL_BYTE * get_written_wal_bytes(file_system))
+            }
+            Phase::Persisting => None,
+        }
+    }
+
+    /// Returns how much WAL a fork of the head would replay, rounded up to a WAL page.
+    pub fn get_redo_bytes(&self, file_system: &FileSystem) -> u64 {
+        file_system.get_written_wal().end.saturating_sub(self.committed_control.redo_position)
+    }
+}

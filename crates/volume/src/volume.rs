@@ -1,0 +1,124 @@
+//! The handle of an attached branch.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Instant,
+};
+
+use pagefork_pagefs::Domain;
+use pagefork_types::{Error, Lsn, Result, error};
+use tokio::sync::OnceCell;
+
+use crate::{Mount, branch::Branch, encoding::is_within_size, policy::Phase};
+
+/// A branch that this node owns, as a directory. Dropping the last clone detaches it.
+#[derive(Clone)]
+pub struct Volume(Arc<Attachment>);
+
+struct Attachment {
+    mount: Mount,
+    volume_id: u64,
+    branch: Arc<Branch>,
+    directory: PathBuf,
+    detachment: OnceCell<()>,
+}
+
+impl Volume {
+    pub(crate) fn new(mount: Mount, volume_id: u64, branch: Arc<Branch>) -> Self {
+        let directory = mount.get_directory().join(volume_id.to_string());
+        Self(Arc::new(Attachment {
+            mount,
+            volume_id,
+            branch,
+            directory,
+            detachment: OnceCell::new(),
+        }))
+    }
+
+    /// Returns the data directory. Only other processes may access it.
+    pub fn get_directory(&self) -> &Path {
+        &self.0.directory
+    }
+
+    pub fn get_epoch(&self) -> Lsn {
+        self.0.branch.claim.epoch
+    }
+
+    /// Returns whether the branch has never been persisted. Until it is, a crash leaves it empty.
+    pub fn is_empty(&self) -> bool {
+        self.0.branch.state.lock().policy.phase == Phase::Initializing
+    }
+
+    /// Copies the contents of `source` into the directory. Call it before any process accesses that.
+    pub async fn import_directory(&self, source: &Path) -> Result<()> {
+        self.0.branch.import_directory(source.to_owned()).await
+    }
+
+    /// Returns a position that contains all WAL written so far.
+    pub async fn sync_wal(&self) -> Result<Lsn> {
+        self.0.branch.commit_domain(Domain::Wal).await
+    }
+
+    /// Commits every file, and does so after each checkpoint from now on.
+    pub async fn persist(&self) -> Result<Lsn> {
+        self.0.branch.state.lock().policy.phase = Phase::Persisting;
+        self.0.branch.commit_domain(Domain::Data).await
+    }
+
+    /// Returns how much WAL a fork of the head would replay.
+    pub fn get_redo_bytes(&self) -> u64 {
+        let state = self.0.branch.state.lock();
+        state.policy.get_redo_bytes(&state.file_system)
+    }
+
+    /// Succeeds only if this node owned the branch at some time after `since`. That needs no request if
+    /// a commit or another check began after `since`.
+    pub async fn confirm_ownership(&self, since: Instant) -> Result<()> {
+        self.0.branch.confirm_ownership(since).await
+    }
+
+    /// Returns why the volume can no longer be used. From then on, its files fail with `EIO`.
+    pub async fn wait_until_fenced(&self) -> Error {
+        self.0.branch.fenced.cancelled().await;
+        self.0.branch.check_is_unfenced().expect_err("a fenced branch has a cause")
+    }
+
+    /// Removes the directory and releases the ownership. Call it once no process uses the directory.
+    /// After a clean stop, it first persists the files, unless that would copy a parent's changes.
+    pub async fn detach(&self, is_clean_stop: bool) {
+        let Attachment { mount, volume_id, branch, detachment, .. } = &*self.0;
+        let detach = async || {
+            if is_clean_stop && let Err(error) = self.persist_after_stop().await {
+                tracing::debug!(%error, "cannot persist a stopped branch");
+            }
+            mount.detach_branch(*volume_id, branch).await;
+        };
+        detachment.get_or_init(detach).await;
+    }
+
+    async fn persist_after_stop(&self) -> Result<()> {
+        let branch = self.0.branch.clone();
+        let is_worthwhile = tokio::task::spawn_blocking(move || {
+            let state = branch.state.lock();
+            let pages = state.file_system.get_dirty_pages(Domain::Data);
+            (state.policy.get_stop_limit(&state.file_system))
+                .is_none_or(|max_bytes| is_within_size(&state.head, pages, max_bytes))
+        });
+        if is_worthwhile.await.map_err(|cause| error!(Internal, "cannot size a commit: {cause}"))? {
+            self.persist().await?;
+        }
+        self.sync_wal().await.map(drop)
+    }
+}
+
+impl Drop for Attachment {
+    fn drop(&mut self) {
+        if !self.detachment.initialized() {
+            let (mount, volume_id, branch) =
+                (self.mount.clone(), self.volume_id, self.branch.clone());
+            let detach = async move { mount.detach_branch(volume_id, &branch).await };
+            self.mount.get_runtime().spawn(detach);
+        }
+    }
+}
