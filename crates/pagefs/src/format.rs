@@ -63,7 +63,7 @@ impl Domain {
         }
     }
 
-    pub(crate) fn from_page_number(page_number: PageNumber) -> Self {
+    pub fn from_page_number(page_number: PageNumber) -> Self {
         [Self::Data, Self::Wal]
             .into_iter()
             .find(|domain| domain.list_page_ranges().iter().any(|r| r.contains(&page_number)))

@@ -8,10 +8,11 @@ use std::{
 use bytes::Bytes;
 use pagefork_client::{Client, Snapshot};
 use pagefork_pagefs::{
-    FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource, Transaction,
+    Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
+    Transaction,
 };
 use pagefork_protocol::ownership::OwnershipClaim;
-use pagefork_types::{Error, ErrorCode, PageNumber, Result, error};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time;
@@ -43,40 +44,52 @@ pub(crate) struct Branch {
 
 pub(crate) struct BranchState {
     pub file_system: FileSystem,
-    /// The last commit. It changes atomically with `FileSystem::release_changes`.
-    pub head: Snapshot,
+    /// It changes atomically with `FileSystem::release_changes`.
+    pub head: Head,
     pub policy: PersistPolicy,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,
 }
 
-/// The pages that one operation has fetched. It holds them because the cache might not.
+/// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
+/// them because the cache might not.
 #[derive(Default)]
-pub(crate) struct FetchedPages {
-    head: Option<Snapshot>,
-    pages: FxHashMap<PageNumber, Bytes>,
-}
+pub(crate) struct FetchedPages(FxHashMap<PageNumber, (Lsn, Bytes)>);
 
 impl FetchedPages {
-    fn provide_source<T>(&self, head: &Snapshot, operation: impl FnOnce(PageSource<'_>) -> T) -> T {
-        let is_current = self.is_current(head);
-        operation(&|page_number| {
-            let page = self.pages.get(&page_number).filter(|_| is_current).cloned();
-            page.or_else(|| head.get_cached_page(page_number))
-        })
-    }
-
-    fn is_current(&self, head: &Snapshot) -> bool {
-        self.head.as_ref().is_some_and(|own| own.get_info().lsn == head.get_info().lsn)
-    }
-
-    async fn fetch_pages(&mut self, head: Snapshot, page_numbers: &[PageNumber]) -> Result<()> {
-        if !self.is_current(&head) {
-            self.pages.clear();
+    fn find_page(&self, head: &Head, page_number: PageNumber) -> Option<Bytes> {
+        match self.0.get(&page_number) {
+            Some((lsn, page)) if *lsn >= head.get_change_lsn(page_number) => Some(page.clone()),
+            _ => head.snapshot.get_cached_page(page_number),
         }
-        let pages = self.head.insert(head).read_pages(page_numbers.iter().copied()).await?;
-        self.pages.extend(page_numbers.iter().copied().zip(pages));
-        Ok(())
+    }
+
+    fn add_pages(&mut self, snapshot: &Snapshot, page_numbers: &[PageNumber], pages: Vec<Bytes>) {
+        let lsn = snapshot.get_info().lsn;
+        self.0.extend(page_numbers.iter().copied().zip(pages.into_iter().map(|page| (lsn, page))));
+    }
+}
+
+/// The last commit.
+pub(crate) struct Head {
+    pub snapshot: Snapshot,
+    /// The last commit of the `Data` domain. Commits of WAL are far more frequent.
+    pub data_lsn: Lsn,
+}
+
+impl Head {
+    pub fn new(snapshot: Snapshot) -> Self {
+        Self { data_lsn: snapshot.get_info().lsn, snapshot }
+    }
+
+    pub fn get_lsn(&self) -> Lsn {
+        self.snapshot.get_info().lsn
+    }
+
+    /// Returns an LSN after which the page has not changed.
+    fn get_change_lsn(&self, page_number: PageNumber) -> Lsn {
+        let is_data = Domain::from_page_number(page_number) == Domain::Data;
+        if is_data { self.data_lsn } else { self.get_lsn() }
     }
 }
 
@@ -93,18 +106,19 @@ pub(crate) fn convert_file_error(error: FileError) -> Error {
 }
 
 pub(crate) async fn open_file_system(
-    head: &Snapshot,
+    head: &Head,
     budget: &Arc<MemoryBudget>,
 ) -> Result<FileSystem> {
-    let page_size = head.get_info().layout.page_size;
+    let page_size = head.snapshot.get_info().layout.page_size;
     if page_size as usize != PAGE_SIZE {
         return Err(error!(InvalidArgument, "page_size={page_size}, expected {PAGE_SIZE}"));
     }
     let mut fetched = FetchedPages::default();
     loop {
-        match fetched.provide_source(head, |source| FileSystem::open(budget.clone(), source)) {
+        match FileSystem::open(budget.clone(), &|number| fetched.find_page(head, number)) {
             Err(FileError::MissingPages(numbers)) => {
-                fetched.fetch_pages(head.clone(), &numbers).await?;
+                let pages = head.snapshot.read_pages(numbers.iter().copied()).await?;
+                fetched.add_pages(&head.snapshot, &numbers, pages);
             }
             result => return result.map_err(convert_file_error),
         }
@@ -175,7 +189,7 @@ impl Branch {
     ) -> OperationResult<T> {
         self.check_is_unfenced()?;
         let BranchState { file_system, head, policy, .. } = &mut *self.state.lock();
-        match fetched.provide_source(head, |source| operation(file_system, policy, source)) {
+        match operation(file_system, policy, &|number| fetched.find_page(head, number)) {
             Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
                 Err(self.fence_branch(convert_file_error(error)))
             }
@@ -194,8 +208,9 @@ impl Branch {
                 Err(FileError::MissingPages(page_numbers)) => page_numbers,
                 result => return Ok(result),
             };
-            let fetch = || self.fetch_pages(std::mem::take(&mut fetched), &page_numbers);
-            fetched = Box::pin(self.retry_or_fence(fetch)).await?;
+            let fetch = self.retry_or_fence(|| self.fetch_pages(&page_numbers));
+            let (snapshot, pages) = Box::pin(fetch).await?;
+            fetched.add_pages(&snapshot, &page_numbers, pages);
         }
     }
 
@@ -207,17 +222,17 @@ impl Branch {
             .await
     }
 
-    async fn fetch_pages(
-        &self,
-        mut fetched: FetchedPages,
-        page_numbers: &[PageNumber],
-    ) -> Result<FetchedPages> {
-        let head = self.state.lock().head.clone();
-        if let Err(error) = fetched.fetch_pages(head, page_numbers).await {
+    pub fn get_snapshot(&self) -> Snapshot {
+        self.state.lock().head.snapshot.clone()
+    }
+
+    async fn fetch_pages(&self, page_numbers: &[PageNumber]) -> Result<(Snapshot, Vec<Bytes>)> {
+        let snapshot = self.get_snapshot();
+        let result = snapshot.read_pages(page_numbers.iter().copied()).await;
+        if result.is_err() {
             self.client.refresh_placement(self.claim.tenant_id).await?;
-            return Err(error);
         }
-        Ok(fetched)
+        Ok((snapshot, result?))
     }
 
     /// Returns the pages that a scan needs soon after this read. There are some once in each window.
@@ -240,7 +255,6 @@ impl Branch {
 
     /// Adds pages to the shared cache. A read that needs them reports any error.
     pub async fn prefetch_pages(self: Arc<Self>, page_numbers: Vec<PageNumber>) {
-        let head = self.state.lock().head.clone();
-        let _ = head.read_pages(page_numbers).await;
+        let _ = self.get_snapshot().read_pages(page_numbers).await;
     }
 }

@@ -99,7 +99,7 @@ impl Branch {
     pub async fn commit_domain(&self, domain: Domain) -> Result<Lsn> {
         let ticket = self.commits.request_commit(&self.state.lock(), domain);
         self.wait_for_commit(ticket).await?;
-        Ok(self.state.lock().head.get_info().lsn)
+        Ok(self.state.lock().head.get_lsn())
     }
 
     pub async fn wait_for_commit(&self, CommitTicket(domain, count): CommitTicket) -> Result<()> {
@@ -172,12 +172,12 @@ impl Branch {
     }
 
     async fn commit_changes(&self, domain: Domain, changes: &Changes) -> Result<()> {
-        let base = self.state.lock().head.clone();
+        let base = self.get_snapshot();
         let mut builder = build_commit(base, &changes.pages).await?;
 
         let _head_guard = self.commits.head_lock.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.
-        let base = self.state.lock().head.clone();
+        let base = self.get_snapshot();
         let mut attributes =
             TimelineAttributes { page_count: PageNumber::MAX, ..base.get_info().attributes };
         if domain == Domain::Data {
@@ -188,10 +188,11 @@ impl Branch {
         let head = builder.commit(attributes, None).await?;
 
         let state = &mut *self.state.lock();
-        state.head = head;
+        state.head.snapshot = head;
         state.file_system.release_changes(domain);
         state.confirmed_time = state.confirmed_time.max(start_time);
         if domain == Domain::Data {
+            state.head.data_lsn = state.head.get_lsn();
             state.policy.committed_control = changes.control;
         }
         Ok(())

@@ -117,7 +117,7 @@ impl Target {
     }
 
     fn format_lsn(&self, file_lsn: pagefork_types::Lsn) -> String {
-        complete_lsn(file_lsn, self.branch.state.lock().head.get_info().lsn).to_string()
+        complete_lsn(file_lsn, self.branch.state.lock().head.get_lsn()).to_string()
     }
 
     async fn get_attributes(&self, node: Node) -> Result<FileAttr, Errno> {

@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     Volume,
-    branch::{Branch, BranchState, open_file_system},
+    branch::{Branch, BranchState, Head, open_file_system},
     fuse::FuseAdapter,
     ownership::poll_ownership,
     policy::PersistPolicy,
@@ -174,10 +174,10 @@ impl Mount {
     ) -> Result<Volume> {
         let MountState { client, node_address, budget, table, last_volume_id, .. } = &*self.0;
         let confirmed_time = Instant::now();
-        let head = client.acquire_ownership(tenant_id, info, node_address.clone()).await?;
+        let head =
+            Head::new(client.acquire_ownership(tenant_id, info, node_address.clone()).await?);
         let timeline = info.snapshot.timeline;
-        let claim =
-            OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_info().lsn };
+        let claim = OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_lsn() };
 
         let mut file_system = open_file_system(&head, budget).await?;
         file_system.set_size_limit(Domain::Local, MAX_LOCAL_BYTES);

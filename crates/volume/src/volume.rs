@@ -103,7 +103,7 @@ impl Volume {
             let state = branch.state.lock();
             let pages = state.file_system.get_dirty_pages(Domain::Data);
             (state.policy.get_stop_limit(&state.file_system))
-                .is_none_or(|max_bytes| is_within_size(&state.head, pages, max_bytes))
+                .is_none_or(|max_bytes| is_within_size(&state.head.snapshot, pages, max_bytes))
         });
         if is_worthwhile.await.map_err(|cause| error!(Internal, "cannot size a commit: {cause}"))? {
             self.persist().await?;

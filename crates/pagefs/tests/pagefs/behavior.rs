@@ -1,0 +1,156 @@
+//! The properties that the model does not cover.
+
+use pagefork_pagefs::{ControlState, Domain, FileError, PAGE_SIZE};
+
+use crate::fixture::{Fixture, Pages, SEGMENT_PATH};
+
+fn create_file(fixture: &mut Fixture, path: &str, content: &[u8]) {
+    fixture.create_file(path, false).unwrap();
+    fixture.write_file(path, 0, content).unwrap();
+}
+
+#[test]
+fn read_the_same_number_of_pages_with_any_number_of_files() {
+    let mut fixture = Fixture::create();
+    let read_counts = [0..10, 10..20_000].map(|numbers| {
+        numbers.for_each(|number| create_file(&mut fixture, &format!("base/{number}"), b"row"));
+        fixture.commit_all();
+        let mut fork = fixture.reopen();
+        let open_count = std::mem::take(&mut fork.read_count);
+        assert_eq!(fork.read_file("base/7").unwrap(), b"row");
+        (open_count, fork.read_count)
+    });
+    assert_eq!(read_counts[0], read_counts[1]);
+    assert_eq!(fixture.reopen().read_tree().unwrap().len(), 20_003);
+}
+
+#[test]
+fn list_each_entry_once_while_the_directory_grows() {
+    let mut fixture = Fixture::create();
+    let id = fixture.find_path("base").unwrap();
+    (0..500).for_each(|number| create_file(&mut fixture, &format!("base/old{number}"), b""));
+    let (mut position, mut old_names, mut new_count) = (0, Vec::new(), 0);
+    while let Some(entry) =
+        fixture.run_transaction(|files| files.list_directory(id, position)).unwrap().first()
+    {
+        position = entry.next_position;
+        if entry.name.starts_with(b"old") {
+            old_names.push(entry.name.clone());
+            for _ in 0..4 {
+                new_count += 1;
+                create_file(&mut fixture, &format!("base/new{new_count}"), b"");
+            }
+        }
+    }
+    assert_eq!(old_names.len(), 500);
+    old_names.sort();
+    old_names.dedup();
+    assert_eq!(old_names.len(), 500);
+}
+
+#[test]
+fn never_commit_a_partly_overwritten_relation_page() {
+    let mut fixture = Fixture::create();
+    create_file(&mut fixture, "base/16384", &[1; 2 * PAGE_SIZE]);
+    fixture.write_file("base/16384", 0, &[2; PAGE_SIZE + 1000]).unwrap();
+    fixture.commit_all();
+    fixture.write_file("base/16384", PAGE_SIZE + 1000, &[2; 920]).unwrap();
+    fixture.commit_all();
+    let expected_content = [[2; PAGE_SIZE], [1; PAGE_SIZE]].concat();
+    assert!(fixture.reopen().read_file("base/16384").unwrap() == expected_content);
+
+    fixture.write_file("base/16384", PAGE_SIZE + 1920, &[2; PAGE_SIZE - 1920]).unwrap();
+    fixture.commit_all();
+    assert!(fixture.reopen().read_file("base/16384").unwrap() == [2; 2 * PAGE_SIZE]);
+}
+
+#[test]
+fn free_a_removed_file_with_its_last_reference_or_after_a_crash() {
+    let mut fixture = Fixture::create();
+    create_file(&mut fixture, "base/x", &[7; 3 * PAGE_SIZE]);
+    let id = fixture.find_path("base/x").unwrap();
+    for _ in 0..2 {
+        fixture
+            .run_transaction(|files| {
+                files.add_reference(id);
+                Ok(())
+            })
+            .unwrap();
+    }
+    fixture.remove_file("base/x", false).unwrap();
+    assert_ne!(fixture.create_file("base/x", false).unwrap(), id);
+    fixture.run_transaction(|files| files.drop_references(id, 1)).unwrap();
+    fixture.commit_all();
+    assert!(fixture.read_inode(id).unwrap() == [7; 3 * PAGE_SIZE]);
+
+    let mut fork = fixture.reopen();
+    fork.commit_all();
+    assert!(fixture.contains_run(7) && !fork.contains_run(7));
+    fixture.run_transaction(|files| files.drop_references(id, 1)).unwrap();
+    fixture.commit_all();
+    assert!(!fixture.contains_run(7));
+}
+
+#[test]
+fn commit_one_page_for_a_wal_write() {
+    let mut fixture = Fixture::create();
+    create_file(&mut fixture, SEGMENT_PATH, &[1; PAGE_SIZE]);
+    fixture.set_file_size(SEGMENT_PATH, 16 << 20).unwrap();
+    fixture.commit_all();
+    let mut page = [2; PAGE_SIZE];
+    page[8..16].copy_from_slice(&(16u64 << 20).to_le_bytes());
+    fixture.write_file(SEGMENT_PATH, 0, &page).unwrap();
+    assert_eq!(fixture.freeze_changes(Domain::Wal).pages.list_page_numbers().count(), 1);
+    assert_eq!(fixture.file_system.get_written_wal(), 16 << 20..(16 << 20) + 8192);
+}
+
+#[test]
+fn discard_the_wal_of_an_interrupted_initialization() {
+    let mut fixture = Fixture::open(Pages::new()).unwrap();
+    fixture.create_file("pg_wal", true).unwrap();
+    create_file(&mut fixture, SEGMENT_PATH, &[7; PAGE_SIZE]);
+    fixture.commit_domain(Domain::Wal);
+
+    let mut fixture = fixture.reopen();
+    assert!(fixture.file_system.is_new());
+    fixture.create_file("pg_wal", true).unwrap();
+    fixture.commit_all();
+    assert_eq!(fixture.read_tree().unwrap().len(), 1);
+    assert!(!fixture.contains_run(7) && !fixture.reopen().file_system.is_new());
+}
+
+#[test]
+fn track_the_control_file() {
+    let mut fixture = Fixture::create();
+    let mut page = [0; PAGE_SIZE];
+    (page[16], page[40]) = (1, 99);
+    create_file(&mut fixture, "global/pg_control", &page);
+    fixture.commit_all();
+    let expected_state = ControlState { is_shut_down: true, redo_position: 99 };
+    assert_eq!(fixture.file_system.get_control_state(), expected_state);
+    assert_eq!(fixture.reopen().file_system.get_control_state(), expected_state);
+}
+
+#[test]
+fn refuse_growth_at_the_size_limit_but_allow_removal() {
+    let mut fixture = Fixture::create();
+    create_file(&mut fixture, "base/x", &[1; 4 * PAGE_SIZE]);
+    fixture.file_system.set_size_limit(Domain::Data, 0);
+    let result = fixture.write_file("base/x", 3 * PAGE_SIZE, &[2; 2 * PAGE_SIZE]);
+    assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
+    assert!(fixture.read_file("base/x").unwrap() == [1; 4 * PAGE_SIZE]);
+    fixture.write_file("base/x", 0, &[2; PAGE_SIZE]).unwrap();
+    fixture.remove_file("base/x", false).unwrap();
+}
+
+#[test]
+fn refuse_long_names_and_huge_offsets() {
+    let mut fixture = Fixture::create();
+    let result = fixture.create_file(&"n".repeat(256), false);
+    assert!(matches!(result, Err(FileError::NameTooLong)), "{result:?}");
+    fixture.create_file(&"n".repeat(255), false).unwrap();
+    for offset in [1 << 40, usize::MAX] {
+        let result = fixture.write_file(&"n".repeat(255), offset, b"x");
+        assert!(matches!(result, Err(FileError::FileTooLarge)), "{result:?}");
+    }
+}

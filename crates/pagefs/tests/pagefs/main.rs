@@ -1,0 +1,4 @@
+mod behavior;
+mod fixture;
+mod fuzzing;
+mod model;
