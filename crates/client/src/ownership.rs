@@ -2,7 +2,7 @@
 
 use pagefork_protocol::{
     lookup::SnapshotInfo,
-    ownership::{CheckOwnership, FindOwner, GetTenantUpdate, OwnerInfo, OwnershipClaim},
+    ownership::{CheckOwnership, FindOwner, OwnerInfo, OwnershipClaim},
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
 };
@@ -67,14 +67,5 @@ impl Client {
             self.0.cluster.query_partition(partition_id, &CheckOwnership { claims }).await?;
         ensure!(results.len() == claim_count, Corrupt, "expected {claim_count} ownership results");
         Ok(results)
-    }
-
-    /// Learns where the tenant's segments are now, for a snapshot that has been open for long.
-    pub async fn refresh_placement(&self, tenant_id: TenantId) -> Result<()> {
-        let view = self.0.views.get_view(tenant_id);
-        let request = GetTenantUpdate { tenant_id, known_lsn: view.read().known_lsn };
-        let update = self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
-        self.0.views.apply_update(tenant_id, &view, update, &self.0.cache);
-        Ok(())
     }
 }

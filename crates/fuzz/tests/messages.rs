@@ -3,8 +3,8 @@
 use pagefork_catalog::{Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode};
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
-    audit, cluster, directory, history, keys, lookup, ownership, record, retention, storage, tenant,
-    verification,
+    audit, cluster, directory, history, keys, lookup, ownership, record, retention, storage,
+    tenant, verification,
 };
 use pagefork_types::{
     Lsn, MAIN_BRANCH, NodeId, PageBatch, PageBatchBuilder, TenantId, TenantLayout, TimelineId,
@@ -53,7 +53,6 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<lookup::GetWrittenPages>();
     fuzz_request::<ownership::FindOwner>();
     fuzz_request::<ownership::CheckOwnership>();
-    fuzz_request::<ownership::GetTenantUpdate>();
     fuzz_request::<record::AppendRecord>();
     fuzz_request::<retention::GetAncestry>();
     fuzz_request::<retention::GetRetention>();

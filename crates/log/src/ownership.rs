@@ -2,11 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefork_protocol::{
-    lookup::TenantUpdate,
-    ownership::{CheckOwnership, FindOwner, GetTenantUpdate, OwnerInfo},
-    tenant::Principal,
-};
+use pagefork_protocol::ownership::{CheckOwnership, FindOwner, OwnerInfo};
 use pagefork_rpc::Router;
 use pagefork_types::Result;
 
@@ -15,7 +11,6 @@ use crate::node::LogNode;
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), find_owner);
     router.add_route(node.clone(), check_ownership);
-    router.add_route(node.clone(), get_tenant_update);
 }
 
 async fn find_owner(node: Arc<LogNode>, request: FindOwner) -> Result<OwnerInfo> {
@@ -30,13 +25,4 @@ async fn check_ownership(node: Arc<LogNode>, request: CheckOwnership) -> Result<
     partition.group.confirm_leadership().await?;
     let catalog = &partition.machine.0.read().catalog;
     Ok(request.claims.into_iter().map(|claim| catalog.is_claim_valid(claim)).collect())
-}
-
-async fn get_tenant_update(node: Arc<LogNode>, request: GetTenantUpdate) -> Result<TenantUpdate> {
-    let GetTenantUpdate { tenant_id, known_lsn } = request;
-    let partition = node.find_partition(tenant_id.get_partition_id())?;
-    partition.group.check_leadership()?;
-    let state = partition.machine.0.read();
-    let tenant = state.catalog.find_tenant(tenant_id, Principal::Admin)?;
-    Ok(state.create_update(tenant_id, tenant, known_lsn))
 }

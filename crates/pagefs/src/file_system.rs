@@ -29,9 +29,9 @@ impl Layers {
 
 pub struct FileSystem {
     budget: Arc<MemoryBudget>,
-    /// Indexed by domain, as is `max_bytes`.
+    /// Indexed by domain.
     pub(crate) layers: [Layers; 3],
-    pub(crate) max_bytes: [u64; 3],
+    pub(crate) is_storage_full: bool,
     /// The last whole content of each page that is partly overwritten.
     pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
@@ -59,7 +59,7 @@ impl FileSystem {
         let mut file_system = Self {
             layers: Domain::ALL.map(create_layers),
             budget,
-            max_bytes: [u64::MAX; 3],
+            is_storage_full: false,
             torn_pages: FxHashMap::default(),
             reference_counts: FxHashMap::default(),
             control: ControlState::default(),
@@ -75,9 +75,10 @@ impl FileSystem {
         self.is_new
     }
 
-    /// Makes files fail to grow with `NoSpace` once the domain has this size.
-    pub fn set_size_limit(&mut self, domain: Domain, max_bytes: u64) {
-        self.max_bytes[domain as usize] = max_bytes;
+    /// While this is set, relations fail to grow with `NoSpace`, except during recovery. PostgreSQL can
+    /// still start, take checkpoints and drop tables.
+    pub fn set_is_storage_full(&mut self, is_storage_full: bool) {
+        self.is_storage_full = is_storage_full;
     }
 
     /// Returns the state of `pg_control`, including uncommitted writes.

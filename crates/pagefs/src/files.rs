@@ -13,6 +13,9 @@ use crate::{
     postgres,
 };
 
+/// The temporary files and tables of one file system, which only the node's own disk holds: 8 GiB.
+const MAX_LOCAL_PAGE_COUNT: u32 = 1 << 20;
+
 /// Divides a byte range into page indexes, each with the range within that page.
 fn split_into_pages(bytes: Range<u64>) -> impl Iterator<Item = (u32, Range<usize>)> + Clone {
     let end_index = if bytes.is_empty() { 0 } else { bytes.end.div_ceil(PAGE_BYTES) };
@@ -128,12 +131,19 @@ impl Transaction<'_> {
             let mut superblock = self.read_superblock(domain)?;
             superblock.used_page_count =
                 superblock.used_page_count.saturating_sub(old_count).saturating_add(new_count);
-            // Directories may always grow, so that files can be removed at the limit.
-            if new_count > old_count
-                && inode.kind == Kind::File
-                && u64::from(superblock.used_page_count) * PAGE_BYTES
-                    > self.file_system.max_bytes[domain as usize]
-            {
+            let is_full = match domain {
+                Domain::Data => {
+                    self.file_system.is_storage_full
+                        && self.file_system.control.is_in_production
+                        && inode.role == Role::Relation
+                }
+                Domain::Wal => false,
+                // Directories may grow, so that files can be removed at the limit.
+                Domain::Local => {
+                    inode.kind == Kind::File && superblock.used_page_count > MAX_LOCAL_PAGE_COUNT
+                }
+            };
+            if is_full && new_count > old_count {
                 return Err(FileError::NoSpace);
             }
             self.write_superblock(domain, &superblock);

@@ -19,6 +19,7 @@ const CONTROL_STATE_OFFSET: usize = 16;
 const CONTROL_REDO_OFFSET: usize = 40;
 const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
 const DB_SHUTDOWNED: u32 = 1;
+const DB_IN_PRODUCTION: u32 = 6;
 
 pub(crate) fn is_local_name(name: &[u8]) -> bool {
     let is_temporary_relation = matches!(name, [b't', b'0'..=b'9', ..]);
@@ -34,7 +35,7 @@ pub(crate) fn get_role(name: &[u8], is_directory: bool) -> Role {
     match name {
         _ if is_directory && LOCAL_PARENTS.contains(&name) => Role::LocalParent,
         _ if is_directory => Role::Other,
-        [b'0'..=b'9', ..] => Role::Relation,
+        [b'1'..=b'9', ..] => Role::Relation,
         _ if name == CONTROL_PATH[1] => Role::Control,
         _ => Role::Other,
     }
@@ -52,13 +53,17 @@ pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>>
 pub struct ControlState {
     /// A start replays nothing, and overwrites any WAL after the last checkpoint.
     pub is_shut_down: bool,
+    /// Recovery has ended, and no shutdown has begun.
+    pub is_in_production: bool,
     pub redo_position: u64,
 }
 
 impl ControlState {
     pub(crate) fn decode(page: &[u8]) -> Self {
+        let state = (&page[CONTROL_STATE_OFFSET..]).get_u32_le();
         Self {
-            is_shut_down: (&page[CONTROL_STATE_OFFSET..]).get_u32_le() == DB_SHUTDOWNED,
+            is_shut_down: state == DB_SHUTDOWNED,
+            is_in_production: state == DB_IN_PRODUCTION,
             redo_position: (&page[CONTROL_REDO_OFFSET..]).get_u64_le(),
         }
     }

@@ -6,11 +6,7 @@
 use pagefork_types::{Lsn, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    define_request,
-    lookup::{SnapshotInfo, TenantUpdate},
-    tenant::Principal,
-};
+use crate::{define_request, lookup::SnapshotInfo, tenant::Principal};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchOwner {
@@ -50,11 +46,3 @@ pub struct CheckOwnership {
     pub claims: Vec<OwnershipClaim>,
 }
 define_request!(271, CheckOwnership => Vec<bool>);
-
-/// Tells an owner that has not committed for a while where segments have moved. It may be stale.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetTenantUpdate {
-    pub tenant_id: TenantId,
-    pub known_lsn: Lsn,
-}
-define_request!(272, GetTenantUpdate => TenantUpdate);

@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_client::{Client, Snapshot};
+use pagefork_client::{Client, Snapshot, TenantQuota};
 use pagefork_pagefs::{
     Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
     Transaction,
@@ -31,6 +31,7 @@ const PREFETCH_DISTANCE: u64 = 2;
 
 pub(crate) struct Branch {
     pub client: Client,
+    quota: TenantQuota,
     pub claim: OwnershipClaim,
     pub uid: u32,
     pub gid: u32,
@@ -133,6 +134,7 @@ impl Branch {
         state: BranchState,
     ) -> Self {
         Self {
+            quota: client.get_tenant_quota(claim.tenant_id),
             client,
             claim,
             uid: user.0,
@@ -189,6 +191,7 @@ impl Branch {
     ) -> OperationResult<T> {
         self.check_is_unfenced()?;
         let BranchState { file_system, head, policy, .. } = &mut *self.state.lock();
+        file_system.set_is_storage_full(self.quota.is_storage_full());
         match operation(file_system, policy, &|number| fetched.find_page(head, number)) {
             Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
                 Err(self.fence_branch(convert_file_error(error)))
@@ -228,11 +231,8 @@ impl Branch {
 
     async fn fetch_pages(&self, page_numbers: &[PageNumber]) -> Result<(Snapshot, Vec<Bytes>)> {
         let snapshot = self.get_snapshot();
-        let result = snapshot.read_pages(page_numbers.iter().copied()).await;
-        if result.is_err() {
-            self.client.refresh_placement(self.claim.tenant_id).await?;
-        }
-        Ok((snapshot, result?))
+        let pages = snapshot.read_pages(page_numbers.iter().copied()).await?;
+        Ok((snapshot, pages))
     }
 
     /// Returns the pages that a scan needs soon after this read. There are some once in each window.

@@ -15,7 +15,7 @@ use std::{
 
 use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
 use pagefork_client::Client;
-use pagefork_pagefs::{Domain, MemoryBudget};
+use pagefork_pagefs::MemoryBudget;
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
 use pagefork_types::{Result, TenantId, error};
 use parking_lot::RwLock;
@@ -31,8 +31,6 @@ use crate::{
 };
 
 const MAX_THREAD_COUNT: usize = 16;
-/// The temporary files and tables of one branch, which only this node's disk holds.
-const MAX_LOCAL_BYTES: u64 = 8 << 30;
 /// Waits until its input is closed, which a killed parent does too. Only root may run `umount`.
 const UNMOUNT_SCRIPT: &str = r#"read -r _; umount -l "$0" || fusermount3 -uz "$0""#;
 
@@ -179,8 +177,7 @@ impl Mount {
         let timeline = info.snapshot.timeline;
         let claim = OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_lsn() };
 
-        let mut file_system = open_file_system(&head, budget).await?;
-        file_system.set_size_limit(Domain::Local, MAX_LOCAL_BYTES);
+        let file_system = open_file_system(&head, budget).await?;
         let policy = PersistPolicy::new(&file_system, info.snapshot.lsn == timeline.fork_lsn);
         let state = BranchState { file_system, head, policy, confirmed_time };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));

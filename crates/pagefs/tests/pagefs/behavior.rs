@@ -126,21 +126,35 @@ fn track_the_control_file() {
     (page[16], page[40]) = (1, 99);
     create_file(&mut fixture, "global/pg_control", &page);
     fixture.commit_all();
-    let expected_state = ControlState { is_shut_down: true, redo_position: 99 };
+    let expected_state =
+        ControlState { is_shut_down: true, is_in_production: false, redo_position: 99 };
     assert_eq!(fixture.file_system.get_control_state(), expected_state);
     assert_eq!(fixture.reopen().file_system.get_control_state(), expected_state);
 }
 
 #[test]
-fn refuse_growth_at_the_size_limit_but_allow_removal() {
+fn refuse_relation_growth_with_full_storage_except_during_recovery() {
     let mut fixture = Fixture::create();
-    create_file(&mut fixture, "base/x", &[1; 4 * PAGE_SIZE]);
-    fixture.file_system.set_size_limit(Domain::Data, 0);
-    let result = fixture.write_file("base/x", 3 * PAGE_SIZE, &[2; 2 * PAGE_SIZE]);
+    fixture.file_system.set_is_storage_full(true);
+    create_file(&mut fixture, "base/1", &[1; 4 * PAGE_SIZE]);
+    let mut page = [0; PAGE_SIZE];
+    page[16] = 6;
+    create_file(&mut fixture, "global/pg_control", &page);
+    let result = fixture.write_file("base/1", 3 * PAGE_SIZE, &[2; 2 * PAGE_SIZE]);
     assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
-    assert!(fixture.read_file("base/x").unwrap() == [1; 4 * PAGE_SIZE]);
-    fixture.write_file("base/x", 0, &[2; PAGE_SIZE]).unwrap();
-    fixture.remove_file("base/x", false).unwrap();
+    assert!(fixture.read_file("base/1").unwrap() == [1; 4 * PAGE_SIZE]);
+    fixture.write_file("base/1", 0, &[2; PAGE_SIZE]).unwrap();
+    create_file(&mut fixture, "global/0000", &[1; PAGE_SIZE]);
+    fixture.remove_file("base/1", false).unwrap();
+}
+
+#[test]
+fn limit_the_size_of_temporary_files() {
+    let mut fixture = Fixture::create();
+    create_file(&mut fixture, "base/t1_1", b"");
+    fixture.set_file_size("base/t1_1", 7 << 30).unwrap();
+    let result = fixture.set_file_size("base/t1_1", 9 << 30);
+    assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
 }
 
 #[test]
