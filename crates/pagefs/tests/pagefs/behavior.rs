@@ -97,6 +97,7 @@ fn commit_one_page_for_a_wal_write() {
     create_file(&mut fixture, SEGMENT_PATH, &[1; PAGE_SIZE]);
     fixture.set_file_size(SEGMENT_PATH, 16 << 20).unwrap();
     fixture.commit_all();
+    let mut fixture = fixture.reopen();
     let mut page = [2; PAGE_SIZE];
     page[8..16].copy_from_slice(&(16u64 << 20).to_le_bytes());
     fixture.write_file(SEGMENT_PATH, 0, &page).unwrap();
