@@ -1,5 +1,6 @@
 mod branches;
 mod commits;
 mod fixture;
+mod ownership;
 mod placement;
 mod retention;

@@ -1,0 +1,86 @@
+use pagefork_protocol::{
+    ownership::{BranchOwner, FindOwner, OwnershipClaim},
+    record::{Record, RecordOutcome},
+    tenant::{Position, Principal},
+};
+use pagefork_types::{ErrorCode, Lsn, Result};
+
+use crate::fixture::{Fixture, TENANT_ID, get_error_code};
+
+fn acquire_ownership(
+    fixture: &mut Fixture,
+    previous_epoch: Option<Lsn>,
+    address: &str,
+) -> Result<OwnershipClaim> {
+    let timeline_id = fixture.open_snapshot("test", Position::Head)?.timeline.id;
+    let record = Record::AcquireOwnership { timeline_id, previous_epoch, address: address.into() };
+    match fixture.append_record(record)? {
+        RecordOutcome::OwnershipAcquired { epoch, .. } => {
+            Ok(OwnershipClaim { tenant_id: TENANT_ID, timeline_id, epoch })
+        }
+        outcome => panic!("unexpected outcome {outcome:?}"),
+    }
+}
+
+fn release_ownership(fixture: &mut Fixture, claim: OwnershipClaim) {
+    let OwnershipClaim { timeline_id, epoch, .. } = claim;
+    fixture.append_record(Record::ReleaseOwnership { timeline_id, epoch }).unwrap();
+}
+
+fn find_owner(fixture: &Fixture, branch: &str) -> Option<BranchOwner> {
+    let (tenant_id, principal) = (TENANT_ID, Principal::Admin);
+    let request = FindOwner { tenant_id, principal, branch: branch.into() };
+    fixture.catalog.find_owner(request).unwrap().owner
+}
+
+fn create_owned_branch() -> (Fixture, OwnershipClaim) {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("test", "main").unwrap();
+    let claim = acquire_ownership(&mut fixture, None, "first:1").unwrap();
+    assert!(fixture.catalog.is_claim_valid(claim));
+    (fixture, claim)
+}
+
+#[test]
+fn reject_the_commit_of_a_deposed_owner() {
+    let (mut fixture, first) = create_owned_branch();
+    fixture.write_branch("test", 1).unwrap();
+    let delayed_commit = fixture.create_commit("test", 1);
+    let result = acquire_ownership(&mut fixture, None, "second:1");
+    assert_eq!(get_error_code(result), ErrorCode::HeadMoved);
+
+    let second = acquire_ownership(&mut fixture, Some(first.epoch), "second:1").unwrap();
+    let result = acquire_ownership(&mut fixture, Some(first.epoch), "third:1");
+    assert_eq!(get_error_code(result), ErrorCode::HeadMoved);
+    assert_eq!(get_error_code(fixture.apply_commit(delayed_commit)), ErrorCode::HeadMoved);
+    assert!(!fixture.catalog.is_claim_valid(first) && fixture.catalog.is_claim_valid(second));
+
+    release_ownership(&mut fixture, first);
+    let expected_owner = BranchOwner { address: "second:1".into(), epoch: second.epoch };
+    assert_eq!(find_owner(&fixture, "test"), Some(expected_owner));
+    release_ownership(&mut fixture, second);
+    assert_eq!(find_owner(&fixture, "test"), None);
+    assert!(!fixture.catalog.is_claim_valid(second));
+}
+
+#[test]
+fn invalidate_claims_on_reset_and_deletion_but_not_on_a_fork() {
+    let reset = Record::ResetBranch {
+        name: "test".into(),
+        source: "main".into(),
+        position: Position::Head,
+    };
+    for record in [
+        reset,
+        Record::DeleteBranch { name: "test".into(), purge: false },
+        Record::DeleteBranch { name: "test".into(), purge: true },
+        Record::DeleteTenant { directory_version: 9, purge: false },
+    ] {
+        let (mut fixture, claim) = create_owned_branch();
+        fixture.fork_branch("child", "test").unwrap();
+        assert_eq!(find_owner(&fixture, "child"), None);
+        assert!(fixture.catalog.is_claim_valid(claim));
+        fixture.append_record(record).unwrap();
+        assert!(!fixture.catalog.is_claim_valid(claim));
+    }
+}
