@@ -4,6 +4,8 @@
 //! - Writes leave this process only in [`Transaction::commit`], all together.
 //! - The file size is rounded up to whole tenant pages between transactions. SQLite takes the exact
 //!   size from its header.
+//! - The header's change counter does not identify a position: siblings share values, and a commit
+//!   that changes nothing else on the first page leaves that page out.
 //! - Two positions with the same nonzero `engine_tag` have the same schema and file format.
 
 use std::{ops::Range, sync::Arc, time::Duration};
@@ -23,6 +25,9 @@ const HEADER_BYTES: usize = 100;
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
 /// schema format, default cache size, auto-vacuum and text encoding; incremental vacuum.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 3] = [16..21, 40..60, 64..68];
+
+/// The change counter, and its copy with the library version. SQLite writes them in every commit.
+const COUNTER_HEADER_FIELDS: [Range<usize>; 2] = [24..28, 92..100];
 
 #[derive(Default)]
 pub(crate) struct DatabaseFile {
@@ -219,6 +224,7 @@ impl Transaction {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
         };
 
+        self.omit_counter_change()?;
         let mut builder = CommitBuilder::new(self.snapshot.clone(), branch.principal, discards);
         self.dirty_pages.drain_into(&mut builder)?;
         self.snapshot = match coroutine::block_on(builder.commit(attributes, lock))? {
@@ -239,6 +245,20 @@ impl Transaction {
         let base_page = self.read_ahead.read_page(&self.snapshot, 0)?;
         let is_changed = |field: Range<usize>| base_page.get(field.clone()) != header.get(field);
         Ok(SCHEMA_HEADER_FIELDS.into_iter().any(is_changed))
+    }
+
+    fn omit_counter_change(&mut self) -> SqlResult<()> {
+        let Some(page) = self.dirty_pages.read_page(0)?.filter(|_| self.visible_page_count > 0)
+        else {
+            return Ok(());
+        };
+        let base_page = self.read_ahead.read_page(&self.snapshot, 0)?;
+        let [counter, copy] = COUNTER_HEADER_FIELDS;
+        let other_ranges = [0..counter.start, counter.end..copy.start, copy.end..page.len()];
+        if other_ranges.into_iter().all(|range| page[range.clone()] == base_page[range]) {
+            self.dirty_pages.remove_page(0);
+        }
+        Ok(())
     }
 
     fn record_conflict(&mut self) -> SqlError {

@@ -69,6 +69,11 @@ impl DirtyPages {
         Ok(())
     }
 
+    pub fn remove_page(&mut self, page_number: PageNumber) {
+        self.memory.remove(&page_number);
+        self.spilled_pages.remove(page_number);
+    }
+
     pub fn clear(&mut self) {
         self.truncate(0);
         self.file = None;
