@@ -18,7 +18,7 @@ const MISSES_BEFORE_PREFETCH: u32 = 3;
 /// Lets a scan be recognized between the random reads of a join.
 const TRACKED_RUN_COUNT: usize = 4;
 const MAX_WINDOW_PAGES: PageNumber = 256;
-const MAX_WINDOW_COUNT: usize = 4;
+const MAX_PREFETCH_DISTANCE: PageNumber = 4 * MAX_WINDOW_PAGES;
 
 #[derive(Default)]
 pub(crate) struct ReadAhead {
@@ -27,6 +27,8 @@ pub(crate) struct ReadAhead {
     /// Adjacent ranges, in the direction of the scan.
     windows: VecDeque<Window>,
     is_descending: bool,
+    /// The page after which the first window began.
+    start_page_number: PageNumber,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +58,7 @@ impl ReadAhead {
         let run = self.record_miss(page_number);
         if run.miss_count >= MISSES_BEFORE_PREFETCH {
             self.windows.clear();
+            self.start_page_number = page_number;
             self.is_descending = page_number < run.first_page_number;
             // The overflow pages of a row ascend, also in a descending scan.
             let start = match self.is_descending {
@@ -94,20 +97,11 @@ impl ReadAhead {
         else {
             return Ok(None);
         };
-        if let Some(task) = self.windows[index].task.take() {
-            // Each window that the scan reaches starts two more, each twice as large as the last.
-            for _ in 0..(MAX_WINDOW_COUNT + index).saturating_sub(self.windows.len()).min(2) {
-                let last = self.windows.back().expect("a window was found").range.clone();
-                let page_count = (last.len() as PageNumber * 2).min(MAX_WINDOW_PAGES);
-                let range = match self.is_descending {
-                    true => last.start.saturating_sub(page_count)..last.start,
-                    false => last.end..last.end.saturating_add(page_count),
-                };
-                self.add_window(snapshot, range);
-            }
-            if let Ok(Ok(pages)) = coroutine::block_on(task)? {
-                self.windows[index].pages = pages;
-            }
+        self.extend_windows(snapshot, page_number);
+        if let Some(task) = self.windows[index].task.take()
+            && let Ok(Ok(pages)) = coroutine::block_on(task)?
+        {
+            self.windows[index].pages = pages;
         }
         let window = &self.windows[index];
         let page = window.pages.get((page_number - window.range.start) as usize).cloned();
@@ -116,9 +110,28 @@ impl ReadAhead {
         Ok(page)
     }
 
+    /// Prefetches as far past `page_number` as the scan has come, so that a short scan wastes little.
+    fn extend_windows(&mut self, snapshot: &Snapshot, page_number: PageNumber) {
+        let distance = page_number.abs_diff(self.start_page_number).min(MAX_PREFETCH_DISTANCE);
+        let page_count = distance.clamp(MAX_SCAN_STRIDE, MAX_WINDOW_PAGES);
+        loop {
+            let last = self.windows.back().expect("a window was found").range.clone();
+            let (prefetched_count, range) = match self.is_descending {
+                true => {
+                    (page_number - last.start, last.start.saturating_sub(page_count)..last.start)
+                }
+                false => (last.end - page_number, last.end..last.end.saturating_add(page_count)),
+            };
+            if prefetched_count >= distance || !self.add_window(snapshot, range) {
+                return;
+            }
+        }
+    }
+
+    /// Returns `false` if `range` has no page of the database.
     // Never inlined: spawning uses thread-local storage.
     #[inline(never)]
-    fn add_window(&mut self, snapshot: &Snapshot, range: PageRange) {
+    fn add_window(&mut self, snapshot: &Snapshot, range: PageRange) -> bool {
         let (start, end) = (range.start, range.end.min(snapshot.get_info().attributes.page_count));
         if start < end {
             let snapshot = snapshot.clone();
@@ -126,5 +139,6 @@ impl ReadAhead {
             let task = Some(AbortOnDropHandle::new(task));
             self.windows.push_back(Window { range: start..end, task, pages: Vec::new() });
         }
+        start < end
     }
 }
