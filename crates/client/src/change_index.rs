@@ -17,6 +17,9 @@ const MAX_ANCESTOR_VISITS: usize = 64;
 const MAX_RANGE_CHANGES: usize = 64;
 const TIMELINE_SIZE_BYTES: usize = 320;
 const PAGE_CHANGE_SIZE_BYTES: usize = 48;
+const SHORTCUT_FILTER_BITS: usize = 4096;
+/// A shortcut skips timelines that changed at most this many pages together.
+const MAX_SHORTCUT_PAGE_COUNT: usize = SHORTCUT_FILTER_BITS / 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct PagePosition {
@@ -45,6 +48,30 @@ struct TimelineChanges {
     page_change_count: usize,
     /// In LSN order.
     ranges: Vec<(PageRange, Lsn)>,
+    /// Set once the timeline has a child, so that a throwaway leaf does not pay for it.
+    shortcut: Option<Box<Shortcut>>,
+}
+
+/// Skips the ancestors that changed few pages. A page that is not in the filter is the same at the
+/// timeline's fork point as at `(timeline_id, lsn)`.
+#[derive(Clone)]
+struct Shortcut {
+    timeline_id: TimelineId,
+    lsn: Lsn,
+    /// One bit for each page number modulo the filter's size.
+    filter: [u8; SHORTCUT_FILTER_BITS / 8],
+    page_count: usize,
+}
+
+impl Shortcut {
+    fn add_page(&mut self, page_number: PageNumber) {
+        self.page_count += usize::from(!self.may_contain(page_number));
+        self.filter[page_number as usize % SHORTCUT_FILTER_BITS / 8] |= 1 << (page_number % 8);
+    }
+
+    fn may_contain(&self, page_number: PageNumber) -> bool {
+        self.filter[page_number as usize % SHORTCUT_FILTER_BITS / 8] & 1 << (page_number % 8) != 0
+    }
 }
 
 /// What changed on a timeline between its fork point and `start_lsn`.
@@ -91,6 +118,39 @@ impl TimelineChanges {
         page_change.max(range_change.map(|&(_, lsn)| lsn))
     }
 
+    fn is_known_at(&self, lsn: Lsn) -> bool {
+        lsn <= self.end_lsn.max(self.unchanged_until)
+    }
+
+    /// Returns a shortcut from this timeline at `lsn`, unless it has changed too many pages.
+    fn extend_shortcut(&self, lsn: Lsn) -> Option<Box<Shortcut>> {
+        let EarlierChanges::Pages { page_numbers, parent_id, fork_lsn } = &self.earlier_changes
+        else {
+            return None;
+        };
+        let page_count = page_numbers.len() + self.pages.len();
+        if !self.is_known_at(lsn) || !self.ranges.is_empty() || page_count > MAX_SHORTCUT_PAGE_COUNT
+        {
+            return None;
+        }
+        let has_room =
+            |shortcut: &Shortcut| shortcut.page_count + page_count <= MAX_SHORTCUT_PAGE_COUNT;
+        let mut shortcut =
+            self.shortcut.clone().filter(|shortcut| has_room(shortcut)).unwrap_or_else(|| {
+                let filter = [0; SHORTCUT_FILTER_BITS / 8];
+                Box::new(Shortcut {
+                    timeline_id: *parent_id,
+                    lsn: *fork_lsn,
+                    filter,
+                    page_count: 0,
+                })
+            });
+        let changed_pages =
+            self.pages.iter().filter(|(_, lsns)| lsns[0] <= lsn).map(|(number, _)| number);
+        page_numbers.iter().chain(changed_pages).for_each(|&number| shortcut.add_page(number));
+        Some(shortcut)
+    }
+
     fn get_size_bytes(&self) -> usize {
         let earlier_bytes = match &self.earlier_changes {
             EarlierChanges::Pages { page_numbers, .. } => size_of_val(&page_numbers[..]),
@@ -98,6 +158,7 @@ impl TimelineChanges {
         };
         TIMELINE_SIZE_BYTES
             + earlier_bytes
+            + self.shortcut.as_deref().map_or(0, size_of_val)
             + (self.page_change_count + self.ranges.len()) * PAGE_CHANGE_SIZE_BYTES
     }
 }
@@ -111,6 +172,7 @@ impl ChangeIndex {
     pub fn apply_event(&mut self, event: TimelineEvent, mut evict_page: impl FnMut(PagePosition)) {
         let (timeline_id, changes) = match event {
             TimelineEvent::Created(link) => {
+                self.add_parent_shortcut(link);
                 let changes = self.remove_timeline(link.id);
                 (
                     link.id,
@@ -153,9 +215,10 @@ impl ChangeIndex {
         self.insert_timeline(timeline_id, changes);
     }
 
-    /// `written_pages` may be older or newer than the events applied so far.
+    /// `written_pages` may be older or newer than the events applied so far. Ancestors should come first.
     pub fn add_written_pages(&mut self, written_pages: WrittenPages) {
         let WrittenPages { link, head_lsn, last_lsn, page_numbers } = written_pages;
+        self.add_parent_shortcut(link);
         let mut changes = (self.remove_timeline(link.id))
             .filter(|changes| changes.end_lsn >= head_lsn)
             .unwrap_or_else(|| TimelineChanges::new(head_lsn, EarlierChanges::Unknown));
@@ -168,6 +231,23 @@ impl ChangeIndex {
             changes.unchanged_until = changes.unchanged_until.max(last_lsn);
         }
         self.insert_timeline(link.id, changes);
+    }
+
+    fn add_parent_shortcut(&mut self, link: TimelineLink) {
+        let create_shortcut = || {
+            let parent =
+                self.timelines.get(&link.parent_id?).filter(|parent| parent.shortcut.is_none())?;
+            let EarlierChanges::Pages { parent_id, fork_lsn, .. } = parent.earlier_changes else {
+                return None;
+            };
+            self.timelines.get(&parent_id)?.extend_shortcut(fork_lsn)
+        };
+        if let Some(shortcut) = create_shortcut()
+            && let Some(parent) = link.parent_id.and_then(|id| self.timelines.get_mut(&id))
+        {
+            self.size_bytes += size_of::<Shortcut>();
+            parent.shortcut = Some(shortcut);
+        }
     }
 
     fn insert_timeline(&mut self, timeline_id: TimelineId, changes: TimelineChanges) {
@@ -189,12 +269,10 @@ impl ChangeIndex {
     ) -> Resolution {
         let mut timeline_id =
             timeline.parent_id.filter(|_| lsn == timeline.fork_lsn).unwrap_or(timeline.id);
-        let mut needs_written_pages = false;
+        let (mut needs_written_pages, mut tries_shortcut) = (false, true);
         for _ in 0..MAX_ANCESTOR_VISITS {
             let changes = self.timelines.get(&timeline_id);
-            let Some(changes) =
-                changes.filter(|changes| lsn <= changes.end_lsn.max(changes.unchanged_until))
-            else {
+            let Some(changes) = changes.filter(|changes| changes.is_known_at(lsn)) else {
                 needs_written_pages = true;
                 break;
             };
@@ -208,6 +286,13 @@ impl ChangeIndex {
                     if page_numbers.binary_search(&page_number).is_err() =>
                 {
                     (timeline_id, lsn) = (*parent_id, *fork_lsn);
+                    if let Some(shortcut) = changes.shortcut.as_ref().filter(|_| tries_shortcut) {
+                        // The page is then in the filters of the nearest ancestors too.
+                        tries_shortcut = !shortcut.may_contain(page_number);
+                        if tries_shortcut {
+                            (timeline_id, lsn) = (shortcut.timeline_id, shortcut.lsn);
+                        }
+                    }
                 }
                 earlier_changes => {
                     needs_written_pages = matches!(earlier_changes, EarlierChanges::Unknown);
@@ -264,6 +349,30 @@ mod tests {
             assert_eq!(resolution.position, PagePosition { timeline_id, lsn, page_number });
             assert!(!resolution.needs_written_pages);
         }
+    }
+
+    #[test]
+    fn resolve_past_the_visit_limit_through_shortcuts() {
+        let (mut index, mut link, mut lsn) = (ChangeIndex::default(), ROOT, Lsn(2));
+        for page_number in 0..4 * MAX_ANCESTOR_VISITS as PageNumber {
+            index.apply_event(TimelineEvent::Created(link), |_| ());
+            let (base_lsn, pages) = (link.fork_lsn, [page_number][..].into());
+            index.apply_event(
+                TimelineEvent::Committed {
+                    timeline_id: link.id,
+                    base_lsn,
+                    lsn,
+                    pages,
+                    ranges: vec![],
+                },
+                |_| (),
+            );
+            link =
+                TimelineLink { id: TimelineId(lsn.0 + 1), parent_id: Some(link.id), fork_lsn: lsn };
+            lsn.0 += 2;
+        }
+        let position = index.resolve_position(&link, link.fork_lsn, 0).position;
+        assert_eq!(position, PagePosition { timeline_id: ROOT.id, lsn: Lsn(2), page_number: 0 });
     }
 
     proptest! {

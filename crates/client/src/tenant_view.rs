@@ -85,7 +85,7 @@ impl TenantViews {
 
     pub fn add_written_pages(&self, view: &SharedTenantView, timelines: Vec<WrittenPages>) {
         self.modify_view(view, |view| {
-            timelines.into_iter().for_each(|pages| view.changes.add_written_pages(pages))
+            timelines.into_iter().rev().for_each(|pages| view.changes.add_written_pages(pages))
         });
         self.enforce_budget();
     }
