@@ -1,12 +1,23 @@
-//! Idle connections, with their parsed schemas and prepared statements. The least recently used
-//! ones are closed to stay within a memory budget.
+//! Idle connections, with their parsed schemas and prepared statements, within a memory budget.
+//!
+//! Most schemas belong to one throwaway branch, and their connections are used a few times. These are
+//! closed first, then those of the tenants above an equal share, then the least recently used.
 
-use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::cmp::Reverse;
 
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 
 use crate::{connection::Connection, pragma::PragmaSettings};
+
+/// Connections that are not established keep at most this fraction of the budget.
+const PROBATION_BUDGET_DIVISOR: usize = 4;
+/// One search chooses this fraction of the connections as the next ones to close.
+const EVICTION_BATCH_DIVISOR: usize = 16;
+/// A schema change discards a connection's statements. Beyond this many, parsing the schema again
+/// costs less than preparing them again.
+const MAX_DISCARDED_STATEMENT_COUNT: usize = 16;
 
 /// Connections with equal keys are interchangeable.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -23,33 +34,59 @@ pub(crate) struct ConnectionPool {
 
 #[derive(Default)]
 struct PoolState {
-    /// By sequence number, so the least recently used is first.
-    entries: BTreeMap<u64, PoolEntry>,
-    /// Ascending and never empty.
-    sequence_numbers: HashMap<PoolKey, VecDeque<u64>>,
+    /// The most recently used is last. An empty list stays until the map would grow.
+    entries: FxHashMap<PoolKey, Vec<PoolEntry>>,
+    /// The next to close is last. One that has been taken since no longer matches an entry.
+    eviction_candidates: Vec<(PoolKey, u64)>,
     next_sequence_number: u64,
     size_bytes: usize,
+    probation_bytes: usize,
 }
 
 struct PoolEntry {
-    key: PoolKey,
     connection: Box<Connection>,
+    sequence_number: u64,
     size_bytes: usize,
+    statement_count: usize,
+    is_established: bool,
 }
 
 impl PoolState {
     fn remove_entry(
         &mut self,
         key: &PoolKey,
-        pop: fn(&mut VecDeque<u64>) -> Option<u64>,
+        is_match: impl Fn(&PoolEntry) -> bool,
     ) -> Option<Box<Connection>> {
-        let sequence_numbers = self.sequence_numbers.get_mut(key)?;
-        let entry = self.entries.remove(&pop(sequence_numbers)?)?;
-        if sequence_numbers.is_empty() {
-            self.sequence_numbers.remove(key);
-        }
+        let entries = self.entries.get_mut(key)?;
+        let entry = entries.remove(entries.iter().rposition(is_match)?);
         self.size_bytes -= entry.size_bytes;
+        self.probation_bytes -= if entry.is_established { 0 } else { entry.size_bytes };
         Some(entry.connection)
+    }
+
+    fn find_eviction_candidates(&mut self, max_bytes: usize) {
+        let entries = self
+            .entries
+            .iter()
+            .flat_map(|(key, entries)| entries.iter().map(move |entry| (key, entry)));
+        let mut entries: Vec<_> = entries.collect();
+        let mut tenant_bytes = FxHashMap::<_, usize>::default();
+        for (key, entry) in &entries {
+            *tenant_bytes.entry(key.tenant_id).or_default() += entry.size_bytes;
+        }
+        let evicts_probation = self.probation_bytes > max_bytes / PROBATION_BUDGET_DIVISOR;
+        let equal_share_bytes = max_bytes / tenant_bytes.len();
+        entries.sort_by_cached_key(|(key, entry)| {
+            let is_above_share = tenant_bytes[&key.tenant_id] > equal_share_bytes;
+            (
+                evicts_probation && !entry.is_established,
+                is_above_share,
+                Reverse(entry.sequence_number),
+            )
+        });
+        let candidates = &entries[entries.len() - entries.len().div_ceil(EVICTION_BATCH_DIVISOR)..];
+        self.eviction_candidates =
+            candidates.iter().map(|&(key, entry)| (key.clone(), entry.sequence_number)).collect();
     }
 }
 
@@ -62,28 +99,40 @@ impl ConnectionPool {
         self.state.lock().size_bytes
     }
 
-    pub fn take_connection(&self, key: &PoolKey) -> Option<Box<Connection>> {
-        self.state.lock().remove_entry(key, VecDeque::pop_back)
+    pub fn take_connection(&self, key: &PoolKey, changes_schema: bool) -> Option<Box<Connection>> {
+        self.state.lock().remove_entry(key, |entry| {
+            !changes_schema || entry.statement_count <= MAX_DISCARDED_STATEMENT_COUNT
+        })
     }
 
     pub fn add_connection(&self, key: PoolKey, connection: Box<Connection>) {
         let size_bytes = connection.get_size_bytes();
         // One large connection must not displace all others.
-        if size_bytes > self.max_bytes / 4 {
+        if size_bytes > self.max_bytes / PROBATION_BUDGET_DIVISOR {
             return;
         }
+        let (statement_count, is_established) =
+            (connection.statements.get_count(), connection.is_established());
         // Declared before the guard, so that they are closed after it is released.
         let mut evicted_connections = Vec::new();
-        let mut state = self.state.lock();
+        let state = &mut *self.state.lock();
         let sequence_number = state.next_sequence_number;
         state.next_sequence_number += 1;
         state.size_bytes += size_bytes;
-        state.sequence_numbers.entry(key.clone()).or_default().push_back(sequence_number);
-        state.entries.insert(sequence_number, PoolEntry { key, connection, size_bytes });
-        while state.size_bytes > self.max_bytes
-            && let Some(key) = state.entries.first_key_value().map(|(_, entry)| entry.key.clone())
-        {
-            evicted_connections.push(state.remove_entry(&key, VecDeque::pop_front));
+        state.probation_bytes += if is_established { 0 } else { size_bytes };
+        let entry =
+            PoolEntry { connection, sequence_number, size_bytes, statement_count, is_established };
+        if state.entries.len() == state.entries.capacity() {
+            state.entries.retain(|_, entries| !entries.is_empty());
+            state.entries.reserve(state.entries.len());
+        }
+        state.entries.entry(key).or_default().push(entry);
+        while state.size_bytes > self.max_bytes {
+            match state.eviction_candidates.pop() {
+                Some((key, number)) => evicted_connections
+                    .extend(state.remove_entry(&key, |entry| entry.sequence_number == number)),
+                None => state.find_eviction_candidates(self.max_bytes),
+            }
         }
     }
 }

@@ -6,6 +6,7 @@ mod statement_cache;
 
 use std::{cell::RefMut, ffi::c_int, ptr};
 
+use pagefork_types::TimelineId;
 use rusqlite::ffi;
 
 use self::statement_cache::StatementCache;
@@ -24,6 +25,9 @@ use crate::{
 
 /// An idle connection frees a larger pager cache, which the next snapshot would discard anyway.
 const MAX_IDLE_PAGER_BYTES: c_int = 256 << 10;
+
+/// A schema that one timeline alone uses is worth keeping after this many transactions.
+const ESTABLISHED_TRANSACTION_COUNT: u32 = 64;
 
 #[derive(Clone, Copy)]
 struct DatabaseHandle(*mut ffi::sqlite3);
@@ -46,6 +50,9 @@ pub(crate) struct Connection {
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
+    /// The transactions since the schema changed. One on another timeline counts as many.
+    reuse_count: u32,
+    timeline_id: TimelineId,
 }
 
 impl Drop for Connection {
@@ -77,6 +84,8 @@ impl Connection {
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
             has_called_visitor: false,
+            reuse_count: 0,
+            timeline_id: transaction.get_info().timeline.id,
         });
         connection.get_context().file.borrow_mut().transaction = Some(transaction);
         let (context, database) = (connection.context, &mut connection.database);
@@ -209,6 +218,19 @@ impl Connection {
             && !has_undone_schema_change
             && !context.authorizer.may_change_schema.get();
         self.engine_tag = get_shareable_tag(&transaction).filter(|_| is_current);
+        let timeline_id = transaction.get_info().timeline.id;
+        let is_other_timeline =
+            std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
+        self.reuse_count = match transaction.has_changed_schema {
+            true => 0,
+            false if is_other_timeline => ESTABLISHED_TRANSACTION_COUNT,
+            false => self.reuse_count.saturating_add(1),
+        };
+    }
+
+    /// Returns whether the parsed schema is likely to be used again.
+    pub fn is_established(&self) -> bool {
+        self.reuse_count >= ESTABLISHED_TRANSACTION_COUNT
     }
 
     pub fn load_counters(&mut self, counters: SessionCounters) {

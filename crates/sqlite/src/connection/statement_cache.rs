@@ -20,6 +20,10 @@ impl StatementCache {
         Self { statements: LruCache::with_hasher(MAX_STATEMENT_COUNT, FxBuildHasher), sql_bytes: 0 }
     }
 
+    pub fn get_count(&self) -> usize {
+        self.statements.len()
+    }
+
     /// Excludes SQLite's own allocations.
     pub fn get_size_bytes(&self) -> usize {
         self.sql_bytes + self.statements.len() * ENTRY_OVERHEAD_BYTES

@@ -94,6 +94,7 @@ impl Session {
         &mut self,
         runner: &mut Runner<'_>,
         transaction: Option<Transaction>,
+        kind: StatementKind,
     ) -> SqlResult<()> {
         let engine = &*self.engine.0;
         if let Some(transaction) = transaction {
@@ -101,11 +102,9 @@ impl Session {
                 && let Some(engine_tag) = get_shareable_tag(&transaction)
             {
                 let (tenant_id, settings) = (self.branch.tenant_id, self.state.settings.clone());
-                self.connection = engine.connections.take_connection(&PoolKey {
-                    tenant_id,
-                    engine_tag,
-                    settings,
-                });
+                let key = PoolKey { tenant_id, engine_tag, settings };
+                let changes_schema = matches!(kind, StatementKind::SchemaChange { .. });
+                self.connection = engine.connections.take_connection(&key, changes_schema);
             }
             match &mut self.connection {
                 Some(connection) => connection.begin_transaction(runner, transaction).await?,
