@@ -1,14 +1,17 @@
-//! Divides shared resources between tenants. This crate performs no I/O and reads no clock.
+//! Divides shared resources between tenants. This crate performs no I/O.
 //!
 //! [`TokenBucket`] limits one tenant's rate. [`FairQueue`] orders the requests of many tenants by
 //! the cost that each tenant has caused, and [`FairSemaphore`] grants permits in that order.
+//! [`TenantCache`] divides cache space.
 
 mod fair_queue;
 mod fair_semaphore;
+mod tenant_cache;
 mod token_bucket;
 
 pub use fair_queue::{FairQueue, Priority, QueueFull, QueueLimits};
 pub use fair_semaphore::{FairSemaphore, Permit, PermitRequest, SemaphoreConfig};
+pub use tenant_cache::TenantCache;
 pub use token_bucket::TokenBucket;
 
 /// Whether a node protects tenants from each other.

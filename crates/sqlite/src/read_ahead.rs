@@ -14,7 +14,8 @@ use crate::{SqlResult, coroutine};
 
 /// A table's leaves alternate with those of its indexes, so a scan skips pages.
 const MAX_SCAN_STRIDE: PageNumber = 16;
-const MISSES_BEFORE_PREFETCH: u32 = 3;
+const MISSES_BEFORE_PREFETCH: u32 = 4;
+const MIN_WINDOW_PAGES: PageNumber = 8;
 /// Lets a scan be recognized between the random reads of a join.
 const TRACKED_RUN_COUNT: usize = 4;
 const MAX_WINDOW_PAGES: PageNumber = 256;
@@ -62,10 +63,10 @@ impl ReadAhead {
             self.is_descending = page_number < run.first_page_number;
             // The overflow pages of a row ascend, also in a descending scan.
             let start = match self.is_descending {
-                true => page_number.saturating_sub(MAX_SCAN_STRIDE),
+                true => page_number.saturating_sub(MIN_WINDOW_PAGES),
                 false => page_number + 1,
             };
-            self.add_window(snapshot, start..page_number.saturating_add(MAX_SCAN_STRIDE + 1));
+            self.add_window(snapshot, start..page_number.saturating_add(MIN_WINDOW_PAGES + 1));
         }
         Ok(coroutine::block_on(snapshot.read_page(page_number))??)
     }
@@ -113,7 +114,7 @@ impl ReadAhead {
     /// Prefetches as far past `page_number` as the scan has come, so that a short scan wastes little.
     fn extend_windows(&mut self, snapshot: &Snapshot, page_number: PageNumber) {
         let distance = page_number.abs_diff(self.start_page_number).min(MAX_PREFETCH_DISTANCE);
-        let page_count = distance.clamp(MAX_SCAN_STRIDE, MAX_WINDOW_PAGES);
+        let page_count = distance.clamp(MIN_WINDOW_PAGES, MAX_WINDOW_PAGES);
         loop {
             let last = self.windows.back().expect("a window was found").range.clone();
             let (prefetched_count, range) = match self.is_descending {
