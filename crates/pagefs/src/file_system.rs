@@ -86,7 +86,7 @@ impl FileSystem {
         self.control
     }
 
-    /// Returns the positions of the WAL pages that have been written since [`Self::open`].
+    /// Returns the positions of the WAL that has been written since [`Self::open`].
     pub fn get_written_wal(&self) -> Range<u64> {
         self.written_wal.clone().unwrap_or_default()
     }

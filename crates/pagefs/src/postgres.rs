@@ -41,11 +41,13 @@ pub(crate) fn get_role(name: &[u8], is_directory: bool) -> Role {
     }
 }
 
-/// Returns the WAL positions that a write to a segment covers, if it consists of whole WAL pages.
+/// Returns the WAL positions that a write to a segment covers, if it consists of whole WAL pages. The
+/// zeros that fill the last page are left out.
 pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>> {
     let is_aligned = offset.is_multiple_of(PAGE_BYTES) && data.len().is_multiple_of(PAGE_SIZE);
     let start = data.get(WAL_PAGE_ADDRESS_OFFSET..).filter(|_| is_aligned)?.get_u64_le();
-    (start != 0).then(|| start..start.saturating_add(data.len() as u64))
+    let word_count = data.as_chunks().0.iter().rposition(|word| *word != [0; 8])? + 1;
+    (start != 0).then(|| start..start.saturating_add(word_count as u64 * 8))
 }
 
 /// The fields of `pg_control` that decide which WAL a start replays.

@@ -3,9 +3,12 @@
 use std::cmp::Reverse;
 
 use pagefork_client::{CommitBuilder, Snapshot};
-use pagefork_pagefs::DirtyPages;
+use pagefork_pagefs::{DirtyPages, Domain};
 use pagefork_protocol::tenant::Principal;
 use pagefork_types::{PageBatchBuilder, PageRange, Result};
+use tokio::task::coop::consume_budget;
+
+use crate::branch::Branch;
 
 /// A shorter range is written as pages of zeros. They take 60 bytes each, whereas every node forgets a
 /// timeline's cached pages after some dozens of discards.
@@ -28,18 +31,29 @@ pub(crate) async fn build_commit(base: Snapshot, pages: &DirtyPages) -> Result<C
     for page_number in page_numbers {
         let page = pages.read_page(page_number)?.expect("the page is dirty");
         builder.write_page(page_number, page).await?;
-        tokio::task::coop::consume_budget().await;
+        consume_budget().await;
     }
     Ok(builder)
 }
 
-/// Returns whether the written pages take at most `max_bytes` in a commit.
-pub(crate) fn is_within_size(base: &Snapshot, pages: &DirtyPages, max_bytes: u64) -> bool {
-    let mut builder = PageBatchBuilder::default();
-    pages.list_page_numbers().all(|page_number| {
-        let Ok(Some(page)) = pages.read_page(page_number) else { return false };
-        let base_page = base.get_cached_page(page_number);
-        builder.add_page(base.get_tenant_id(), page_number, &page, base_page.as_deref());
-        builder.get_size_bytes() as u64 <= max_bytes
-    })
+impl Branch {
+    /// Returns whether a commit of the `Data` domain would take at most `max_bytes`.
+    pub async fn is_data_within_size(&self, max_bytes: u64) -> bool {
+        let (base, mut builder) = (self.get_snapshot(), PageBatchBuilder::default());
+        let page_numbers = Vec::from_iter(
+            self.state.lock().file_system.get_dirty_pages(Domain::Data).list_page_numbers(),
+        );
+        for page_number in page_numbers {
+            let page =
+                self.state.lock().file_system.get_dirty_pages(Domain::Data).read_page(page_number);
+            let Ok(Some(page)) = page else { return false };
+            let base_page = base.get_cached_page(page_number);
+            builder.add_page(self.claim.tenant_id, page_number, &page, base_page.as_deref());
+            if builder.get_size_bytes() as u64 > max_bytes {
+                return false;
+            }
+            consume_budget().await;
+        }
+        true
+    }
 }

@@ -10,7 +10,6 @@ mod encoding;
 mod fuse;
 mod import;
 mod mount;
-mod node_id;
 mod ownership;
 mod policy;
 mod volume;

@@ -95,7 +95,7 @@ impl PersistPolicy {
         }
     }
 
-    /// Returns how much WAL a fork of the head would replay, rounded up to a WAL page.
+    /// Returns how much WAL a fork of the head would replay.
     pub fn get_redo_bytes(&self, file_system: &FileSystem) -> u64 {
         file_system.get_written_wal().end.saturating_sub(self.committed_control.redo_position)
     }

@@ -7,10 +7,10 @@ use std::{
 };
 
 use pagefork_pagefs::Domain;
-use pagefork_types::{Error, Lsn, Result, error};
+use pagefork_types::{Error, Lsn, Result};
 use tokio::sync::OnceCell;
 
-use crate::{Mount, branch::Branch, encoding::is_within_size, policy::Phase};
+use crate::{Mount, branch::Branch, policy::Phase};
 
 /// A branch that this node owns, as a directory. Dropping the last clone detaches it.
 #[derive(Clone)]
@@ -98,14 +98,16 @@ impl Volume {
     }
 
     async fn persist_after_stop(&self) -> Result<()> {
-        let branch = self.0.branch.clone();
-        let is_worthwhile = tokio::task::spawn_blocking(move || {
+        let branch = &self.0.branch;
+        let limit = {
             let state = branch.state.lock();
-            let pages = state.file_system.get_dirty_pages(Domain::Data);
-            (state.policy.get_stop_limit(&state.file_system))
-                .is_none_or(|max_bytes| is_within_size(&state.head.snapshot, pages, max_bytes))
-        });
-        if is_worthwhile.await.map_err(|cause| error!(Internal, "cannot size a commit: {cause}"))? {
+            state.policy.get_stop_limit(&state.file_system)
+        };
+        let is_worthwhile = match limit {
+            Some(max_bytes) => branch.is_data_within_size(max_bytes).await,
+            None => true,
+        };
+        if is_worthwhile {
             self.persist().await?;
         }
         self.sync_wal().await.map(drop)

@@ -99,10 +99,11 @@ fn commit_one_page_for_a_wal_write() {
     fixture.commit_all();
     let mut fixture = fixture.reopen();
     let mut page = [2; PAGE_SIZE];
+    page[800..].fill(0);
     page[8..16].copy_from_slice(&(16u64 << 20).to_le_bytes());
     fixture.write_file(SEGMENT_PATH, 0, &page).unwrap();
     assert_eq!(fixture.freeze_changes(Domain::Wal).pages.list_page_numbers().count(), 1);
-    assert_eq!(fixture.file_system.get_written_wal(), 16 << 20..(16 << 20) + 8192);
+    assert_eq!(fixture.file_system.get_written_wal(), 16 << 20..(16 << 20) + 800);
 }
 
 #[test]

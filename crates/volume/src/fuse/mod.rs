@@ -3,64 +3,37 @@
 //! Every change to a volume passes through this kernel, so it caches names, attributes, listings and
 //! file contents indefinitely. Writes are passed on at once. Opening and closing a file send no request.
 
+mod node_id;
+mod target;
+
 use std::{
     ffi::OsStr,
     io::{self, IoSlice},
     os::unix::ffi::OsStrExt,
     sync::Arc,
     task::{Context, Waker},
-    time::{Duration, UNIX_EPOCH},
 };
 
-use fuser::{
-    Errno, FallocateFlags, FileAttr, FileHandle, FileType, Filesystem, FopenFlags, Generation,
-    INodeNo, InitFlags, KernelConfig, LockOwner, Mode, OpenFlags, Owner, RenameFlags, ReplyAttr,
-    ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty, ReplyEntry, ReplyOpen, ReplyWrite, Request,
-    SecurityContext, SetAttr, WriteFlags,
-};
-use pagefork_pagefs::{Domain, FileError, InodeId, Metadata, PAGE_SIZE};
+use fuser::*;
+use pagefork_pagefs::{Domain, FileError, InodeId};
 use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 
+use self::{
+    node_id::{Node, decode_node, encode_node, parse_volume_name},
+    target::{CACHE_TTL, ROOT_ATTRIBUTES, Target, convert_result, get_file_type},
+};
 use crate::{
-    LSN_FILE_NAME,
-    branch::{Branch, FetchedPages, OperationResult},
+    branch::{FetchedPages, OperationResult},
     mount::BranchTable,
-    node_id::{Node, complete_lsn, decode_node, encode_node},
 };
 
-const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 const MAX_WRITE_BYTES: u32 = 1 << 20;
 const GENERATION: Generation = Generation(0);
-const ROOT_ATTRIBUTES: FileAttr = FileAttr {
-    ino: INodeNo::ROOT,
-    size: 0,
-    blocks: 0,
-    atime: UNIX_EPOCH,
-    mtime: UNIX_EPOCH,
-    ctime: UNIX_EPOCH,
-    crtime: UNIX_EPOCH,
-    kind: FileType::Directory,
-    perm: 0o711,
-    nlink: 1,
-    uid: 0,
-    gid: 0,
-    rdev: 0,
-    blksize: PAGE_SIZE as u32,
-    flags: 0,
-};
-/// Inode number 0 lets the kernel cache that a name does not exist.
-const ABSENT_ATTRIBUTES: FileAttr = FileAttr { ino: INodeNo(0), ..ROOT_ATTRIBUTES };
 
 pub(crate) struct FuseAdapter {
     pub table: Arc<BranchTable>,
     pub runtime: Handle,
-}
-
-/// The volume that a request is for.
-struct Target {
-    volume_id: u64,
-    branch: Arc<Branch>,
 }
 
 /// Evaluates to the value of a `Result<_, Errno>`, or replies with the error and returns.
@@ -73,94 +46,9 @@ macro_rules! unwrap_or_reply {
     };
 }
 
-fn convert_result<T>(result: OperationResult<T>) -> Result<T, Errno> {
-    result.or(Err(Errno::EIO))?.map_err(|error| match error {
-        FileError::NotFound => Errno::ENOENT,
-        FileError::AlreadyExists => Errno::EEXIST,
-        FileError::NotDirectory => Errno::ENOTDIR,
-        FileError::IsDirectory => Errno::EISDIR,
-        FileError::NotEmpty => Errno::ENOTEMPTY,
-        FileError::NameTooLong => Errno::ENAMETOOLONG,
-        FileError::CrossesDomains => Errno::EXDEV,
-        FileError::NotPermitted => Errno::EPERM,
-        FileError::NoSpace => Errno::ENOSPC,
-        FileError::FileTooLarge => Errno::EFBIG,
-        FileError::MissingPages(_) | FileError::Corrupt(_) | FileError::Spill(_) => Errno::EIO,
-    })
-}
-
 fn send_empty_reply(reply: ReplyEmpty, result: OperationResult<()>) {
     unwrap_or_reply!(reply, convert_result(result));
     reply.ok();
-}
-
-fn get_file_type(is_directory: bool) -> FileType {
-    if is_directory { FileType::Directory } else { FileType::RegularFile }
-}
-
-impl Target {
-    fn create_attributes(&self, node: Node, is_directory: bool, size: u64) -> FileAttr {
-        FileAttr {
-            ino: encode_node(self.volume_id, node),
-            size,
-            blocks: size.div_ceil(512),
-            kind: get_file_type(is_directory),
-            perm: if is_directory { 0o700 } else { 0o600 },
-            uid: self.branch.uid,
-            gid: self.branch.gid,
-            ..ROOT_ATTRIBUTES
-        }
-    }
-
-    fn convert_metadata(&self, metadata: Metadata) -> FileAttr {
-        self.create_attributes(Node::File(metadata.inode_id), metadata.is_directory, metadata.size)
-    }
-
-    fn format_lsn(&self, file_lsn: pagefork_types::Lsn) -> String {
-        complete_lsn(file_lsn, self.branch.state.lock().head.get_lsn()).to_string()
-    }
-
-    async fn get_attributes(&self, node: Node) -> Result<FileAttr, Errno> {
-        match node {
-            Node::LsnFile(lsn) => {
-                Ok(self.create_attributes(node, false, self.format_lsn(lsn).len() as u64))
-            }
-            Node::File(id) => {
-                let result = self.branch.run_transaction(|files| files.get_metadata(id)).await;
-                Ok(self.convert_metadata(convert_result(result)?))
-            }
-        }
-    }
-
-    /// Returns the attributes, and for how long the kernel may cache the name.
-    async fn look_up_name(
-        &self,
-        parent: InodeId,
-        name: &[u8],
-    ) -> Result<(FileAttr, Duration), Errno> {
-        if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
-            let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
-            return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
-        }
-        let lookup = self.branch.run_transaction(|files| {
-            Ok(files.find_file(parent, name)?.inspect(|file| files.add_reference(file.inode_id)))
-        });
-        let metadata = convert_result(lookup.await)?;
-        Ok((metadata.map_or(ABSENT_ATTRIBUTES, |file| self.convert_metadata(file)), CACHE_TTL))
-    }
-
-    async fn create_file(
-        &self,
-        parent: InodeId,
-        name: &[u8],
-        is_directory: bool,
-    ) -> Result<FileAttr, Errno> {
-        let create = self.branch.run_transaction(|files| {
-            let result = files.create_file(parent, name, is_directory);
-            result.inspect(|file| files.add_reference(file.inode_id))
-        });
-        Ok(self.convert_metadata(convert_result(create.await)?))
-    }
 }
 
 impl FuseAdapter {
@@ -216,10 +104,9 @@ impl Filesystem for FuseAdapter {
 
     fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if parent == INodeNo::ROOT {
-            let volume_id = name.to_str().and_then(|name| name.parse::<u32>().ok()).unwrap_or(0);
+            let volume_id = unwrap_or_reply!(reply, parse_volume_name(name).ok_or(Errno::ENOENT));
             let root = Node::File(InodeId::ROOT);
-            let (target, _) =
-                unwrap_or_reply!(reply, self.find_node(encode_node(volume_id.into(), root)));
+            let (target, _) = unwrap_or_reply!(reply, self.find_node(encode_node(volume_id, root)));
             return reply.entry(&CACHE_TTL, &target.create_attributes(root, true, 0), GENERATION);
         }
         let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
@@ -348,6 +235,20 @@ impl Filesystem for FuseAdapter {
             });
             send_empty_reply(reply, rename.await);
         });
+    }
+
+    // After `ENOSYS`, the kernel performs these five without a request.
+
+    fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn fsyncdir(&self, _: &Request, _: INodeNo, _: FileHandle, _: bool, reply: ReplyEmpty) {
+        reply.error(Errno::ENOSYS);
+    }
+
+    fn getxattr(&self, _: &Request, _: INodeNo, _: &OsStr, _: u32, reply: ReplyXattr) {
+        reply.error(Errno::ENOSYS);
     }
 
     fn open(&self, _: &Request, _: INodeNo, _: OpenFlags, _: bool, reply: ReplyOpen) {

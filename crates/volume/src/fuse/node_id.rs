@@ -1,5 +1,7 @@
 //! The kernel's inode numbers: a volume ID, which is never reused, above the bits of an `InodeId`.
 
+use std::ffi::OsStr;
+
 use fuser::INodeNo;
 use pagefork_pagefs::InodeId;
 use pagefork_types::Lsn;
@@ -22,6 +24,13 @@ pub(crate) fn encode_node(volume_id: u64, node: Node) -> INodeNo {
         Node::LsnFile(lsn) => LSN_FILE_BITS | (lsn.0 & LSN_MASK),
     };
     INodeNo(volume_id << InodeId::BITS | bits)
+}
+
+/// Accepts only the name that the mount has given a volume, because a directory can have no second one.
+pub(crate) fn parse_volume_name(name: &OsStr) -> Option<u64> {
+    let volume_id: u64 = name.to_str()?.parse().ok()?;
+    (volume_id.leading_zeros() >= InodeId::BITS && *volume_id.to_string() == *name)
+        .then_some(volume_id)
 }
 
 /// The mount's root has volume ID 0.
