@@ -19,6 +19,7 @@ use crate::{
 };
 
 const PORT: u16 = 7000;
+const FOUNDING_CONTROLLER_COUNT: u32 = 3;
 
 #[derive(Clone)]
 pub struct Node {
@@ -30,17 +31,17 @@ pub struct Node {
     scenario: Scenario,
 }
 
-/// Returns the hosts of all nodes and clients, without processes. The last is an additional client.
+/// Returns the hosts of all nodes and clients, without processes. The last two are additional clients.
 pub fn create_nodes(simulation: &Simulation, scenario: &Scenario) -> Vec<Node> {
     let get_host_name = |role, index| format!("{}{index}", get_role_name(role));
-    let join_addresses: Vec<_> = (0..scenario.controller_count)
+    let join_addresses: Vec<_> = (0..FOUNDING_CONTROLLER_COUNT)
         .map(|index| format!("{}:{PORT}", get_host_name(NodeRole::Controller, index)))
         .collect();
     let counts = [
         (NodeRole::Controller, scenario.controller_count),
         (NodeRole::Log, scenario.log_node_count),
         (NodeRole::Storage, scenario.storage_node_count),
-        (NodeRole::Query, scenario.client_count + 1),
+        (NodeRole::Query, scenario.client_count + 2),
     ];
     let create_node = |role, index| {
         let name = get_host_name(role, index);

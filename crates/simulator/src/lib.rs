@@ -7,6 +7,7 @@
 mod cluster;
 mod faults;
 mod final_checks;
+mod membership_changes;
 mod model;
 mod node_configs;
 mod replacement_checks;

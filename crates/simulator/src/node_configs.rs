@@ -42,7 +42,7 @@ pub fn create_controller_config(
 ) -> ControllerConfig {
     ControllerConfig {
         log_replica_count: scenario.log_replica_count,
-        partition_count: Some(scenario.partition_count),
+        partition_count: scenario.partition_count,
         tenant_layout: scenario.layout,
         failure_timeout: choose_duration(&[2000, 5000], random),
         replacement_timeout: scenario.replacement_timeout.unwrap_or(RUN_TIMEOUT),

@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use pagefork_membership::Cluster;
-use pagefork_protocol::{cluster::NodeRole, storage::GetSegmentStatus};
+use pagefork_protocol::{
+    cluster::{DrainNode, NodeRole},
+    storage::GetSegmentStatus,
+};
 use pagefork_simulated_platform::SeededRandom;
 use pagefork_types::{Lsn, NodeId, SegmentKey, ensure};
 use rand::seq::IteratorRandom;
@@ -13,6 +16,7 @@ use crate::{
     cluster::Node,
     faults::FaultInjector,
     final_checks::{check_backlogs_are_empty, check_replicas, list_segments, wait_until},
+    membership_changes::{submit_change, wait_until_balanced},
     workload::Worker,
 };
 
@@ -63,6 +67,9 @@ pub async fn check_storage_replacement(
             Ok(())
         };
         wait_until(&format!("node_id={node_id} is replaced"), check_placements).await;
+        // Otherwise the node would receive its segments again when it returns.
+        assert!(submit_change(&cluster, &DrainNode { node_id, is_draining: true }).await);
+        wait_until_balanced(&cluster, true).await;
         check_replicas(worker).await;
     };
     injector.stop_node(node, wait_for_replacement).await;
@@ -74,6 +81,7 @@ pub async fn check_storage_replacement(
         Ok(())
     };
     wait_until(&format!("node_id={node_id} drops {:?}", request.segments), check_statuses).await;
+    assert!(submit_change(&cluster, &DrainNode { node_id, is_draining: false }).await);
 }
 
 /// Every partition must again survive the failure of one more log node. Requires a spare log node.

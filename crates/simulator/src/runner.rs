@@ -16,6 +16,7 @@ use crate::{
     cluster::{Node, create_nodes},
     faults::FaultInjector,
     final_checks::{self, check_backlogs_are_empty, wait_until},
+    membership_changes::{Operator, wait_until_balanced},
     model::{Interval, check_history},
     replacement_checks::{check_log_replacement, check_storage_replacement},
     scenario::{Mode, Scenario},
@@ -61,7 +62,8 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     let scenario = Scenario::generate(mode, random);
     tracing::info!(?scenario);
     let mut nodes = create_nodes(&simulation, &scenario);
-    let checker_node = nodes.pop().expect("there is an additional client");
+    let [checker_node, operator_node] =
+        [(); 2].map(|()| nodes.pop().expect("there are two additional clients"));
     let start = simulation.get_time() + scenario.first_fault_time;
     let outage_interval = match mode {
         Mode::Model => Interval::default(),
@@ -74,7 +76,7 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     tokio::select! {
         biased;
         () = injector.restart_exited_processes() => unreachable!("the loop never ends"),
-        () = run_phases(&workload, &nodes, &checker_node, &injector, random) => {}
+        () = run_phases(&workload, &nodes, [&checker_node, &operator_node], &injector, random) => {}
     }
     let counters =
         workload.counters.lock().iter().map(|(&name, &count)| (name.into(), count)).collect();
@@ -86,13 +88,28 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
 async fn run_phases(
     workload: &Arc<Workload>,
     nodes: &[Node],
-    checker_node: &Node,
+    [checker_node, operator_node]: [&Node; 2],
     injector: &FaultInjector<'_>,
     random: &mut SeededRandom,
 ) {
     let Workload { scenario, simulation, faults, .. } = &**workload;
     let outage_interval = faults.outage_interval;
     let has_faults = !scenario.fault_weights.is_empty();
+    let operator_random = &mut SeededRandom::from_rng(random);
+    let change_nodes = async {
+        if scenario.has_operator {
+            let end_time = match has_faults {
+                true => outage_interval.end - RECOVERY_TIMEOUT,
+                false => simulation.get_time() + scenario.workload_duration,
+            };
+            let operator =
+                Operator { workload, injector, cluster: operator_node.start_client().await.1 };
+            while workload.tenants.lock().len() < scenario.tenant_count as usize {
+                time::sleep(Duration::from_millis(100)).await;
+            }
+            operator.change_nodes(end_time, operator_random).await;
+        }
+    };
     let inject_faults = async {
         if has_faults {
             let sleep_until =
@@ -107,8 +124,7 @@ async fn run_phases(
         true => outage_interval.end + DEGRADED_DURATION,
         false => simulation.get_time() + scenario.workload_duration,
     };
-    let (mut checker, ()) =
-        tokio::join!(biased; run_workload(workload, nodes, checker_node, end_time), inject_faults);
+    let (mut checker, (), ()) = tokio::join!(biased; run_workload(workload, nodes, checker_node, end_time), inject_faults, change_nodes);
     injector.end_faults();
     check_histories(workload);
 
@@ -118,6 +134,7 @@ async fn run_phases(
         injector.list_servers().for_each(|node| node.host.get_disk().lose_power());
     }
     wait_for_readiness(checker.cluster.get_rpc_client(), nodes).await;
+    wait_until_balanced(&checker.cluster, false).await;
     final_checks::check_replicas(&mut checker).await;
     final_checks::check_storage_statistics(&checker).await;
     wait_until("the backlogs are empty", || check_backlogs_are_empty(&checker.cluster)).await;
@@ -130,6 +147,7 @@ async fn run_phases(
             check_log_replacement(&checker, injector, random).await;
         }
         wait_for_readiness(checker.cluster.get_rpc_client(), nodes).await;
+        wait_until_balanced(&checker.cluster, false).await;
     }
 
     tracing::info!("deleting all data");

@@ -24,16 +24,20 @@ pub enum Mode {
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
+    /// The first three found the cluster.
     pub controller_count: u32,
     pub log_node_count: u32,
     pub log_replica_count: u32,
-    pub partition_count: u32,
+    /// `None` adds a partition for each log node.
+    pub partition_count: Option<u32>,
     pub storage_node_count: u32,
     pub client_count: u32,
     pub workers_per_client: u32,
     pub tenant_count: u32,
     /// `None` never replaces a node.
     pub replacement_timeout: Option<Duration>,
+    /// An operator drains, removes, adds and restarts nodes during the workload.
+    pub has_operator: bool,
 
     pub layout: TenantLayout,
     pub max_page_count: u32,
@@ -88,7 +92,8 @@ impl Scenario {
             controller_count: 3,
             log_node_count,
             log_replica_count,
-            partition_count: random.random_range(1..=2),
+            partition_count: Some(random.random_range(1..=2)),
+            has_operator: random.random_bool(0.4),
             storage_node_count: random.random_range(3..=5),
             client_count: random.random_range(2..=3),
             workers_per_client: random.random_range(1..=2),
@@ -111,9 +116,15 @@ impl Scenario {
             },
             intact_file_prefixes: &[],
         };
+        if scenario.has_operator {
+            scenario.controller_count += random.random_range(0..=1);
+            scenario.log_node_count += random.random_range(1..=2);
+            scenario.storage_node_count += random.random_range(1..=2);
+            scenario.partition_count.take_if(|_| random.random_bool(0.3));
+        }
         // A node whose identity and WAL are both corrupt may have held a group. Beside two empty disks
         // that cannot be told from the loss of all data, so the founding waits for the operator.
-        if scenario.first_fault_time.is_zero() {
+        if scenario.first_fault_time.is_zero() || scenario.partition_count.is_none() {
             scenario.intact_file_prefixes =
                 choose_value(&[&["group-"][..], &["wal-", "disk"]], random);
         }

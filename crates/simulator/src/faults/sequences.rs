@@ -56,7 +56,7 @@ impl FaultInjector<'_> {
         self.workload.simulation.heal_network();
     }
 
-    fn is_unreliable(&self, node: &Node) -> bool {
+    pub fn is_unreliable(&self, node: &Node) -> bool {
         self.unreliable_nodes.iter().any(|other| other.get_address() == node.get_address())
     }
 }
