@@ -27,6 +27,11 @@ impl TokenBucket {
         Self { tokens_per_second, burst_seconds, balance, updated_at: now }
     }
 
+    /// Returns the tokens per second.
+    pub fn get_rate(&self) -> u64 {
+        self.tokens_per_second as u64
+    }
+
     /// Changes the rate. The balance is scaled, so that it is worth the same time as before, except
     /// that a higher rate repays a debt sooner.
     pub fn set_rate(&mut self, tokens_per_second: u64, now: Instant) {

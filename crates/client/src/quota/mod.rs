@@ -104,6 +104,13 @@ impl TenantQuota {
         state.unreported_usage.used[rate] += cost;
     }
 
+    /// Returns this node's share of the rate limit, and whether the tenant is in debt. It serves work
+    /// that cannot wait here, such as that of another process.
+    pub fn get_local_rate(&self, rate: Rate) -> (u64, bool) {
+        let bucket = &mut self.0.state.lock().buckets[rate];
+        (bucket.get_rate(), bucket.get_balance(Instant::now()) < 0.0)
+    }
+
     /// Returns whether the tenant had reached `max_storage_bytes` at the last report.
     pub fn is_storage_full(&self) -> bool {
         self.0.state.lock().is_storage_full
