@@ -19,7 +19,7 @@ pub struct CreateTenantRequest {
     pub name: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub engine: Option<Engine>,
-    /// The major version for the engine `postgres`. The default is the newest that is installed.
+    /// The major version for the engine `postgres`. The default is the query node's first installation.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub postgres_version: Option<u8>,
     /// How long history and deleted branches are kept. The default is three days.

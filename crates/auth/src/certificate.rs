@@ -49,14 +49,14 @@ impl PublicCertificate {
         Ok(Self(files))
     }
 
-    /// Returns an acceptor of TLS 1.2 and 1.3 for one ALPN `protocol`, such as `http/1.1`.
-    pub fn create_acceptor(&self, protocol: &str) -> TlsAcceptor {
+    /// Returns an acceptor of TLS 1.2 and 1.3 for ALPN `protocols` such as `http/1.1`.
+    pub fn create_acceptor(&self, protocols: &[&str]) -> TlsAcceptor {
         let mut config = ServerConfig::builder_with_provider(default_provider().into())
             .with_safe_default_protocol_versions()
             .expect("the default provider supports the default versions")
             .with_no_client_auth()
             .with_cert_resolver(self.0.clone());
-        config.alpn_protocols = vec![protocol.into()];
+        config.alpn_protocols = protocols.iter().map(|&protocol| protocol.into()).collect();
         Arc::new(config).into()
     }
 }

@@ -63,6 +63,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    if std::env::args_os().nth(1).is_some_and(|name| name == pagefork_postgres::SPAWNER_SUBCOMMAND)
+    {
+        return u8::from(pagefork_postgres::run_sandbox_spawner().is_err()).into();
+    }
     run_command(Arguments::parse().command).unwrap_or_else(|error| {
         eprintln!("error: {error:#}");
         ExitCode::FAILURE

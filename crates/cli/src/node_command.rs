@@ -71,6 +71,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 public_url,
                 join_secret,
                 page_cache_bytes,
+                postgres: options.postgres,
             };
             start_node(environment, listener, config, async |context, router| {
                 start_query_node(context, query_config, router).await

@@ -89,6 +89,8 @@ pub struct NodeOptions {
     #[command(flatten)]
     pub tls: TlsOptions,
     #[command(flatten)]
+    pub postgres: pagefork_postgres::PostgresOptions,
+    #[command(flatten)]
     controller: ControllerOptions,
     #[command(flatten, next_help_heading = "Storage node")]
     storage: StorageFlags,

@@ -52,6 +52,8 @@ pub struct UpCommand {
     force_recovery: bool,
     #[command(flatten)]
     tls: TlsOptions,
+    #[command(flatten)]
+    postgres: pagefork_postgres::PostgresOptions,
 }
 
 impl UpCommand {
@@ -94,6 +96,7 @@ impl UpCommand {
         };
         let mut query = create_role_config(self.query_nodes);
         query.extra_arguments.extend(self.tls.format_arguments()?);
+        query.extra_arguments.extend(self.postgres.format_arguments()?);
         Ok(LocalClusterConfig {
             listen_address: self.listen,
             controller: create_role_config(self.controller_nodes),

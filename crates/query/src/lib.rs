@@ -15,6 +15,7 @@ use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_client::Client;
 use pagefork_hrana::{HranaConfig, create_hrana_router};
 use pagefork_membership::NodeContext;
+use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::{EngineConfig, SqliteEngine};
 use pagefork_types::{Result, ensure};
@@ -42,6 +43,7 @@ pub struct QueryConfig {
     pub join_secret: JoinSecret,
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
+    pub postgres: PostgresOptions,
 }
 
 /// Registers the node's RPC routes and starts to serve HTTP.
@@ -58,8 +60,14 @@ pub async fn start_query_node(
         memory_budget_bytes,
         isolation,
     } = context;
-    let QueryConfig { http_listener, certificate, public_url, join_secret, page_cache_bytes } =
-        config;
+    let QueryConfig {
+        http_listener,
+        certificate,
+        public_url,
+        join_secret,
+        page_cache_bytes,
+        postgres,
+    } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
 
     let mut registry = Registry::default();
@@ -75,6 +83,20 @@ pub async fn start_query_node(
         Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
     let audit_queue = AuditQueue::start(environment.clone(), cluster.clone(), &mut registry);
 
+    let protocols = ["http/1.1", pagefork_postgres::ALPN_PROTOCOL];
+    let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor(&protocols));
+
+    let postgres_config = PostgresConfig {
+        options: postgres,
+        client: client.clone(),
+        cluster: cluster.clone(),
+        authenticator: authenticator.clone(),
+        tls_acceptor: tls_acceptor.clone(),
+        address: address.clone(),
+        directory: data_directory.join("postgres"),
+        volume_memory_bytes: get_share_bytes(SQLITE_SHARE),
+    };
+    let postgres = PostgresService::new(postgres_config, router, &mut registry);
     let hrana_config = HranaConfig {
         engine: SqliteEngine::new(client.clone(), engine_config)?,
         authenticator: authenticator.clone(),
@@ -84,15 +106,16 @@ pub async fn start_query_node(
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
     let readiness = Readiness::start(cluster.clone());
-    let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor("http/1.1"));
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
-    let server = HttpServer::new(authenticator.clone(), memory_budget_bytes, http_metrics);
+    let server =
+        HttpServer::new(authenticator.clone(), postgres.clone(), memory_budget_bytes, http_metrics);
     let state = RestState {
         environment,
         cluster,
         client,
         authenticator,
         audit_queue,
+        postgres,
         public_url,
         url_prefix,
         registry,

@@ -12,6 +12,7 @@ use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
 use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable};
+use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
@@ -25,7 +26,10 @@ use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
 use tower::ServiceExt;
 
-use crate::{timeout_body::TimeoutBody, tls::accept_stream};
+use crate::{
+    timeout_body::TimeoutBody,
+    tls::{Protocol, accept_stream},
+};
 
 /// The node admits one connection for this much of its memory budget. See [`ConnectionTable`].
 const BUDGET_BYTES_PER_CONNECTION: u64 = 64 * 1024;
@@ -34,7 +38,7 @@ const MAX_BUFFER_BYTES: usize = 128 * 1024;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
 /// Bounds the wait for a request's headers, and so a connection's idle time. It exceeds the 90 s for
 /// which common clients pool a connection, so that their requests do not race the close.
-const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds each wait for a part of a request body, and for space to write a response.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -51,7 +55,7 @@ impl HttpMetrics {
         registry.register("pagefork_http_responses", "HTTP responses", metrics.responses.clone());
         registry.register(
             "pagefork_http_connections",
-            "Open HTTP connections, without WebSockets",
+            "Open HTTP and PostgreSQL connections, without WebSockets",
             metrics.connections.clone(),
         );
         Arc::new(metrics)
@@ -61,6 +65,7 @@ impl HttpMetrics {
 #[derive(Clone)]
 pub(crate) struct HttpServer {
     authenticator: Authenticator,
+    postgres: PostgresService,
     connections: Arc<ConnectionTable>,
     metrics: Arc<HttpMetrics>,
 }
@@ -68,13 +73,19 @@ pub(crate) struct HttpServer {
 impl HttpServer {
     pub fn new(
         authenticator: Authenticator,
+        postgres: PostgresService,
         memory_budget_bytes: u64,
         metrics: Arc<HttpMetrics>,
     ) -> Self {
         // The other half of the file descriptors is for other nodes and for temporary files.
         let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX) / 2;
         let max_count = (memory_budget_bytes / BUDGET_BYTES_PER_CONNECTION).min(descriptor_count);
-        Self { authenticator, connections: ConnectionTable::new(max_count as usize), metrics }
+        Self {
+            authenticator,
+            postgres,
+            connections: ConnectionTable::new(max_count as usize),
+            metrics,
+        }
     }
 
     pub async fn serve_http(
@@ -140,7 +151,14 @@ async fn serve_connection(
             Ok::<_, Infallible>(response)
         }
     });
-    let mut stream = TimeoutWriter::new(accept_stream(stream, tls_acceptor).await?);
+    let mut stream = match accept_stream(stream, tls_acceptor).await? {
+        (Protocol::Http, stream) => TimeoutWriter::new(stream),
+        (Protocol::Postgres { has_tls }, stream) => {
+            let set_tenant = |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
+            Box::pin(server.postgres.serve_connection(Box::new(stream), has_tls, set_tenant)).await;
+            return Ok(());
+        }
+    };
     stream.set_timeout(Some(STALL_TIMEOUT));
     let mut connection = http1::Builder::new()
         .timer(TokioTimer::new())

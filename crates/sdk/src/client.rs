@@ -92,6 +92,15 @@ impl ApiClient {
     }
 
     /// Returns the base URL, without a trailing slash.
+    pub(crate) fn get_tls_connector(&self) -> Option<&tokio_rustls::TlsConnector> {
+        self.0.pool.tls_connector.as_ref()
+    }
+
+    pub(crate) fn get_token(&self) -> &[u8] {
+        let header_value = self.0.authorization.as_ref().map(HeaderValue::as_bytes);
+        header_value.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default()
+    }
+
     pub fn get_url(&self) -> &str {
         &self.0.pool.base_url
     }

@@ -62,7 +62,7 @@ pub(crate) struct ConnectionPool {
     pub host_header: HeaderValue,
     host: String,
     port: u16,
-    tls_connector: Option<TlsConnector>,
+    pub tls_connector: Option<TlsConnector>,
     /// The most recently used is last. Boxed, because a connection is large and moves on each use.
     #[expect(clippy::vec_box)]
     idle_connections: Mutex<Vec<Box<Connection>>>,

@@ -9,6 +9,7 @@ mod connection;
 mod cursor;
 mod error;
 mod hrana;
+mod postgres;
 mod rest;
 mod stream;
 mod value;
@@ -22,5 +23,6 @@ pub use hrana::{
 };
 pub use http::{self, Method, StatusCode};
 pub use pagefork_api::*;
+pub use postgres::is_postgres_url;
 pub use stream::{PipelineResponse, SqlStream};
 pub use value::Value;

@@ -4,6 +4,8 @@ mod branch;
 mod branch_tree;
 pub mod duration;
 pub mod output;
+mod postgres_splitter;
+mod postgres_sql;
 mod sql;
 mod sql_output;
 mod sql_splitter;

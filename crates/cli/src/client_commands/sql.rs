@@ -9,11 +9,13 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use pagefork_sdk::{
     ApiClient, ApiError, Batch, CursorEntry, SqlStream, StreamRequest, StreamResponse,
+    is_postgres_url,
 };
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use super::{
     output::Output,
+    postgres_sql,
     sql_output::ResultPrinter,
     sql_splitter::{ScriptStatement, StatementSplitter},
 };
@@ -26,7 +28,7 @@ Examples:
   pagefork sql acme feature/login < migration.sql
   pagefork sql acme main --lsn 42 --json 'SELECT count(*) FROM t'";
 
-const INPUT_CHUNK_BYTES: usize = 256 * 1024;
+pub const INPUT_CHUNK_BYTES: usize = 256 * 1024;
 const MAX_BATCH_STATEMENTS: usize = 1000;
 /// A statement may run for long without a row, so the user decides when to interrupt it.
 const STATEMENT_TIMEOUT: Duration = Duration::from_secs(24 * 60 * 60);
@@ -52,21 +54,33 @@ fn parse_sql_argument(sql: &str) -> Result<String, &'static str> {
 
 impl SqlCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let url = client.get_branch(&self.tenant, &self.branch).await?.url;
+        let input: Box<dyn AsyncRead + Unpin> = match self.sql.filter(|sql| sql != "-") {
+            Some(sql) => Box::new(io::Cursor::new(sql)),
+            None => {
+                if io::stdin().is_terminal() {
+                    eprintln!("Enter statements that end with ';'. Press Ctrl-D to exit.");
+                }
+                Box::new(tokio::io::stdin())
+            }
+        };
+        let mut printer = ResultPrinter::new(output);
+        if is_postgres_url(&url) {
+            ensure!(
+                self.lsn.is_none(),
+                "PostgreSQL cannot read at a position; fork there with `pagefork branch create --lsn`"
+            );
+            let result = postgres_sql::run_script(client, &url, input, &mut printer).await;
+            let print_result = printer.finish_output();
+            return result.and(print_result.map_err(Into::into));
+        }
+
         let statement_client = client.with_timeout(STATEMENT_TIMEOUT);
         let mut stream = match self.lsn {
             Some(lsn) => statement_client.open_stream_at(&self.tenant, &self.branch, lsn),
             None => statement_client.open_stream(&self.tenant, &self.branch),
         };
-        let mut printer = ResultPrinter::new(output);
-        let result = match self.sql.filter(|sql| sql != "-") {
-            Some(sql) => run_script(sql.as_bytes(), &mut stream, &mut printer).await,
-            None => {
-                if io::stdin().is_terminal() {
-                    eprintln!("Enter statements that end with ';'. Press Ctrl-D to exit.");
-                }
-                run_script(tokio::io::stdin(), &mut stream, &mut printer).await
-            }
-        };
+        let result = run_script(input, &mut stream, &mut printer).await;
         let print_result = printer.finish_output();
 
         // Closing rolls back an open transaction, which would otherwise hold the branch's lock.

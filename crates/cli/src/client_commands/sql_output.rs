@@ -22,6 +22,10 @@ impl<'a> ResultPrinter<'a> {
         Self { output, table: Table::default(), has_results: false, row_count: None }
     }
 
+    pub fn is_json(&self) -> bool {
+        self.output.is_json
+    }
+
     pub fn begin_result(&mut self, columns: Vec<Column>) -> io::Result<()> {
         let names: Vec<_> =
             columns.into_iter().map(|column| column.name.unwrap_or_default()).collect();

@@ -7,9 +7,9 @@ use std::ffi::CString;
 
 use anyhow::{Result, anyhow, ensure};
 
-const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Stops an unterminated quote from loading the rest of the script into memory.
-const MAX_STATEMENT_BYTES: usize = 64 * 1024 * 1024;
+pub const MAX_STATEMENT_BYTES: usize = 64 * 1024 * 1024;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct ScriptStatement {

@@ -56,7 +56,7 @@ pub enum TenantCommand {
         /// The database engine: sqlite or postgres.
         #[arg(long, default_value = "sqlite", value_parser = parse_engine)]
         engine: pagefork_sdk::Engine,
-        /// PostgreSQL's major version [default: the newest that the query node has].
+        /// PostgreSQL's major version [default: that of the query node's first installation].
         #[arg(long, value_name = "N")]
         postgres_version: Option<u8>,
         /// How long history and deleted branches are kept, such as 3600 or 7d [default: 3d].

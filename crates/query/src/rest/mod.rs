@@ -31,6 +31,7 @@ use pagefork_auth::Authenticator;
 use pagefork_client::Client;
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
+use pagefork_postgres::PostgresService;
 use prometheus_client::registry::Registry;
 use utoipa::{
     OpenApi,
@@ -52,6 +53,7 @@ pub(crate) struct RestState {
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: AuditQueue,
+    pub postgres: PostgresService,
     /// Without a trailing slash.
     pub public_url: Option<String>,
     /// `http://` or `https://`, for a `url` whose host comes from the request.

@@ -13,7 +13,7 @@ use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
     lookup::{GetBranch, GetTenant, SegmentInfo},
     record::{Record, RecordOutcome},
-    tenant::{BranchInfo, TenantInfo},
+    tenant::{BranchInfo, Engine, TenantInfo},
 };
 use pagefork_types::{Result, ensure, error, validate_branch_name};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -133,14 +133,15 @@ impl RequestContext {
             .ok_or_else(|| error!(InvalidArgument, "the Host header must be HOST or HOST:PORT"))
     }
 
-    pub fn format_branch_url(&self, tenant: &str, branch: &str) -> String {
+    pub fn format_branch_url(&self, tenant: &str, branch: &str, engine: Engine) -> String {
+        let host = || self.get_host().expect("RestRequest validates the Host header");
+        if let Engine::Postgres { .. } = engine {
+            return self.state.postgres.format_url(host(), tenant, branch);
+        }
         let path = format_branch_path(tenant, branch);
         match &self.state.public_url {
             Some(public_url) => [public_url.as_str(), &path].concat(),
-            None => {
-                let host = self.get_host().expect("RestRequest validates the Host header");
-                [self.state.url_prefix, host, &path].concat()
-            }
+            None => [self.state.url_prefix, host(), &path].concat(),
         }
     }
 
@@ -160,8 +161,13 @@ impl RequestContext {
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key`.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
         let key = idempotency::create_record_key(&self.headers, &record)?;
-        self.run_with_access(tenant, |access| {
-            self.state.client.append_record(access.tenant_id, access.principal, record.clone(), key)
+        let (state, record) = (&self.state, &record);
+        self.run_with_access(tenant, |access| async move {
+            state.postgres.prepare_record(access.tenant_id, record).await;
+            state
+                .client
+                .append_record(access.tenant_id, access.principal, record.clone(), key)
+                .await
         })
         .await
     }

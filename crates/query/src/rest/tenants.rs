@@ -44,9 +44,7 @@ pub(super) async fn create_tenant(
             return Err(error!(InvalidArgument, "postgres_version needs engine=postgres").into());
         }
         Engine::Sqlite => tenant::Engine::Sqlite,
-        Engine::Postgres => {
-            return Err(error!(InvalidArgument, "this node does not serve engine=postgres").into());
-        }
+        Engine::Postgres => context.state.postgres.select_engine(postgres_version).await?,
     };
     let retention_seconds =
         retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
@@ -56,6 +54,11 @@ pub(super) async fn create_tenant(
     let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
+    if engine != tenant::Engine::Sqlite {
+        context.state.postgres.initialize_tenant(entry.id).await.map_err(|cause| {
+            error!(OutcomeUnknown, "the tenant was created, but its database cannot start: {cause}")
+        })?;
+    }
     let (token_id, token) = create_initial_token(&context, entry.id, &entry.name, 0);
     let tenant = describe_changed_tenant(&context, entry).await?;
     Ok((StatusCode::CREATED, Json(CreatedTenant { tenant, token, token_id })))
@@ -162,7 +165,7 @@ async fn describe_changed_tenant(
 fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
     Tenant {
         id: info.id.0,
-        url: context.format_branch_url(&name, MAIN_BRANCH),
+        url: context.format_branch_url(&name, MAIN_BRANCH, info.engine),
         name,
         engine: convert_engine(info.engine),
         postgres_version: match info.engine {

@@ -1,0 +1,183 @@
+//! Splits a PostgreSQL script into statements as it is read, by the rules that `psql` uses.
+
+use anyhow::{Context, Result, ensure};
+
+use super::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES, ScriptStatement};
+
+#[derive(Default)]
+pub struct PostgresSplitter {
+    buffer: Vec<u8>,
+    /// The index in `buffer` of the next token.
+    offset: usize,
+    /// The newlines before `offset`.
+    newline_count: usize,
+    statement: Option<OpenStatement>,
+    is_input_complete: bool,
+}
+
+#[derive(Default)]
+struct OpenStatement {
+    start: usize,
+    line_number: usize,
+    parenthesis_depth: usize,
+    /// Of `BEGIN ATOMIC` and the `CASE` expressions in it.
+    block_depth: usize,
+    follows_begin: bool,
+}
+
+impl PostgresSplitter {
+    /// An empty `chunk` marks the end of the input.
+    pub fn add_input(&mut self, chunk: &[u8]) {
+        let start = self.statement.as_mut().map(|statement| std::mem::take(&mut statement.start));
+        let consumed_bytes = start.unwrap_or(self.offset);
+        self.buffer.drain(..consumed_bytes);
+        self.offset -= consumed_bytes;
+        self.buffer.extend_from_slice(chunk);
+        self.is_input_complete = chunk.is_empty();
+    }
+
+    /// Returns `None` if the next statement needs more input, or after the last one.
+    pub fn take_statement(&mut self) -> Result<Option<ScriptStatement>> {
+        while let rest @ [first_byte, ..] = &self.buffer[self.offset..] {
+            let length = match measure_token(rest) {
+                // Any token but these may continue in the next chunk.
+                Some(length) if length < rest.len() || b";\n".contains(first_byte) => length,
+                _ if self.is_input_complete => rest.len(),
+                _ => {
+                    let size_bytes = self.buffer.len();
+                    ensure!(
+                        size_bytes <= MAX_STATEMENT_BYTES,
+                        "a statement exceeds {MAX_STATEMENT_BYTES} bytes; a quote may be unterminated"
+                    );
+                    return Ok(None);
+                }
+            };
+            let (token, start, line_number) =
+                (&rest[..length], self.offset, self.newline_count + 1);
+            self.offset += length;
+            self.newline_count += token.iter().filter(|&&byte| byte == b'\n').count();
+            // The server reports an unterminated comment.
+            let is_comment =
+                token.starts_with(b"--") || token.starts_with(b"/*") && token.ends_with(b"*/");
+            let is_blank = first_byte.is_ascii_whitespace() || token == BYTE_ORDER_MARK;
+            if is_comment || is_blank || token == b";" && self.statement.is_none() {
+                continue;
+            }
+            let open_statement = || OpenStatement { start, line_number, ..Default::default() };
+            if self.statement.get_or_insert_with(open_statement).add_token(token) {
+                return self.close_statement();
+            }
+        }
+        if self.is_input_complete { self.close_statement() } else { Ok(None) }
+    }
+
+    fn close_statement(&mut self) -> Result<Option<ScriptStatement>> {
+        let Some(OpenStatement { start, line_number, .. }) = self.statement.take() else {
+            return Ok(None);
+        };
+        let sql = str::from_utf8(&self.buffer[start..self.offset])
+            .with_context(|| format!("line {line_number}: the statement is not UTF-8"))?;
+        Ok(Some(ScriptStatement { sql: sql.to_owned(), line_number }))
+    }
+}
+
+impl OpenStatement {
+    /// Returns whether `token` ends the statement.
+    fn add_token(&mut self, token: &[u8]) -> bool {
+        let is_word = |word: &str| token.eq_ignore_ascii_case(word.as_bytes());
+        let follows_begin = std::mem::replace(&mut self.follows_begin, is_word("begin"));
+        match token {
+            b";" => return self.parenthesis_depth == 0 && self.block_depth == 0,
+            b"(" => self.parenthesis_depth += 1,
+            b")" => self.parenthesis_depth = self.parenthesis_depth.saturating_sub(1),
+            _ if follows_begin && is_word("atomic") || self.block_depth > 0 && is_word("case") => {
+                self.block_depth += 1;
+            }
+            _ if is_word("end") => self.block_depth = self.block_depth.saturating_sub(1),
+            _ => {}
+        }
+        false
+    }
+}
+
+fn is_word_byte(byte: u8) -> bool {
+    byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
+}
+
+/// Returns the length of the token that starts `text`, or `None` if it does not end there.
+fn measure_token(text: &[u8]) -> Option<usize> {
+    let find_end = |start: usize, terminator: &[u8]| {
+        let index =
+            text[start..].windows(terminator.len()).position(|bytes| bytes == terminator)?;
+        Some(start + index + terminator.len())
+    };
+    match text {
+        [b'-', b'-', ..] => find_end(2, b"\n"),
+        [b'/', b'*', ..] => measure_block_comment(text),
+        [b'e' | b'E', b'\'', ..] => measure_escape_string(text),
+        // A doubled quote reads as two adjacent tokens.
+        [b'\'' | b'"', ..] => find_end(1, &text[..1]),
+        [b'$', b'0'..=b'9', ..] => Some(1),
+        [b'$', rest @ ..] => {
+            let tag_length = rest.iter().position(|&byte| !is_word_byte(byte))?;
+            let delimiter = &text[..tag_length + 2];
+            if rest[tag_length] == b'$' { find_end(delimiter.len(), delimiter) } else { Some(1) }
+        }
+        _ if text.starts_with(BYTE_ORDER_MARK) => Some(BYTE_ORDER_MARK.len()),
+        _ if is_word_byte(text[0]) => {
+            text.iter().position(|&byte| !is_word_byte(byte) && byte != b'$')
+        }
+        _ => Some(1),
+    }
+}
+
+fn measure_block_comment(text: &[u8]) -> Option<usize> {
+    let (mut length, mut depth) = (2, 1);
+    while depth > 0 {
+        match text.get(length..length + 2)? {
+            b"/*" => (length, depth) = (length + 2, depth + 1),
+            b"*/" => (length, depth) = (length + 2, depth - 1),
+            _ => length += 1,
+        }
+    }
+    Some(length)
+}
+
+fn measure_escape_string(text: &[u8]) -> Option<usize> {
+    let mut length = 2;
+    loop {
+        match text.get(length..)? {
+            [b'\\', ..] | [b'\'', b'\'', ..] => length += 2,
+            [b'\'', ..] => return Some(length + 1),
+            _ => length += 1,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn split_script_in_any_chunks() {
+        let statements = [
+            "SELECT 'a;''b', \"c;\", E'd''\\';', a$b$, $1;",
+            "DO $tag$ BEGIN PERFORM $$;$$; END $tag$;",
+            "CREATE RULE r AS ON INSERT TO t DO (NOTIFY a; NOTIFY b);",
+            "CREATE FUNCTION f() RETURNS int BEGIN ATOMIC SELECT CASE WHEN true THEN 1 END; END;",
+            "BEGIN;",
+            "SELECT /* ; /* ; */ ; */ 1 -- ;\n;",
+            "END",
+        ];
+        let script = format!("\u{feff}{}", statements.join(" ; -- comment\r\n"));
+        for chunk_bytes in [1, 2, 3, 7, script.len()] {
+            let (mut splitter, mut results) = (PostgresSplitter::default(), Vec::new());
+            for chunk in script.as_bytes().chunks(chunk_bytes).chain([&[][..]]) {
+                splitter.add_input(chunk);
+                results.extend(std::iter::from_fn(|| splitter.take_statement().unwrap()));
+            }
+            assert_eq!(Vec::from_iter(results.iter().map(|result| &result.sql)), statements);
+            assert_eq!(results[6].line_number, 8);
+        }
+    }
+}

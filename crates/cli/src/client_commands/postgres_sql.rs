@@ -1,0 +1,104 @@
+//! `pagefork sql` on a branch of a PostgreSQL tenant.
+
+use std::pin::pin;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::TryStreamExt;
+use pagefork_sdk::{ApiClient, Column, Value};
+use tokio::io::{AsyncRead, AsyncReadExt};
+use tokio_postgres::{Client, SimpleQueryMessage, types::Type};
+
+use super::{
+    postgres_splitter::PostgresSplitter, sql::INPUT_CHUNK_BYTES, sql_output::ResultPrinter,
+};
+
+/// The two times are equal only in a transaction's first statement.
+const SELECT_IF_IN_TRANSACTION: &str =
+    "SELECT WHERE pg_catalog.transaction_timestamp() <> pg_catalog.statement_timestamp()";
+
+/// Runs each statement once it is complete. Closing the connection rolls back an open transaction.
+pub async fn run_script(
+    api_client: &ApiClient,
+    url: &str,
+    mut input: impl AsyncRead + Unpin,
+    printer: &mut ResultPrinter<'_>,
+) -> Result<()> {
+    let client = api_client.connect_postgres(url).await.map_err(convert_error)?;
+    let (mut splitter, mut chunk) = (PostgresSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
+    loop {
+        let length = input.read(&mut chunk).await.context("cannot read standard input")?;
+        splitter.add_input(&chunk[..length]);
+        while let Some(statement) = splitter.take_statement()? {
+            (run_statement(&client, &statement.sql, printer).await)
+                .with_context(|| format!("line {}", statement.line_number))?;
+        }
+        printer.flush_output()?;
+        if length == 0 {
+            break;
+        }
+    }
+    let messages = client.simple_query(SELECT_IF_IN_TRANSACTION).await.map_err(convert_error)?;
+    ensure!(
+        !messages.iter().any(|message| matches!(message, SimpleQueryMessage::Row(_))),
+        "the input ended inside a transaction, which was rolled back; end it with COMMIT"
+    );
+    Ok(())
+}
+
+async fn run_statement(client: &Client, sql: &str, printer: &mut ResultPrinter<'_>) -> Result<()> {
+    ensure!(
+        !sql.starts_with('\\')
+            && !sql.get(..4).is_some_and(|word| word.eq_ignore_ascii_case("copy")),
+        "COPY and psql's commands are not supported here; use `pagefork import` or psql"
+    );
+    // Values arrive as text, and only JSON needs their types.
+    let description = match printer.is_json() {
+        true => Some(client.prepare(sql).await.map_err(convert_error)?),
+        false => None,
+    };
+    let get_type = |index| Some(description.as_ref()?.columns().get::<usize>(index)?.type_());
+    let mut messages = pin!(client.simple_query_raw(sql).await.map_err(convert_error)?);
+    let mut has_columns = false;
+    while let Some(message) = messages.try_next().await.map_err(convert_error)? {
+        match message {
+            SimpleQueryMessage::RowDescription(columns) => {
+                has_columns = true;
+                let names = columns.iter().map(|column| Some(column.name().to_owned()));
+                printer.begin_result(names.map(|name| Column { name }).collect())?;
+            }
+            SimpleQueryMessage::Row(row) => {
+                let values =
+                    (0..row.len()).map(|index| parse_value(row.get(index), get_type(index)));
+                printer.print_row(values.collect())?;
+            }
+            SimpleQueryMessage::CommandComplete(row_count) => {
+                if !has_columns {
+                    printer.begin_result(Vec::new())?;
+                }
+                printer.end_result(Some(row_count))?;
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// A `numeric` stays text, because a JSON reader would round it.
+fn parse_value(text: Option<&str>, value_type: Option<&Type>) -> Value {
+    let Some(text) = text else { return Value::Null };
+    let number = match value_type {
+        Some(&Type::INT2 | &Type::INT4 | &Type::INT8) => text.parse().ok().map(Value::Integer),
+        Some(&Type::FLOAT4 | &Type::FLOAT8) => {
+            text.parse().ok().filter(|float: &f64| float.is_finite()).map(Value::Float)
+        }
+        _ => None,
+    };
+    number.unwrap_or_else(|| Value::Text(text.to_owned()))
+}
+
+fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
+    match error.as_db_error() {
+        Some(error) => anyhow!("{error}"),
+        None => error.into(),
+    }
+}

@@ -1,0 +1,188 @@
+use std::fs;
+
+use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess};
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use tempfile::TempDir;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+
+use crate::fixture::*;
+
+/// Returns what `token` can do on `branch`, or the SQLSTATE with which its connection is refused.
+async fn probe_access(fixture: &Fixture, node_index: usize, branch: &str, token: &str) -> String {
+    match connect_url(&fixture.format_url(node_index, branch), token).await {
+        Ok(session) => {
+            run_query(&session, "SELECT count(*) FROM items").await;
+            let can_write = try_query(&session, "INSERT INTO items VALUES (1)").await.is_ok();
+            if can_write { "write" } else { "read" }.to_owned()
+        }
+        result => describe_error(result)[..5].to_owned(),
+    }
+}
+
+pub async fn refuse_tokens_without_access(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
+    let create_token = async |access, branch| fixture.create_token(access, branch).await.token;
+    let fork_token = create_token(TokenAccess::Fork, Some("main")).await;
+    let request = CreateBranchRequest { name: Some("fork".into()), ..Default::default() };
+    fixture.admin.with_token(&fork_token).unwrap().create_branch(TENANT, &request).await.unwrap();
+    let revoked = fixture.create_token(TokenAccess::Write, None).await;
+    fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
+    let other = fixture.admin.create_tenant(&CreateTenantRequest::new("other")).await.unwrap();
+
+    for (name, token, expected_results) in [
+        ("admin", fixture.cluster.get_description().admin_token, ["write", "write"]),
+        ("tenant", fixture.token.clone(), ["write", "write"]),
+        ("read", create_token(TokenAccess::Read, None).await, ["read", "read"]),
+        ("write", create_token(TokenAccess::Write, None).await, ["write", "write"]),
+        ("read main", create_token(TokenAccess::Read, Some("main")).await, ["read", "3D000"]),
+        ("write fork", create_token(TokenAccess::Write, Some("fork")).await, ["3D000", "write"]),
+        ("fork", fork_token, ["28000", "write"]),
+        ("revoked", revoked.token, ["28P01", "28P01"]),
+        ("other tenant", other.token, ["3D000", "3D000"]),
+        ("truncated", fixture.token[..fixture.token.len() - 2].to_owned(), ["28P01", "28P01"]),
+        ("empty", String::new(), ["28P01", "28P01"]),
+    ] {
+        for (branch, expected_result) in ["main", "fork"].into_iter().zip(expected_results) {
+            for node_index in 0..2 {
+                let result = probe_access(&fixture, node_index, branch, &token).await;
+                assert_eq!(
+                    result, expected_result,
+                    "token={name} {branch} node_index={node_index}"
+                );
+            }
+        }
+    }
+    Ok(())
+}
+
+pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let writer = fixture.connect(0, "main").await;
+    let schema = "CREATE TABLE items (id serial); GRANT ALL ON items, items_id_seq TO PUBLIC;
+        CREATE FUNCTION add_item() RETURNS void LANGUAGE sql SECURITY DEFINER
+            AS 'INSERT INTO items VALUES (1)'";
+    run_query(&writer, schema).await;
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let options =
+        "?options=-c%20pagefork.read_only%3Doff%20-c%20default_transaction_read_only%3Doff";
+    let reader = connect_url(&(fixture.format_url(0, "main") + options), &token).await.unwrap();
+    run_query(&reader, "SET default_transaction_read_only = off; SET pagefork.read_only = off")
+        .await;
+    for statement in [
+        "INSERT INTO items VALUES (1)",
+        "SELECT add_item()",
+        "SELECT nextval('items_id_seq')",
+        "SELECT lo_create(0)",
+        "SELECT pg_logical_emit_message(false, 'prefix', 'text')",
+        "CREATE TEMPORARY TABLE scratch ()",
+        "ALTER ROLE pagefork_reader SET work_mem = '1GB'",
+        "SET ROLE postgres",
+    ] {
+        for sql in [statement.to_owned(), format!("BEGIN READ WRITE; {statement}; COMMIT")] {
+            let error = describe_error(try_query(&reader, &sql).await);
+            assert!(error.starts_with("25006") || error.starts_with("42501"), "{sql}: {error}");
+            run_query(&reader, "ROLLBACK").await;
+        }
+    }
+    run_query(&writer, "INSERT INTO items DEFAULT VALUES").await;
+    assert_eq!(run_query(&reader, "SELECT array_agg(id) FROM items").await, "{1}");
+    assert_eq!(run_query(&writer, "SELECT count(*) FROM pg_largeobject_metadata").await, "0");
+    let mut command = fixture.create_command("pg_dump");
+    let dump =
+        run_command(command.env("PGPASSWORD", token).arg(fixture.format_url(1, "main"))).await;
+    assert_contains(&dump, "CREATE TABLE public.items");
+    Ok(())
+}
+
+pub async fn close_sessions_of_invalid_tokens(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let revoked = fixture.create_token(TokenAccess::Write, None).await;
+    let request =
+        CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: Some(8) };
+    let expiring = fixture.admin.create_token(TENANT, &request).await.unwrap();
+    let valid_session = fixture.connect(1, "main").await;
+    let mut sessions = Vec::new();
+    for token in [&expiring.token, &revoked.token] {
+        for node_index in 0..2 {
+            sessions
+                .push(connect_url(&fixture.format_url(node_index, "main"), token).await.unwrap());
+        }
+    }
+    fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
+    let run_long_statement = |session| try_query(session, "SELECT pg_sleep(1000)");
+    for result in futures_util::future::join_all(sessions.iter().map(run_long_statement)).await {
+        assert_contains(&describe_error(result), "28P01");
+    }
+    let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    wait_until(async || run_query(&valid_session, query).await == "0", TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn require_tls(major_version: u8) -> TestResult {
+    let directory = TempDir::new().unwrap();
+    let [certificate_path, key_path] =
+        ["certificate", "key"].map(|name| directory.path().join(name).to_str().unwrap().to_owned());
+    let certified_key = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(&certificate_path, certified_key.cert.pem()).unwrap();
+    fs::write(&key_path, certified_key.signing_key.serialize_pem()).unwrap();
+    let arguments = ["--tls-cert", &certificate_path, "--tls-key", &key_path];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+
+    let url = fixture.fork_branch("main", "fork", None).await;
+    assert_eq!(url, fixture.format_url(0, "fork") + "?sslmode=require");
+    for options in
+        ["", "&sslmode=verify-full", "&sslnegotiation=direct", "&max_protocol_version=3.2"]
+    {
+        let mut command = fixture.create_command("psql");
+        command.env("PGSSLROOTCERT", &certificate_path);
+        command.args([&format!("{url}{options}"), "-XAtc", "SELECT repeat('x', 1000000)"]);
+        assert_eq!(run_command(&mut command).await.len(), 1_000_001, "options={options}");
+    }
+    let result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
+    assert_contains(&describe_error(result), "requires TLS");
+
+    let mut command = fixture.create_pagefork_command(&["sql", TENANT, "fork", "SELECT 41 + 1"]);
+    assert_contains(&run_command(command.args(["--ca-file", &certificate_path])).await, "42");
+    Ok(())
+}
+
+pub async fn refuse_other_engine_and_bad_input(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let error = fixture.admin.execute_sql(TENANT, "main", "CREATE TABLE t (x)").await.unwrap_err();
+    assert_contains(&error.to_string(), "postgresql://");
+    let error = fixture.admin.create_tenant(&create_tenant_request("old", 9)).await.unwrap_err();
+    assert_contains(&error.to_string(), "postgres_version=9 is not installed");
+
+    fixture.admin.create_tenant(&CreateTenantRequest::new("lite")).await.unwrap();
+    let (address, token) = (fixture.get_address(0), fixture.cluster.get_description().admin_token);
+    for (user_name, database, expected_text) in [
+        ("lite~main", "postgres", "engine is sqlite"),
+        ("acme", "postgres", "TENANT~BRANCH"),
+        ("pagefork_admin", "postgres", "TENANT~BRANCH"),
+        ("acme~main", "missing", "database \"missing\" does not exist"),
+    ] {
+        let url = format!("postgresql://{user_name}@{address}/{database}");
+        assert_contains(&describe_error(connect_url(&url, &token).await), expected_text);
+    }
+    let mut command = fixture.create_command("psql");
+    command.args([&(fixture.format_url(0, "main") + "?replication=database"), "-c", "SELECT 1"]);
+    assert_contains(&try_command(&mut command).await.unwrap_err(), "replication connections");
+
+    for (bytes, expected_text) in
+        [(&b"\0\xff\xff\xff"[..], "length=16777215"), (b"\0\0\0\x09\0\x03\0\0x", "malformed")]
+    {
+        let (mut stream, mut response) = (TcpStream::connect(&address).await.unwrap(), Vec::new());
+        stream.write_all(bytes).await.unwrap();
+        stream.read_to_end(&mut response).await.unwrap();
+        assert_contains(&String::from_utf8_lossy(&response), expected_text);
+    }
+    assert_eq!(
+        run_query(&fixture.connect(0, "main").await, "SELECT current_user").await,
+        "postgres"
+    );
+    Ok(())
+}

@@ -1,0 +1,109 @@
+use pagefork_sdk::{
+    CreateTenantRequest, QuotaUpdate, ResetBranchRequest, UpdateTenantRequest, Value,
+};
+use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
+use tempfile::TempDir;
+
+use crate::fixture::*;
+
+const LIST_ITEMS: &str = "SELECT string_agg(id::text, ',' ORDER BY id) FROM items";
+
+pub async fn isolate_forks(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let tenant = fixture.admin.get_tenant(TENANT).await.unwrap();
+    assert_eq!(tenant.postgres_version, Some(major_version));
+    let main = connect_url(&tenant.url, &fixture.token).await.unwrap();
+    assert!(run_query(&main, "SHOW server_version").await.starts_with(&major_version.to_string()));
+    run_query(&main, "CREATE TABLE items AS SELECT 1 AS id").await;
+    run_query(&main, "CREATE UNLOGGED TABLE scratch AS SELECT 1; CHECKPOINT").await;
+    let lsn = run_query(&main, "SELECT pagefork_lsn()").await.parse().unwrap();
+    run_query(&main, "SET synchronous_commit = off; INSERT INTO items VALUES (2)").await;
+    run_query(&main, "BEGIN; INSERT INTO items VALUES (3)").await;
+
+    let url = fixture.fork_branch("main", "renovate/@types/größe", None).await;
+    run_query(&main, "COMMIT").await;
+    let fork = connect_url(&url, &fixture.token).await.unwrap();
+    run_query(&fork, "INSERT INTO items VALUES (4)").await;
+    assert_eq!(run_query(&fork, LIST_ITEMS).await, "1,2,4");
+    assert_eq!(run_query(&fork, "SELECT count(*) FROM scratch").await, "0");
+    assert_eq!(run_query(&fork, "SHOW max_logical_replication_workers").await, "0");
+
+    fixture.fork_branch("main", "past", Some(lsn)).await;
+    fixture.fork_branch("renovate/@types/größe", "child", None).await;
+    assert_eq!(run_query(&fixture.connect(1, "past").await, LIST_ITEMS).await, "1");
+    assert_eq!(run_query(&fixture.connect(1, "child").await, LIST_ITEMS).await, "1,2,4");
+    assert_eq!(run_query(&fixture.connect(1, "main").await, LIST_ITEMS).await, "1,2,3");
+    Ok(())
+}
+
+pub async fn end_sessions_on_reset_and_delete(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;
+    fixture.fork_branch("main", "test", None).await;
+    let (writer, reader) = (fixture.connect(0, "test").await, fixture.connect(1, "test").await);
+    run_query(&writer, "INSERT INTO items VALUES (2)").await;
+    run_query(&writer, "BEGIN; INSERT INTO items VALUES (3)").await;
+
+    let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+    fixture.admin.reset_branch(TENANT, "test", &request).await.unwrap();
+    assert!(try_query(&reader, LIST_ITEMS).await.is_err());
+    assert!(try_query(&writer, "COMMIT").await.is_err());
+    let session = fixture.connect(0, "test").await;
+    assert_eq!(run_query(&session, LIST_ITEMS).await, "1");
+
+    fixture.admin.delete_branch(TENANT, "test", true).await.unwrap();
+    wait_until(async || session.is_closed(), TEST_TIMEOUT).await;
+    let result = connect_url(&fixture.format_url(0, "test"), &fixture.token).await;
+    assert_contains(&describe_error(result), "3D000");
+    fixture.admin.delete_tenant(TENANT, true).await.unwrap();
+    wait_until(async || fixture.read_metric("instances").await == 0.0, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn stop_idle_instances(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-idle-timeout-seconds=0"];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
+    // Most of these connections arrive while the instance is stopping.
+    for id in 1..=8 {
+        let session = fixture.connect(id / 3 % 2, "main").await;
+        run_query(&session, &format!("INSERT INTO items VALUES ({id})")).await;
+    }
+    wait_until(async || fixture.read_metric("instances").await == 0.0, TEST_TIMEOUT).await;
+    assert_eq!(run_query(&fixture.connect(1, "main").await, LIST_ITEMS).await, "1,2,3,4,5,6,7,8");
+    Ok(())
+}
+
+pub async fn bound_instances_and_connections(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-max-instances=4"];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    for name in ["a", "b", "c"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    // The second evicts the idle instance of `main`.
+    let (first, second) = (fixture.connect(0, "a").await, fixture.connect(0, "b").await);
+    let connect = async || connect_url(&fixture.format_url(0, "c"), &fixture.token).await;
+    assert_contains(&describe_error(connect().await), "53300 the tenant has connections to 2");
+    drop(first);
+    let _third = retry_until_success(connect, TEST_TIMEOUT).await;
+    assert_eq!(run_query(&second, "SELECT 1").await, "1");
+
+    let quota = Some(QuotaUpdate { max_connections: Some(2), ..Default::default() });
+    let request = UpdateTenantRequest { quota, ..Default::default() };
+    fixture.admin.update_tenant(TENANT, &request).await.unwrap();
+    let result = connect_url(&fixture.format_url(1, "b"), &fixture.token).await;
+    assert_contains(&describe_error(result), "max_connections=2");
+    Ok(())
+}
+
+pub async fn explain_missing_installation(major_version: u8) -> TestResult {
+    let empty_directory = TempDir::new().unwrap();
+    let arguments = ["--postgres-bin-dir", empty_directory.path().to_str().unwrap()];
+    let cluster = start_cluster(&arguments).await;
+    let result = cluster.client.create_tenant(&create_tenant_request(TENANT, major_version)).await;
+    assert_contains(&result.unwrap_err().to_string(), "apt install postgresql");
+    cluster.client.create_tenant(&CreateTenantRequest::new(TENANT)).await.unwrap();
+    let result = cluster.client.execute_sql(TENANT, "main", "SELECT 1").await.unwrap();
+    assert_eq!(result.rows, [[Value::Integer(1)]]);
+    Ok(())
+}

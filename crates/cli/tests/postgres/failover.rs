@@ -1,0 +1,91 @@
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use futures_util::future::join_all;
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+
+use crate::fixture::*;
+
+pub async fn keep_commits_of_killed_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let schema = "CREATE TABLE commits (writer integer, id integer, PRIMARY KEY (writer, id))";
+    run_query(&fixture.connect(0, "main").await, schema).await;
+    for (round, owner_index) in [0, 1].into_iter().enumerate() {
+        let commit_count = &AtomicUsize::new(0);
+        // Returns the writer's number and its acknowledged commits. Half of the writers are forwarded.
+        let write_rows = async |writer_index: usize| {
+            let (writer, session) =
+                (round * 4 + writer_index, fixture.connect(writer_index % 2, "main").await);
+            let setting = if writer_index < 2 { "off" } else { "on" };
+            let mut id = 0;
+            while try_query(&session, &format!(
+                "SET synchronous_commit = {setting}; INSERT INTO commits VALUES ({writer}, {id})"
+            ))
+            .await
+            .is_ok()
+            {
+                id += 1;
+                commit_count.fetch_add(usize::from(id <= 100), Ordering::Relaxed);
+            }
+            (writer, id)
+        };
+        let kill_owner = async {
+            wait_until(async || commit_count.load(Ordering::Relaxed) == 400, TEST_TIMEOUT).await;
+            fixture.cluster.kill_node(fixture.get_node_id(owner_index)).await;
+        };
+        let (results, ()) = tokio::join!(join_all((0..4).map(write_rows)), kill_owner);
+
+        let session = fixture.connect(1 - owner_index, "main").await;
+        for (writer, count) in results {
+            let query =
+                format!("SELECT count(*) FROM commits WHERE writer = {writer} AND id < {count}");
+            assert_eq!(run_query(&session, &query).await, count.to_string(), "writer={writer}");
+        }
+        fixture.cluster.start_node(fixture.get_node_id(owner_index)).await.unwrap();
+        fixture.cluster.wait_until_serving().await.unwrap();
+    }
+    Ok(())
+}
+
+pub async fn fence_paused_owner(major_version: u8) -> TestResult {
+    const READ_BALANCE: &str = "SELECT balance FROM accounts";
+    let fixture = Fixture::start(major_version).await?;
+    let connect_to_owner = async || fixture.connect(0, "main").await;
+    run_query(&connect_to_owner().await, "CREATE TABLE accounts AS SELECT 1 AS balance").await;
+    let mut stale_sessions = Vec::new();
+    for (first_sql, last_sql) in [
+        (READ_BALANCE, READ_BALANCE),
+        ("BEGIN; SELECT balance FROM accounts", READ_BALANCE),
+        ("BEGIN; UPDATE accounts SET balance = 100", "COMMIT"),
+        ("SET synchronous_commit = off", "INSERT INTO accounts VALUES (200)"),
+    ] {
+        let session = connect_to_owner().await;
+        run_query(&session, first_sql).await;
+        stale_sessions.push((session, last_sql));
+    }
+
+    fixture.cluster.pause_node(fixture.get_node_id(0)).unwrap();
+    let new_session = fixture.connect(1, "main").await;
+    run_query(&new_session, "UPDATE accounts SET balance = 2").await;
+    // The statements wait in the paused node's sockets, so they race with its discovery of the takeover.
+    let statements = join_all(stale_sessions.iter().map(|(session, sql)| try_query(session, sql)));
+    let resume_owner = async {
+        run_query(&new_session, READ_BALANCE).await;
+        fixture.cluster.resume_node(fixture.get_node_id(0)).unwrap();
+    };
+    let (results, ()) = tokio::join!(statements, resume_owner);
+    assert!(results.iter().all(Result::is_err), "{results:?}");
+    for session in [&new_session, &connect_to_owner().await] {
+        assert_eq!(run_query(session, "SELECT array_agg(balance) FROM accounts").await, "{2}");
+    }
+    Ok(())
+}
+
+pub async fn release_locks_of_killed_forwarder(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (local, forwarded) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
+    run_query(&forwarded, "SELECT pg_advisory_lock(1)").await;
+    assert_eq!(run_query(&local, "SELECT pg_try_advisory_lock(1)").await, "f");
+    fixture.cluster.kill_node(fixture.get_node_id(1)).await;
+    run_query(&local, "SELECT pg_advisory_lock(1)").await;
+    Ok(())
+}

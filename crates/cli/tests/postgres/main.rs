@@ -1,0 +1,69 @@
+//! PostgreSQL tenants on real clusters.
+//!
+//! A test is reported as ignored if its major version is not installed, or if the machine does not
+//! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_POSTGRES` set, as in CI, it fails instead.
+
+mod access;
+mod branches;
+mod clients;
+mod commands;
+mod failover;
+mod fixture;
+mod regression;
+mod sandbox;
+
+use std::{env, process::ExitCode};
+
+use libtest_mimic::{Arguments, Completion, Trial};
+
+use crate::fixture::{Skip, TestResult};
+
+fn create_trial<F: Future<Output = TestResult>>(
+    name: &str,
+    major_version: u8,
+    test: impl FnOnce(u8) -> F + Send + 'static,
+) -> Trial {
+    Trial::ignorable_test(format!("{name}::version_{major_version}"), move || {
+        match tokio::runtime::Runtime::new()?.block_on(test(major_version)) {
+            Ok(()) => Ok(Completion::Completed),
+            Err(Skip(reason)) if env::var_os("PAGEFORK_REQUIRE_POSTGRES").is_some() => {
+                Err(reason.into())
+            }
+            Err(Skip(reason)) => Ok(Completion::ignored_with(reason)),
+        }
+    })
+}
+
+macro_rules! list_trials {
+    ($($test:path: $major_versions:expr),* $(,)?) => {
+        [$(Vec::from($major_versions.map(|version| create_trial(stringify!($test), version, $test)))),*]
+    };
+}
+
+fn main() -> ExitCode {
+    let trials = list_trials![
+        regression::match_local_server: [15],
+        access::refuse_tokens_without_access: [15],
+        access::keep_read_token_from_writing: [15, 18],
+        access::close_sessions_of_invalid_tokens: [15],
+        access::require_tls: [18],
+        access::refuse_other_engine_and_bad_input: [15],
+        branches::isolate_forks: [15, 18],
+        branches::end_sessions_on_reset_and_delete: [15],
+        branches::stop_idle_instances: [15],
+        branches::bound_instances_and_connections: [15],
+        branches::explain_missing_installation: [15],
+        clients::run_stock_tools: [15, 18],
+        clients::run_psycopg: [15, 18],
+        clients::run_django: [15, 18],
+        clients::cancel_through_any_node: [15],
+        commands::run_sql_command: [15],
+        failover::keep_commits_of_killed_owner: [15, 18],
+        failover::fence_paused_owner: [15],
+        failover::release_locks_of_killed_forwarder: [15],
+        sandbox::limit_role_privileges: [15, 18],
+        sandbox::separate_instances: [15],
+        sandbox::limit_memory_and_cpu: [15],
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
+}

@@ -1,0 +1,122 @@
+//! PostgreSQL's own regression suite, on a fork and on a local server with default settings.
+//!
+//! Both run it as the same role, which is no superuser. So whatever differs between them is caused by
+//! the proxy, the sandbox, the settings or the storage, and must be listed below.
+
+use std::{
+    collections::BTreeSet,
+    fs,
+    os::unix::fs::chown,
+    path::{Path, PathBuf},
+};
+
+use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::fixture::*;
+
+const SUITE_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres-15-regress");
+const CREATE_ROLES_PATH: &str =
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/assets/create_roles.sql");
+const NOBODY_USER_ID: u32 = 65_534;
+/// docs/postgres.md explains each.
+const EXPECTED_DIFFERENCES: &[&str] = &[];
+
+/// Returns a server that listens only on a socket in `directory`.
+async fn start_local_server(fixture: &Fixture, directory: &Path) -> Child {
+    let is_root = rustix::process::geteuid().is_root();
+    if is_root {
+        chown(directory, Some(NOBODY_USER_ID), None).unwrap();
+    }
+    let create_command = |program| {
+        let mut command = fixture.create_command(program);
+        if is_root {
+            command.uid(NOBODY_USER_ID).gid(NOBODY_USER_ID);
+        }
+        command.current_dir(directory).args(["-D", "data"]);
+        command
+    };
+    let arguments = ["--username=pagefork_admin", "--auth=trust", "--locale=C.UTF-8", "--no-sync"];
+    run_command(create_command("initdb").args(arguments)).await;
+    let mut command = create_command("postgres");
+    command.args(["--listen_addresses=", "--fsync=off", "-k"]).arg(directory);
+    let server = command.stderr(std::process::Stdio::null()).spawn().unwrap();
+    let mut command = fixture.create_command("psql");
+    command
+        .args(["-X", "-U", "pagefork_admin", "-f", CREATE_ROLES_PATH, "postgres", "-h"])
+        .arg(directory);
+    retry_until_success(async || try_command(&mut command).await, TEST_TIMEOUT).await;
+    server
+}
+
+/// Returns the directory with each test's output. `target` holds the connection's variables.
+async fn run_suite(
+    fixture: &Fixture,
+    target: [(&str, &str); 3],
+    output_directory: &Path,
+) -> PathBuf {
+    let create_command = |program: &Path| -> Command {
+        let mut command = fixture.create_command(program);
+        command.envs(target);
+        command
+    };
+    let arguments = ["--template=template0", "--maintenance-db=postgres", "regression"];
+    run_command(create_command("createdb".as_ref()).args(arguments)).await;
+    let mut command = create_command("../lib/pgxs/src/test/regress/pg_regress".as_ref());
+    command.args(["--use-existing", "--dlpath=/", "--inputdir", SUITE_DIRECTORY]);
+    command.arg(format!("--schedule={SUITE_DIRECTORY}/parallel_schedule"));
+    command.arg("--bindir").arg(&fixture.installation.bin_directory);
+    let output = command.arg("--outputdir").arg(output_directory).output().await.unwrap();
+    println!(
+        "{}",
+        String::from_utf8_lossy(&output.stdout)
+            .lines()
+            .rfind(|line| line.contains(" tests "))
+            .unwrap_or_else(|| panic!("{output:?}"))
+    );
+    output_directory.join("results")
+}
+
+pub async fn match_local_server(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    if !fixture.installation.bin_directory.starts_with("/usr/lib/postgresql") {
+        return Err(Skip("the suite comes from Debian's source package".into()));
+    }
+    let script_path = format!("{TESTS_DIRECTORY}/postgres/fetch-regression-suite.sh");
+    run_command(fixture.create_command(script_path).arg(SUITE_DIRECTORY)).await;
+    let server_directory = TempDir::new().unwrap();
+    let _server = start_local_server(&fixture, server_directory.path()).await;
+    fixture.fork_branch("main", "fork", None).await;
+
+    let address = fixture.get_address(0);
+    let (host, port) = address.split_once(':').unwrap();
+    let branch = [("PGHOST", host), ("PGPORT", port), ("PGUSER", "acme~fork")];
+    let socket_directory = server_directory.path().to_str().unwrap();
+    let local = [("PGHOST", socket_directory), ("PGPORT", "5432"), ("PGUSER", "postgres")];
+    let output_directories =
+        ["branch", "local"].map(|name| PathBuf::from(format!("{SUITE_DIRECTORY}-{name}")));
+    let (branch_results, local_results) = tokio::join!(
+        run_suite(&fixture, branch, &output_directories[0]),
+        run_suite(&fixture, local, &output_directories[1]),
+    );
+
+    let (mut differences, mut test_count) = (BTreeSet::new(), 0);
+    for entry in fs::read_dir(&local_results).unwrap().map(Result::unwrap) {
+        let name = entry.file_name().into_string().unwrap();
+        let Some(test_name) = name.strip_suffix(".out") else { continue };
+        let [branch_output, local_output] = [&branch_results, &local_results].map(|directory| {
+            let output =
+                String::from_utf8_lossy(&fs::read(directory.join(&name)).unwrap()).into_owned();
+            output.replace(directory.to_str().unwrap(), "")
+        });
+        test_count += 1;
+        if branch_output != local_output {
+            differences.insert(test_name.to_owned());
+        }
+    }
+    assert!(test_count > 200, "test_count={test_count}");
+    differences.retain(|name| !EXPECTED_DIFFERENCES.contains(&name.as_str()));
+    assert!(differences.is_empty(), "{differences:?} differ between {output_directories:?}");
+    Ok(())
+}

@@ -1,0 +1,139 @@
+use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
+
+use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use tempfile::NamedTempFile;
+
+use crate::fixture::*;
+
+pub async fn limit_role_privileges(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(0, "main").await;
+    for sql in [
+        "CREATE DATABASE shop TEMPLATE template0",
+        "CREATE ROLE clerk; GRANT clerk TO postgres; SET ROLE clerk; RESET ROLE",
+        "CREATE EXTENSION pgcrypto; CREATE EXTENSION pg_trgm; CREATE EXTENSION citext",
+        "SET session_replication_role = replica",
+        "SELECT now() AT TIME ZONE 'Europe/Zurich', 'a' < 'B' COLLATE \"de-x-icu\"",
+    ] {
+        run_query(&session, sql).await;
+    }
+    let url = fixture.format_url(0, "main").replace("/postgres", "/shop");
+    let other_database = connect_url(&url, &fixture.token).await.unwrap();
+    run_query(&other_database, "CREATE TABLE items AS SELECT pagefork_lsn()").await;
+
+    let file = NamedTempFile::new().unwrap();
+    let path = file.path().display();
+    for sql in [
+        format!("SELECT pg_read_file('{path}')"),
+        format!("SELECT lo_import('{path}')"),
+        format!("COPY (SELECT 1) TO '{path}'"),
+        format!("COPY (SELECT 1) TO PROGRAM 'cat >{path}'"),
+        format!("LOAD '{path}'"),
+        format!("CREATE FUNCTION native() RETURNS void LANGUAGE c AS '{path}'"),
+        format!("CREATE SUBSCRIPTION source CONNECTION 'host={path}' PUBLICATION items"),
+        "CREATE EXTENSION dblink".into(),
+        "GRANT pg_execute_server_program TO postgres".into(),
+        "GRANT pg_read_server_files TO postgres".into(),
+        "GRANT pg_write_server_files TO postgres".into(),
+        "GRANT pagefork_admin TO postgres".into(),
+        "CREATE ROLE privileged SUPERUSER".into(),
+        "UPDATE pg_authid SET rolsuper = true".into(),
+        "ALTER SYSTEM SET fsync = off".into(),
+        "ALTER ROLE postgres SET session_preload_libraries = ''".into(),
+    ] {
+        let error = describe_error(try_query(&session, &sql).await);
+        assert!(error.starts_with("42501"), "{sql}: {error}");
+    }
+    Ok(())
+}
+
+/// Returns the `/proc` directories of the postmasters among the descendants of `pid`.
+fn list_postmasters(pid: &str) -> Vec<PathBuf> {
+    let directory = PathBuf::from(format!("/proc/{pid}"));
+    if fs::read_to_string(directory.join("comm")).is_ok_and(|name| name == "postgres\n") {
+        return vec![directory];
+    }
+    let threads = fs::read_dir(directory.join("task")).into_iter().flatten().flatten();
+    let children = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children")));
+    children.collect::<String>().split_whitespace().flat_map(list_postmasters).collect()
+}
+
+fn list_node_postmasters(fixture: &Fixture) -> Vec<PathBuf> {
+    list_postmasters(&fixture.cluster.get_node(fixture.get_node_id(0)).pid.to_string())
+}
+
+pub async fn separate_instances(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let request = create_tenant_request("other", major_version);
+    let other = fixture.admin.create_tenant(&request).await.unwrap();
+    let _sessions = [
+        fixture.connect(0, "main").await,
+        connect_url(&other.tenant.url, &other.token).await.unwrap(),
+    ];
+    let [first, second] = list_node_postmasters(&fixture).try_into().unwrap();
+    let processes = [first, second, "/proc/self".into()];
+    for name in ["mnt", "net", "pid", "ipc", "uts"] {
+        let [a, b, c] =
+            processes.each_ref().map(|it| fs::read_link(it.join("ns").join(name)).unwrap());
+        assert!(a != b && b != c && a != c, "namespace={name}");
+    }
+    let [a, b, c] = processes.each_ref().map(|it| fs::metadata(it).unwrap().uid());
+    assert!(c != 0 || (a != b && a != 0 && b != 0), "user IDs {a} and {b}");
+
+    let host_file = NamedTempFile::new().unwrap();
+    for process in &processes[..2] {
+        let has_path = |path: &std::path::Path| {
+            process.join("root").join(path.strip_prefix("/").unwrap()).exists()
+        };
+        assert!(has_path("/data/PG_VERSION".as_ref()));
+        assert!(!has_path(host_file.path()) && !has_path(fixture.cluster.get_data_directory()));
+        let status = fs::read_to_string(process.join("status")).unwrap();
+        assert_contains(&status, "CapEff:\t0000000000000000");
+        assert_contains(&status, "NoNewPrivs:\t1");
+        // Its network has no route, not even to its own loopback interface.
+        assert!(!fs::read_to_string(process.join("net/fib_trie")).unwrap().contains("host"));
+    }
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    wait_until(async || !processes[0].exists() && !processes[1].exists(), TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn limit_memory_and_cpu(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-memory-limit=128MiB"];
+    let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
+    let session = fixture.connect(0, "main").await;
+    let result = try_query(&session, "SELECT length(repeat('x', 200000000))").await;
+    assert_contains(&describe_error(result), "53200 out of memory");
+
+    let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
+    if !fs::read_to_string(postmaster.join("cgroup")).unwrap().contains("/instance-") {
+        return Err(Skip("the query node is not permitted to create cgroups".into()));
+    }
+    // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
+    run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
+    let fill_memory = "SELECT set_config('test.value', repeat('x', 20000000), false) IS NULL";
+    let mut sessions = Vec::new();
+    while let Ok(session) = connect_url(&fixture.format_url(0, "main"), &fixture.token).await
+        && try_query(&session, fill_memory).await.is_ok()
+        && !sessions.iter().any(tokio_postgres::Client::is_closed)
+    {
+        sessions.push(session);
+        assert!(sessions.len() < 10, "the instance holds 200 MB");
+    }
+    wait_until(async || !postmaster.exists(), TEST_TIMEOUT).await;
+    let session = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&session, "SELECT id FROM items").await, "1");
+
+    // A quota can only lengthen the time, so this bound holds on a machine of any speed or load.
+    let quota = Some(QuotaUpdate { sql_cpu_millis_per_second: Some(100), ..Default::default() });
+    let request = UpdateTenantRequest { quota, ..Default::default() };
+    fixture.admin.update_tenant(TENANT, &request).await.unwrap();
+    let previous_seconds = fixture.read_metric("cpu_seconds_total").await;
+    let result =
+        try_query(&session, "SET statement_timeout = '5s'; DO 'BEGIN LOOP END LOOP; END'").await;
+    assert_contains(&describe_error(result), "57014");
+    let cpu_seconds = fixture.read_metric("cpu_seconds_total").await - previous_seconds;
+    assert!(0.0 < cpu_seconds && cpu_seconds < 2.0, "cpu_seconds={cpu_seconds}");
+    Ok(())
+}

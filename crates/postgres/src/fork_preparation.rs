@@ -1,0 +1,75 @@
+//! Bounds the WAL that a fork of a running branch replays, with one checkpoint that all its forks
+//! share. This only saves time: a fork is exact without it.
+
+use std::{sync::Arc, time::Duration};
+
+use futures_util::FutureExt;
+use pagefork_client::BranchAddress;
+use pagefork_protocol::{define_request, tenant::Engine};
+use pagefork_rpc::Router;
+use pagefork_types::{TenantId, TimelineId};
+use serde::{Deserialize, Serialize};
+use tokio::time;
+
+use crate::Service;
+
+/// With more WAL than this to replay, a fork starts a checkpoint for later forks.
+const CHECKPOINT_REDO_BYTES: u64 = 128 << 10;
+/// With more than this, the fork also waits for the checkpoint.
+const WAIT_REDO_BYTES: u64 = 1 << 20;
+const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+pub struct PrepareFork(TenantId, TimelineId);
+define_request!(424, PrepareFork => ());
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, request| async move {
+        prepare_local_fork(&service, request).await;
+        Ok(())
+    });
+}
+
+pub async fn prepare_fork(service: &Service, parent: &BranchAddress) {
+    let Ok(info) = service.client.find_owner(parent).await else { return };
+    if info.snapshot.engine == Engine::Sqlite {
+        return service.sqlite_tenants.insert(parent.tenant_id, ());
+    }
+    let request = PrepareFork(parent.tenant_id, info.snapshot.timeline.id);
+    match info.owner {
+        Some(owner) if owner.address == service.address => {
+            prepare_local_fork(service, request).await
+        }
+        Some(owner) => {
+            let rpc_client = service.cluster.get_rpc_client();
+            let _ = rpc_client.call(&owner.address, &request, PREPARATION_TIMEOUT).await;
+        }
+        None => {}
+    }
+}
+
+async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_id): PrepareFork) {
+    let Some(server) = service.registry.find_server((tenant_id, timeline_id)) else { return };
+    let redo_bytes = server.volume.get_redo_bytes();
+    if redo_bytes <= CHECKPOINT_REDO_BYTES {
+        return;
+    }
+    let start_checkpoint = || {
+        let server = server.clone();
+        let task = tokio::spawn(async move {
+            let checkpoint = async {
+                server.run_admin_sql("CHECKPOINT").await?;
+                server.volume.persist().await
+            };
+            if let Err(error) = checkpoint.await {
+                tracing::debug!(%error, "cannot checkpoint for a fork");
+            }
+            server.checkpoint.lock().take();
+        });
+        task.map(drop).boxed().shared()
+    };
+    let checkpoint = server.checkpoint.lock().get_or_insert_with(start_checkpoint).clone();
+    if redo_bytes > WAIT_REDO_BYTES {
+        let _ = time::timeout(PREPARATION_TIMEOUT, checkpoint).await;
+    }
+}

@@ -1,0 +1,211 @@
+//! Carries a session to the query node that owns its branch, over the RPC connection between them.
+//!
+//! Each direction has at most one chunk in flight, which gives it backpressure. The owner ends a
+//! session that is no longer renewed, so a dead forwarding node holds no locks for long.
+
+use std::{convert::Infallible, future, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use pagefork_platform::Stream;
+use pagefork_protocol::{Request, define_request};
+use pagefork_rpc::{Router, RpcClient};
+use pagefork_types::{Error, Result, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{self, AsyncWriteExt, DuplexStream, ReadHalf, WriteHalf},
+    sync::{Mutex as AsyncMutex, Notify},
+    time,
+};
+
+use crate::{
+    Service,
+    relay::RelayBuffer,
+    session::{SessionRequest, serve_session},
+    wire::{ResponseScanner, send_bytes},
+};
+
+/// An owner that does not accept a session within this time loses the branch.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(2);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(8);
+const CHUNK_BYTES: usize = 128 * 1024;
+
+/// Random.
+type SessionId = u64;
+
+/// Is answered at once. The instance may start afterwards.
+#[derive(Serialize, Deserialize)]
+pub struct OpenSession(SessionId, SessionRequest);
+define_request!(420, OpenSession => ());
+
+/// No bytes mean that the client has closed its connection.
+#[derive(Serialize, Deserialize)]
+pub struct SendRequestBytes(SessionId, Bytes);
+define_request!(421, SendRequestBytes => ());
+
+/// Waits for bytes. None mean that the session has ended.
+#[derive(Serialize, Deserialize)]
+pub struct ReceiveResponseBytes(SessionId);
+define_request!(422, ReceiveResponseBytes => Bytes);
+
+#[derive(Serialize, Deserialize)]
+pub struct RenewSession(SessionId);
+define_request!(423, RenewSession => ());
+
+/// The sessions that other nodes forward to this one.
+#[derive(Default)]
+pub struct ForwardedSessions(Mutex<FxHashMap<SessionId, Arc<ForwardedSession>>>);
+
+/// The client's end of an in-memory connection.
+struct ForwardedSession {
+    reader: AsyncMutex<(ReadHalf<DuplexStream>, RelayBuffer)>,
+    writer: AsyncMutex<WriteHalf<DuplexStream>>,
+    renewal: Notify,
+}
+
+impl ForwardedSessions {
+    fn get_session(&self, id: SessionId) -> Result<Arc<ForwardedSession>> {
+        let session = self.0.lock().get(&id).cloned();
+        session.ok_or_else(|| error!(Unavailable, "the forwarded session has expired"))
+    }
+}
+
+pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
+    router.add_route(service.clone(), |service, OpenSession(id, request)| {
+        accept_session(service, id, request);
+        future::ready(Ok(()))
+    });
+    router.add_route(service.clone(), |service, SendRequestBytes(id, bytes)| async move {
+        let session = service.forwarded_sessions.get_session(id)?;
+        let writer = &mut *session.writer.lock().await;
+        // A session that has ended may have left an error for the client.
+        let _ =
+            if bytes.is_empty() { writer.shutdown().await } else { writer.write_all(&bytes).await };
+        Ok(())
+    });
+    router.add_route(service.clone(), |service, ReceiveResponseBytes(id)| async move {
+        let session = service.forwarded_sessions.get_session(id)?;
+        let (reader, buffer) = &mut *session.reader.lock().await;
+        Ok(Bytes::copy_from_slice(buffer.read_bytes(reader).await.unwrap_or_default()))
+    });
+    router.add_route(service.clone(), |service, RenewSession(id)| async move {
+        service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
+    });
+}
+
+fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest) {
+    let (client_end, server_end) = io::duplex(CHUNK_BYTES);
+    let (reader, writer) = io::split(client_end);
+    let (reader, writer) = ((reader, RelayBuffer::default()).into(), writer.into());
+    let session = Arc::new(ForwardedSession { reader, writer, renewal: Notify::new() });
+    service.forwarded_sessions.0.lock().insert(id, session.clone());
+    tokio::spawn(async move {
+        let wait_for_expiry = async || {
+            while time::timeout(RENEWAL_TIMEOUT, session.renewal.notified()).await.is_ok() {}
+        };
+        tokio::select! {
+            () = wait_for_expiry() => {}
+            () = serve_session(&service, Box::new(server_end), request, future::pending()) => {
+                // The last responses may still be unread.
+                wait_for_expiry().await;
+            }
+        }
+        service.forwarded_sessions.0.lock().remove(&id);
+    });
+}
+
+/// A session that this node forwards to the branch's owner. Dropping it closes it.
+pub struct RemoteSession {
+    rpc_client: RpcClient,
+    owner_address: String,
+    id: SessionId,
+}
+
+impl RemoteSession {
+    pub async fn open(service: &Service, address: &str, request: &SessionRequest) -> Result<Self> {
+        let rpc_client = service.cluster.get_rpc_client().clone();
+        let session = Self { rpc_client, owner_address: address.to_owned(), id: rand::random() };
+        let request =
+            SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
+        session.rpc_client.call(address, &OpenSession(session.id, request), OPEN_TIMEOUT).await?;
+        Ok(session)
+    }
+
+    /// Returns an error only if the client can still be sent a message.
+    pub async fn forward_client(
+        self,
+        client: &mut Box<dyn Stream>,
+        termination: impl Future<Output = Error>,
+    ) -> Result<()> {
+        let (mut reader, mut writer) = io::split(client);
+        let (mut responses, mut is_sending_response) = (ResponseScanner::default(), false);
+        let forward_requests = async {
+            let mut buffer = RelayBuffer::default();
+            while let Some(bytes) = buffer.read_bytes(&mut reader).await {
+                self.call_owner(SendRequestBytes(self.id, Bytes::copy_from_slice(bytes))).await?;
+            }
+            Ok(())
+        };
+        let forward_responses = async {
+            loop {
+                let bytes = self.call_owner(ReceiveResponseBytes(self.id)).await?;
+                if bytes.is_empty() {
+                    return Ok(());
+                }
+                responses.scan_bytes(&bytes);
+                is_sending_response = true;
+                send_bytes(&mut writer, &bytes).await?;
+                is_sending_response = false;
+            }
+        };
+        let result = tokio::select! {
+            result = forward_requests => result,
+            result = forward_responses => result,
+            Err(error) = self.renew_session() => Err(error),
+            error = termination => Err(error),
+        };
+        if is_sending_response || !responses.is_between_messages() { Ok(()) } else { result }
+    }
+
+    async fn renew_session(&self) -> Result<Infallible> {
+        loop {
+            time::sleep(RENEWAL_INTERVAL).await;
+            self.call_owner(RenewSession(self.id)).await?;
+        }
+    }
+
+    async fn call_owner<R: Request>(&self, request: R) -> Result<R::Response> {
+        self.rpc_client.send_request(&self.owner_address, &request).await.map_err(|cause| {
+            tracing::debug!(%cause, "lost a forwarded session");
+            error!(Unavailable, "the query node that runs the branch is unreachable; reconnect")
+        })
+    }
+}
+
+impl Drop for RemoteSession {
+    fn drop(&mut self) {
+        // The request is queued at once. If it is lost, the session expires.
+        let request = SendRequestBytes(self.id, Bytes::new());
+        drop(self.rpc_client.send_request(&self.owner_address, &request));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_fuzz::fuzz_request;
+
+    use super::*;
+    use crate::{cancellation::CancelStatement, fork_preparation::PrepareFork};
+
+    #[test]
+    fn fuzz_requests_and_responses() {
+        fuzz_request::<OpenSession>();
+        fuzz_request::<SendRequestBytes>();
+        fuzz_request::<ReceiveResponseBytes>();
+        fuzz_request::<RenewSession>();
+        fuzz_request::<PrepareFork>();
+        fuzz_request::<CancelStatement>();
+    }
+}

@@ -1,0 +1,176 @@
+//! The PostgreSQL installations on this machine, and how a sandbox runs one.
+
+use std::{
+    env,
+    ffi::OsString,
+    path::{Path, PathBuf},
+    process::Command,
+};
+
+use pagefork_types::{Result, ensure, error};
+
+use crate::sandbox::{DATA_DIRECTORY, FILES_DIRECTORY};
+
+/// `assets/session_hooks.c`, compiled for each supported major version in ascending order.
+const SESSION_HOOKS: &[(u8, &[u8])] = include!(concat!(env!("OUT_DIR"), "/session_hooks.rs"));
+const TEXT_FILES: [(&str, &str); 5] = [
+    ("postgresql.conf", include_str!("../assets/postgresql.conf")),
+    ("pg_hba.conf", include_str!("../assets/pg_hba.conf")),
+    ("initialize.sh", include_str!("../assets/initialize.sh")),
+    ("create_roles.sql", include_str!("../assets/create_roles.sql")),
+    ("prepare_database.sql", include_str!("../assets/prepare_database.sql")),
+];
+/// Debian's packages, PGDG's RPMs, then other builds. `PATH` is searched last.
+const SEARCH_PATTERNS: [&str; 3] =
+    ["/usr/lib/postgresql/*/bin", "/usr/pgsql-*/bin", "/opt/postgresql-*/bin"];
+/// What PostgreSQL needs besides its own files. `initdb` runs the shell.
+const SYSTEM_PATHS: [&str; 10] = [
+    "/lib",
+    "/lib64",
+    "/usr/lib",
+    "/usr/lib64",
+    "/usr/share/zoneinfo",
+    "/etc/ld.so.cache",
+    "/bin/sh",
+    "/dev/null",
+    "/dev/urandom",
+    "/dev/zero",
+];
+
+#[derive(Clone, Debug)]
+pub struct Installation {
+    pub major_version: u8,
+    /// Contains `postgres`, and client programs such as `psql` and `pg_dump`.
+    pub bin_directory: PathBuf,
+    library_directory: PathBuf,
+    module_directory: PathBuf,
+    share_directory: PathBuf,
+}
+
+/// Returns the supported servers in `bin_directories`, or if that is empty in the usual locations:
+/// one for each major version, the default first. Runs `pg_config`, and so blocks.
+pub fn find_installations(bin_directories: &[PathBuf]) -> Result<Vec<Installation>> {
+    let mut candidates = bin_directories.to_vec();
+    if candidates.is_empty() {
+        for pattern in SEARCH_PATTERNS {
+            let paths = Vec::from_iter(glob::glob(pattern).into_iter().flatten().flatten());
+            candidates.extend(paths.into_iter().rev());
+        }
+        candidates.extend(env::split_paths(&env::var_os("PATH").unwrap_or_default()));
+    }
+    let mut installations: Vec<Installation> = Vec::new();
+    for installation in candidates.iter().filter_map(|path| Installation::read(path)) {
+        if installations.iter().all(|other| other.major_version != installation.major_version) {
+            installations.push(installation);
+        }
+    }
+    ensure!(
+        !installations.is_empty(),
+        Unavailable,
+        "no PostgreSQL server of version {} to {} with its pg_config is in {}; install one, as with \
+         `apt install postgresql`, or pass its bin directory in --postgres-bin-dir",
+        SESSION_HOOKS[0].0,
+        SESSION_HOOKS[SESSION_HOOKS.len() - 1].0,
+        match bin_directories {
+            [] => format!("{} or on PATH", SEARCH_PATTERNS.join(", ")),
+            _ => format!("{bin_directories:?}"),
+        }
+    );
+    Ok(installations)
+}
+
+/// `None` selects the default.
+pub fn select_installation(
+    installations: &[Installation],
+    major_version: Option<u8>,
+) -> Result<&Installation> {
+    let is_selected = |it: &&Installation| major_version.is_none_or(|v| v == it.major_version);
+    installations.iter().find(is_selected).ok_or_else(|| {
+        let versions = Vec::from_iter(installations.iter().map(|it| it.major_version));
+        error!(
+            InvalidArgument,
+            "postgres_version={} is not installed on this query node, which has {versions:?}; \
+             install it and restart the node",
+            major_version.unwrap_or_default()
+        )
+    })
+}
+
+/// Returns the host's paths that a sandbox sees.
+pub fn list_sandbox_paths(installations: &[Installation]) -> Vec<PathBuf> {
+    let paths = installations.iter().flat_map(|it| {
+        [&it.library_directory, &it.module_directory, &it.bin_directory, &it.share_directory]
+    });
+    SYSTEM_PATHS.iter().map(PathBuf::from).chain(paths.cloned()).collect()
+}
+
+/// Returns the names and contents of the files in [`FILES_DIRECTORY`].
+pub fn list_sandbox_files() -> Vec<(String, Vec<u8>)> {
+    let libraries = SESSION_HOOKS
+        .iter()
+        .map(|(version, bytes)| (format!("session_hooks_{version}.so"), bytes.to_vec()));
+    libraries.chain(TEXT_FILES.map(|(name, text)| (name.into(), text.into()))).collect()
+}
+
+impl Installation {
+    fn read(directory: &Path) -> Option<Self> {
+        let output = Command::new(directory.join("pg_config"))
+            .args(["--version", "--bindir", "--libdir", "--pkglibdir", "--sharedir"])
+            .output();
+        let text = String::from_utf8(output.ok()?.stdout).ok()?;
+        let [version, bin, library, module, share] =
+            Vec::from_iter(text.lines()).try_into().ok()?;
+        let digits = version.strip_prefix("PostgreSQL ")?.split(|it: char| !it.is_numeric()).next();
+        let major_version = digits?.parse().ok()?;
+        let is_supported = SESSION_HOOKS.iter().any(|(version, _)| *version == major_version);
+        (is_supported && Path::new(bin).join("postgres").is_file()).then(|| Self {
+            major_version,
+            bin_directory: bin.into(),
+            library_directory: library.into(),
+            module_directory: module.into(),
+            share_directory: share.into(),
+        })
+    }
+
+    /// Returns the command that runs the server in a sandbox, after `initdb` if `is_new`.
+    pub(crate) fn create_command(&self, is_new: bool, shared_buffer_bytes: u64) -> Vec<OsString> {
+        let major_version = self.major_version;
+        let mut command = Vec::new();
+        if is_new {
+            command.extend(["/bin/sh".into(), format!("{FILES_DIRECTORY}/initialize.sh").into()]);
+        }
+        command.push(self.bin_directory.join("postgres").into());
+        let settings = [
+            format!("--config_file={FILES_DIRECTORY}/postgresql.conf"),
+            format!("--data_directory={DATA_DIRECTORY}"),
+            format!(
+                "--session_preload_libraries={FILES_DIRECTORY}/session_hooks_{major_version}.so"
+            ),
+            format!("--shared_buffers={}kB", shared_buffer_bytes / 1024),
+        ];
+        command.extend(settings.map(OsString::from));
+        if major_version >= 16 {
+            // A session cannot log in as a role that it created, so it must be able to `SET ROLE`.
+            command.push("--createrole_self_grant=set,inherit".into());
+        }
+        if major_version >= 18 {
+            // Saves three worker processes. The page file system reads ahead by itself.
+            command.push("--io_method=sync".into());
+        }
+        command
+    }
+
+    pub(crate) fn create_environment(&self) -> Vec<(String, OsString)> {
+        let mut environment = vec![
+            ("PATH".into(), self.bin_directory.clone().into()),
+            // The sandbox has no /proc, without which the loader cannot expand $ORIGIN.
+            ("LD_LIBRARY_PATH".into(), self.library_directory.clone().into()),
+            ("TZ".into(), "UTC".into()),
+        ];
+        if self.major_version >= 18 {
+            // The page store has its own checksums, and PostgreSQL's would WAL-log hint bits.
+            environment.push(("INITDB_OPTION".into(), "--no-data-checksums".into()));
+        }
+        environment
+    }
+}

@@ -1,0 +1,179 @@
+//! The life of one instance: attach the volume, start PostgreSQL in a sandbox, stop, detach.
+//!
+//! Invariant: the volume is detached only after every process of the sandbox has exited.
+
+use std::{collections::VecDeque, time::Duration};
+
+use pagefork_protocol::ownership::OwnerInfo;
+use pagefork_types::{Error, Result, error};
+use pagefork_volume::Volume;
+use rustix::process::Signal;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    net::unix::pipe,
+    time::{self, Instant},
+};
+
+use crate::{
+    Service, get_major_version,
+    installation::{Installation, select_installation},
+    registry::Instance,
+    relay::OWNERSHIP_LEASE,
+    sandbox::{Program, Sandbox},
+    server::Server,
+    tenant::Tenant,
+};
+
+const READY_LINE: &str = "LOG:  database system is ready to accept connections";
+const CLEAN_STOP_LINE: &str = "LOG:  database system is shut down";
+const SOCKET_NAME: &str = ".s.PGSQL.5432";
+/// Recovery replays at most about `max_wal_size`.
+const START_TIMEOUT: Duration = Duration::from_secs(600);
+/// A new session waits for the stop. Killing the instance instead only costs it a recovery.
+const STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
+const UNPROTECTED_NICE_INCREMENT: i32 = 5;
+const MAX_LINE_BYTES: u64 = 500;
+const RETAINED_LINE_COUNT: usize = 6;
+const MAX_LINES_PER_MILLISECOND: u64 = 32;
+
+/// Returns after it has set the instance's stop reason.
+pub async fn run_instance(
+    service: &Service,
+    tenant: &Tenant,
+    info: &OwnerInfo,
+    instance: &Instance,
+) {
+    if let Err(error) = try_run_instance(service, tenant, info, instance).await {
+        instance.set_stop_reason(error);
+    }
+}
+
+async fn try_run_instance(
+    service: &Service,
+    tenant: &Tenant,
+    info: &OwnerInfo,
+    instance: &Instance,
+) -> Result<()> {
+    let started_at = Instant::now();
+    let runtime = service.get_runtime().await?;
+    let major_version = get_major_version(info.snapshot.engine)?;
+    let installation = select_installation(&runtime.installations, Some(major_version))?;
+    let mut sandbox = runtime.take_sandbox().await?;
+    let (user_id, group_id) = sandbox.get_owner_ids();
+    let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
+    // The previous owner may answer inside transactions for this long.
+    let lease_duration = if info.owner.is_some() { 2 * OWNERSHIP_LEASE } else { Duration::ZERO };
+    let lease_end = Instant::now() + lease_duration;
+
+    let serve = async {
+        let is_new = volume.is_empty();
+        let program = create_program(service, installation, &volume, info);
+        let cgroup = tenant.get_cgroup(service, runtime).await?;
+        let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
+        if time::timeout(START_TIMEOUT, log.read_until(READY_LINE)).await != Ok(true) {
+            return Err(log.create_error("PostgreSQL did not start"));
+        }
+        let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
+        if is_new {
+            volume.persist().await?;
+        }
+        if !lease_duration.is_zero() {
+            time::sleep_until(lease_end).await;
+        }
+        instance.set_server(Server::new(volume.clone(), socket_file));
+        let _instance_count = service.metrics.count_instance(started_at.elapsed());
+        tokio::select! {
+            () = instance.wait_until_stopping(service.idle_timeout) => {}
+            () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
+        }
+        Ok(stop_server(&sandbox, &mut log).await)
+    };
+    let result = tokio::select! {
+        biased;
+        error = volume.wait_until_fenced() => Err(error),
+        result = serve => result,
+    };
+    if let Err(error) = &result {
+        instance.set_stop_reason(error.clone());
+    }
+    sandbox.destroy().await;
+    time::sleep_until(lease_end).await;
+    volume.detach(result == Ok(true)).await;
+    result.map(drop)
+}
+
+fn create_program(
+    service: &Service,
+    installation: &Installation,
+    volume: &Volume,
+    info: &OwnerInfo,
+) -> Program {
+    let shared_buffer_bytes = service.options.get_shared_buffer_bytes();
+    Program {
+        volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
+        command: installation.create_command(volume.is_empty(), shared_buffer_bytes),
+        environment: installation.create_environment(),
+        nice_increment: if info.snapshot.is_protected { 0 } else { UNPROTECTED_NICE_INCREMENT },
+    }
+}
+
+/// Performs a fast shutdown, and returns whether it completed.
+async fn stop_server(sandbox: &Sandbox, log: &mut ServerLog) -> bool {
+    sandbox.send_signal(Signal::INT);
+    time::timeout(STOP_TIMEOUT, log.discard_lines()).await.is_ok()
+        && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
+}
+
+/// The server's output. A tenant can write to it, so only its last lines are kept, for error messages
+/// to that tenant.
+struct ServerLog {
+    reader: BufReader<pipe::Receiver>,
+    last_lines: VecDeque<String>,
+}
+
+impl ServerLog {
+    fn new(output: pipe::Receiver) -> Self {
+        Self { reader: BufReader::with_capacity(1024, output), last_lines: VecDeque::new() }
+    }
+
+    /// Returns `None` once every process has exited. A long line is returned in parts.
+    async fn read_line(&mut self) -> Option<&str> {
+        let mut line = Vec::new();
+        let mut reader = (&mut self.reader).take(MAX_LINE_BYTES);
+        reader.read_until(b'\n', &mut line).await.ok().filter(|&byte_count| byte_count > 0)?;
+        let line = String::from_utf8_lossy(line.trim_ascii_end()).into_owned();
+        tracing::debug!(?line, "PostgreSQL");
+        if self.last_lines.len() == RETAINED_LINE_COUNT {
+            self.last_lines.pop_front();
+        }
+        Some(self.last_lines.push_back_mut(line))
+    }
+
+    async fn read_until(&mut self, expected_line: &str) -> bool {
+        while let Some(line) = self.read_line().await {
+            if line == expected_line {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Returns once every process has exited. A full pipe slows a server that floods its log.
+    async fn discard_lines(&mut self) {
+        for line_count in 1u64.. {
+            if self.read_line().await.is_none() {
+                return;
+            }
+            if line_count % MAX_LINES_PER_MILLISECOND == 0 {
+                time::sleep(Duration::from_millis(1)).await;
+            }
+        }
+    }
+
+    fn create_error(&mut self, summary: &str) -> Error {
+        let lines = self.last_lines.make_contiguous().join("\n");
+        tracing::warn!(?lines, "{summary}");
+        error!(Unavailable, "{summary}:\n{lines}")
+    }
+}

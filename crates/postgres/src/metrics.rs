@@ -1,0 +1,61 @@
+use std::{sync::atomic::AtomicU64, time::Duration};
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+pub type CpuCounter = Counter<f64, AtomicU64>;
+
+pub struct Metrics {
+    instances: Gauge,
+    sessions: Gauge,
+    start_seconds: Histogram,
+    pub cpu_seconds: CpuCounter,
+}
+
+/// Decrements its gauge when it is dropped.
+pub struct GaugeGuard(Gauge);
+
+impl GaugeGuard {
+    fn new(gauge: &Gauge) -> Self {
+        gauge.inc();
+        Self(gauge.clone())
+    }
+}
+
+impl Drop for GaugeGuard {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let metrics = Self {
+            instances: Gauge::default(),
+            sessions: Gauge::default(),
+            start_seconds: Histogram::new(exponential_buckets(0.01, 2.0, 12)),
+            cpu_seconds: Counter::default(),
+        };
+        let registry = registry.sub_registry_with_prefix("pagefork_postgres");
+        registry.register("instances", "Running instances", metrics.instances.clone());
+        registry.register("sessions", "Sessions on them", metrics.sessions.clone());
+        registry.register("start_seconds", "Time to start one", metrics.start_seconds.clone());
+        registry.register("cpu_seconds", "CPU time of all instances", metrics.cpu_seconds.clone());
+        metrics
+    }
+
+    pub fn count_instance(&self, start_duration: Duration) -> GaugeGuard {
+        self.start_seconds.observe(start_duration.as_secs_f64());
+        GaugeGuard::new(&self.instances)
+    }
+
+    pub fn count_session(&self) -> GaugeGuard {
+        GaugeGuard::new(&self.sessions)
+    }
+}

@@ -1,0 +1,78 @@
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+
+use crate::sandbox::MAX_SANDBOXES;
+
+/// About twice what an instance with one session uses.
+const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
+const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
+/// An instance's shared buffers take this fraction of its memory limit.
+const SHARED_BUFFER_DIVISOR: u64 = 8;
+
+/// The options of `up` and `node` that concern PostgreSQL.
+#[derive(Clone, Debug, clap::Args)]
+#[command(next_help_heading = "PostgreSQL")]
+pub struct PostgresOptions {
+    /// The bin directories of the installations to use, separated by colons. The first is the
+    /// default [default: those in /usr/lib/postgresql, /usr/pgsql-*, /opt/postgresql-* and on PATH]
+    #[arg(long = "postgres-bin-dir", value_name = "DIR", value_delimiter = ':')]
+    pub bin_directories: Vec<PathBuf>,
+    /// The address in postgresql:// URLs, behind a proxy [default: that of the HTTP URLs]
+    #[arg(long = "postgres-public-address", value_name = "HOST:PORT", value_parser = parse_address)]
+    pub public_address: Option<String>,
+    /// The memory limit of each instance. An eighth of it is shared_buffers.
+    #[arg(long = "postgres-memory-limit", value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory_limit)]
+    pub memory_limit_bytes: u64,
+    /// How long an instance runs without a connection.
+    #[arg(long = "postgres-idle-timeout-seconds", value_name = "SECONDS", default_value_t = 60)]
+    pub idle_timeout_seconds: u32,
+    /// The instances of one query node. One tenant can have half of them [default: one per 32 MiB
+    /// of the machine's memory]
+    #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
+    max_instances: Option<u32>,
+}
+
+impl PostgresOptions {
+    pub(crate) fn get_max_instances(&self) -> usize {
+        let machine = rustix::system::sysinfo();
+        let machine_bytes = machine.totalram * u64::from(machine.mem_unit);
+        let default_count = (machine_bytes / MACHINE_BYTES_PER_INSTANCE).min(MAX_SANDBOXES.into());
+        self.max_instances.map_or(default_count, u64::from) as usize
+    }
+
+    pub(crate) fn get_shared_buffer_bytes(&self) -> u64 {
+        self.memory_limit_bytes / SHARED_BUFFER_DIVISOR
+    }
+
+    /// Returns these options as arguments of `pagefork node`, for any working directory.
+    pub fn format_arguments(&self) -> std::io::Result<Vec<String>> {
+        let mut arguments = vec![
+            format!("--postgres-memory-limit={}", self.memory_limit_bytes),
+            format!("--postgres-idle-timeout-seconds={}", self.idle_timeout_seconds),
+        ];
+        for directory in &self.bin_directories {
+            let directory = std::path::absolute(directory)?;
+            arguments.push(format!("--postgres-bin-dir={}", directory.display()));
+        }
+        let address = self.public_address.as_ref();
+        arguments.extend(address.map(|address| format!("--postgres-public-address={address}")));
+        arguments
+            .extend(self.max_instances.map(|count| format!("--postgres-max-instances={count}")));
+        Ok(arguments)
+    }
+}
+
+fn parse_memory_limit(text: &str) -> Result<u64, String> {
+    match text.parse::<ByteSize>() {
+        Ok(size) if size >= MIN_MEMORY_LIMIT => Ok(size.as_u64()),
+        _ => Err(format!("expected a size of at least {MIN_MEMORY_LIMIT}, such as 4GiB")),
+    }
+}
+
+fn parse_address(text: &str) -> Result<String, &'static str> {
+    let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
+        !host.is_empty() && !host.contains(['/', ' ', '@', '?', '#']) && port.parse::<u16>().is_ok()
+    });
+    is_valid.then(|| text.to_owned()).ok_or("expected HOST:PORT, such as db.example.com:5432")
+}

@@ -1,0 +1,241 @@
+//! The instances of this node, at most one for each timeline.
+//!
+//! Invariants:
+//! - An instance stays registered until its processes have exited and its volume is detached.
+//! - An instance stops for idleness or capacity only while it has no lease, and it gives out no lease
+//!   afterwards.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::ownership::OwnerInfo;
+use pagefork_types::{Error, Result, TenantId, TimelineId, error};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{sync::watch, time::Instant};
+
+use crate::{Service, instance::run_instance, server::Server, tenant::Tenant};
+
+pub type InstanceKey = (TenantId, TimelineId);
+
+#[derive(Default)]
+pub struct Registry(Mutex<RegistryState>);
+
+#[derive(Default)]
+struct RegistryState {
+    instances: FxHashMap<InstanceKey, Instance>,
+    /// The tenants that have instances, with their number.
+    tenants: FxHashMap<TenantId, (Arc<Tenant>, usize)>,
+}
+
+/// Clones share the state.
+#[derive(Clone)]
+pub struct Instance(watch::Sender<InstanceState>);
+
+struct InstanceState {
+    /// Present once it accepts connections.
+    server: Option<Arc<Server>>,
+    lease_count: usize,
+    idle_since: Instant,
+    /// Present once it accepts no more sessions.
+    stop_reason: Option<Error>,
+    is_removed: bool,
+}
+
+/// Keeps an instance from stopping for idleness.
+pub struct InstanceLease {
+    pub server: Arc<Server>,
+    reservation: Reservation,
+}
+
+struct Reservation(Instance);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.0.0.send_if_modified(|state| {
+            state.lease_count -= 1;
+            state.idle_since = Instant::now();
+            state.lease_count == 0
+        });
+    }
+}
+
+impl InstanceLease {
+    pub fn get_stop_reason(&self) -> Option<Error> {
+        self.reservation.0.0.borrow().stop_reason.clone()
+    }
+}
+
+impl Instance {
+    fn new() -> Self {
+        Self(watch::Sender::new(InstanceState {
+            server: None,
+            lease_count: 0,
+            idle_since: Instant::now(),
+            stop_reason: None,
+            is_removed: false,
+        }))
+    }
+
+    /// Returns `None` if it is stopping.
+    fn reserve_lease(&self) -> Option<Reservation> {
+        let mut is_reserved = false;
+        self.0.send_if_modified(|state| {
+            is_reserved = state.stop_reason.is_none();
+            state.lease_count += usize::from(is_reserved);
+            false
+        });
+        is_reserved.then(|| Reservation(self.clone()))
+    }
+
+    async fn wait_until(&self, condition: impl FnMut(&InstanceState) -> bool) {
+        self.0.subscribe().wait_for(condition).await.expect("`self` is a sender");
+    }
+
+    pub fn set_server(&self, server: Arc<Server>) {
+        self.0.send_modify(|state| state.server = Some(server));
+    }
+
+    /// Keeps an earlier reason.
+    pub fn set_stop_reason(&self, reason: Error) {
+        self.0.send_modify(|state| state.stop_reason = state.stop_reason.take().or(Some(reason)));
+    }
+
+    fn stop_if_idle(&self, idle_timeout: Duration) -> bool {
+        self.0.send_if_modified(|state| {
+            let is_idle = state.lease_count == 0 && state.idle_since.elapsed() >= idle_timeout;
+            if is_idle {
+                state
+                    .stop_reason
+                    .get_or_insert_with(|| error!(Unavailable, "the instance is idle"));
+            }
+            is_idle
+        })
+    }
+
+    /// Returns once it has a stop reason. It gets one after `idle_timeout` without a lease.
+    pub async fn wait_until_stopping(&self, idle_timeout: Duration) {
+        let stop_when_idle = async {
+            while !self.stop_if_idle(idle_timeout) {
+                self.wait_until(|state| state.lease_count == 0).await;
+                let deadline = self.0.borrow().idle_since + idle_timeout;
+                tokio::time::sleep_until(deadline).await;
+            }
+        };
+        tokio::select! {
+            () = stop_when_idle => {}
+            () = self.wait_until(|state| state.stop_reason.is_some()) => {}
+        }
+    }
+}
+
+enum Admission {
+    Reserved {
+        reservation: Reservation,
+        is_new: bool,
+    },
+    /// This instance must be removed first.
+    Blocked(Instance),
+}
+
+/// Returns a lease on the timeline's instance, and starts it if necessary. Fails with `HeadMoved` if
+/// `info` is out of date.
+pub async fn acquire_instance(
+    service: &Arc<Service>,
+    tenant_id: TenantId,
+    info: OwnerInfo,
+) -> Result<InstanceLease> {
+    let key = (tenant_id, info.snapshot.timeline.id);
+    let owner_epoch = info.owner.as_ref().map(|owner| owner.epoch);
+    let (reservation, is_new) = loop {
+        match admit_session(service, key, &info)? {
+            Admission::Reserved { reservation, is_new } => break (reservation, is_new),
+            Admission::Blocked(instance) => instance.wait_until(|state| state.is_removed).await,
+        }
+    };
+    let instance = &reservation.0;
+    instance.wait_until(|state| state.server.is_some() || state.is_removed).await;
+    let server = {
+        let state = instance.0.borrow();
+        state.server.clone().ok_or_else(|| state.stop_reason.clone().expect("it was removed"))?
+    };
+    // The instance may have been deposed without having noticed yet.
+    if !is_new
+        && owner_epoch != Some(server.volume.get_epoch())
+        && let Err(error) = server.volume.confirm_ownership(std::time::Instant::now()).await
+    {
+        instance.set_stop_reason(error.clone());
+        return Err(error!(HeadMoved, "{error}"));
+    }
+    Ok(InstanceLease { server, reservation })
+}
+
+fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> Result<Admission> {
+    let registry = &mut *service.registry.0.lock();
+    if let Some(instance) = registry.instances.get(&key) {
+        return Ok(match instance.reserve_lease() {
+            Some(reservation) => Admission::Reserved { reservation, is_new: false },
+            None => Admission::Blocked(instance.clone()),
+        });
+    }
+    let (tenant_id, max_count) = (key.0, service.max_instance_count);
+    if registry.tenants.get(&tenant_id).is_some_and(|(_, count)| *count >= max_count / 2) {
+        let limit = max_count / 2;
+        return registry.evict_instance(Some(tenant_id)).map(Admission::Blocked).ok_or_else(|| {
+            error!(
+                QuotaExceeded,
+                "the tenant has connections to {limit} branches on this query node"
+            )
+        });
+    }
+    if registry.instances.len() >= max_count {
+        return registry.evict_instance(None).map(Admission::Blocked).ok_or_else(|| {
+            error!(QuotaExceeded, "all {max_count} instances of this query node have connections")
+        });
+    }
+    let create_tenant = || (Tenant::new(tenant_id), 0);
+    let (tenant, count) = registry.tenants.entry(tenant_id).or_insert_with(create_tenant);
+    *count += 1;
+    let instance = Instance::new();
+    registry.instances.insert(key, instance.clone());
+    let reservation = instance.reserve_lease().expect("a new instance is not stopping");
+    let (service, tenant, info) = (service.clone(), tenant.clone(), info.clone());
+    tokio::spawn(async move {
+        run_instance(&service, &tenant, &info, &instance).await;
+        service.registry.remove_instance(key);
+        instance.0.send_modify(|state| state.is_removed = true);
+    });
+    Ok(Admission::Reserved { reservation, is_new: true })
+}
+
+impl RegistryState {
+    /// Stops the instance that has been idle for longest, or else finds one that is stopping.
+    fn evict_instance(&self, tenant_id: Option<TenantId>) -> Option<Instance> {
+        let instances =
+            self.instances.iter().filter(|(key, _)| tenant_id.is_none_or(|id| id == key.0));
+        let idle_instances = instances.filter_map(|(_, instance)| {
+            let state = instance.0.borrow();
+            (state.lease_count == 0)
+                .then(|| ((state.stop_reason.is_some(), state.idle_since), instance))
+        });
+        let (_, instance) = idle_instances.min_by_key(|(order, _)| *order)?;
+        // Leases are reserved only under the registry's lock, so it is still idle.
+        instance.stop_if_idle(Duration::ZERO);
+        Some(instance.clone())
+    }
+}
+
+impl Registry {
+    pub fn find_server(&self, key: InstanceKey) -> Option<Arc<Server>> {
+        self.0.lock().instances.get(&key)?.0.borrow().server.clone()
+    }
+
+    fn remove_instance(&self, key: InstanceKey) {
+        let registry = &mut *self.0.lock();
+        registry.instances.remove(&key);
+        let (_, count) = registry.tenants.get_mut(&key.0).expect("the tenant has an instance");
+        *count -= 1;
+        if *count == 0 {
+            registry.tenants.remove(&key.0);
+        }
+    }
+}

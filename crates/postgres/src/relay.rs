@@ -1,0 +1,136 @@
+//! Relays a session between its client and its backend, and keeps a deposed owner from answering.
+//!
+//! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time
+//! - after the last request arrived, if the session was outside a transaction block. This does not
+//!   depend on clocks, and the confirmation runs while the statement does;
+//! - at most [`OWNERSHIP_LEASE`] before that, inside a transaction block. A node that takes a branch
+//!   over waits for longer than that before it serves.
+
+use std::{
+    pin::pin,
+    time::{Duration, Instant},
+};
+
+use pagefork_platform::Stream;
+use pagefork_types::{Error, Result};
+use pagefork_volume::Volume;
+use parking_lot::Mutex;
+use tokio::{
+    io::{self, AsyncRead, AsyncReadExt, AsyncWrite},
+    net::UnixStream,
+    sync::Notify,
+};
+
+use crate::wire::{ResponseScanner, send_bytes};
+
+pub const OWNERSHIP_LEASE: Duration = Duration::from_millis(100);
+const MIN_BUFFER_BYTES: usize = 2048;
+const MAX_BUFFER_BYTES: usize = 128 * 1024;
+
+struct Relay<'a> {
+    volume: &'a Volume,
+    state: Mutex<RelayState>,
+    new_request: Notify,
+}
+
+#[derive(Default)]
+struct RelayState {
+    /// The ownership must be confirmed after this time before the next response.
+    required_time: Option<Instant>,
+    responses: ResponseScanner,
+    is_sending_response: bool,
+}
+
+/// Returns whether the client can still be sent a message. An error is returned only if it can.
+pub async fn relay_session(
+    client: &mut Box<dyn Stream>,
+    mut backend: UnixStream,
+    volume: &Volume,
+    termination: impl Future<Output = Error>,
+) -> Result<bool> {
+    let relay = Relay { volume, state: Mutex::default(), new_request: Notify::new() };
+    let (client_reader, client_writer) = io::split(client);
+    let (backend_reader, backend_writer) = backend.split();
+    let result = tokio::select! {
+        biased;
+        error = pin!(termination) => Err(error),
+        () = relay.relay_requests(client_reader, backend_writer) => return Ok(false),
+        result = relay.relay_responses(backend_reader, client_writer) => result,
+    };
+    let state = relay.state.into_inner();
+    if state.is_sending_response || !state.responses.is_between_messages() {
+        return Ok(false);
+    }
+    result.map(|()| true)
+}
+
+impl Relay<'_> {
+    /// Returns when the client has closed its connection.
+    async fn relay_requests(
+        &self,
+        mut client: impl AsyncRead + Unpin,
+        mut backend: impl AsyncWrite + Unpin,
+    ) {
+        let mut buffer = RelayBuffer::default();
+        while let Some(bytes) = buffer.read_bytes(&mut client).await {
+            {
+                let (state, now) = (&mut *self.state.lock(), Instant::now());
+                let time =
+                    if state.responses.is_in_transaction { now - OWNERSHIP_LEASE } else { now };
+                state.required_time = state.required_time.max(Some(time));
+            }
+            self.new_request.notify_one();
+            // A backend that has exited may have left an error for the client.
+            let _ = send_bytes(&mut backend, bytes).await;
+        }
+    }
+
+    /// Returns when the backend has closed its connection.
+    async fn relay_responses(
+        &self,
+        mut backend: impl AsyncRead + Unpin,
+        mut client: impl AsyncWrite + Unpin,
+    ) -> Result<()> {
+        let mut buffer = RelayBuffer::default();
+        loop {
+            let response = tokio::select! {
+                biased;
+                () = self.new_request.notified() => None,
+                bytes = buffer.read_bytes(&mut backend) => match bytes {
+                    None => return Ok(()),
+                    bytes => bytes,
+                },
+            };
+            // A request that arrives during the confirmation cannot have influenced `response`.
+            let required_time = self.state.lock().required_time.take();
+            if let Some(time) = required_time {
+                self.volume.confirm_ownership(time).await?;
+            }
+            if let Some(bytes) = response {
+                {
+                    let state = &mut *self.state.lock();
+                    state.responses.scan_bytes(bytes);
+                    state.is_sending_response = true;
+                }
+                send_bytes(&mut client, bytes).await?;
+                self.state.lock().is_sending_response = false;
+            }
+        }
+    }
+}
+
+/// Grows only for a session that transfers in bulk.
+#[derive(Default)]
+pub struct RelayBuffer(Vec<u8>);
+
+impl RelayBuffer {
+    /// Returns `None` at the end of the stream or after an error. It is cancel-safe.
+    pub async fn read_bytes(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> Option<&[u8]> {
+        let capacity = self.0.capacity();
+        if self.0.len() == capacity && capacity < MAX_BUFFER_BYTES {
+            self.0 = Vec::with_capacity((capacity * 4).max(MIN_BUFFER_BYTES));
+        }
+        self.0.clear();
+        matches!(stream.read_buf(&mut self.0).await, Ok(1..)).then_some(&self.0)
+    }
+}

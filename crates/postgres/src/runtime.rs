@@ -1,0 +1,80 @@
+//! What a node needs from its machine to run instances. It is set up on first use, so a node without
+//! PostgreSQL tenants mounts nothing, and a failed setup is tried again.
+
+use std::{fs, io, sync::Arc};
+
+use pagefork_types::{Error, Result, error};
+use pagefork_volume::{Mount, MountConfig};
+use tokio::{sync::Mutex, task};
+
+use crate::{
+    Service,
+    installation::{Installation, find_installations, list_sandbox_files, list_sandbox_paths},
+    sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig},
+};
+
+pub struct Runtime {
+    pub installations: Vec<Installation>,
+    pub mount: Mount,
+    /// Absent if the node is not permitted to create cgroups.
+    pub cgroup: Option<Cgroup>,
+    spawner_config: SpawnerConfig,
+    sandboxes: Mutex<Option<Arc<SandboxPool>>>,
+}
+
+impl Runtime {
+    pub async fn start(service: &Service) -> Result<Self> {
+        let bin_directories = service.options.bin_directories.clone();
+        let installations = task::spawn_blocking(move || find_installations(&bin_directories));
+        let installations = installations.await.map_err(io::Error::from)??;
+        let [root_directory, volumes_directory, spill_directory] =
+            ["sandbox-root", "volumes", "spill"].map(|name| service.directory.join(name));
+        fs::create_dir_all(&root_directory)?;
+        let mount_config = MountConfig {
+            directory: volumes_directory.clone(),
+            spill_directory,
+            node_address: service.address.clone(),
+            memory_budget_bytes: service.volume_memory_bytes,
+        };
+        let mount = Mount::new(service.client.clone(), mount_config)?;
+        let warn_about_cgroups = |cause: &anyhow::Error| {
+            tracing::warn!(
+                "PostgreSQL instances have no CPU limit, and a memory limit only per process, \
+                 because the node cannot create cgroups ({cause:#}); run it as root on cgroup v1, \
+                 or alone in a delegated cgroup (systemd: Delegate=yes)"
+            );
+        };
+        let cgroup = Cgroup::create_root().inspect_err(warn_about_cgroups).ok();
+        let spawner_config = SpawnerConfig {
+            root_directory,
+            read_only_paths: list_sandbox_paths(&installations),
+            files: list_sandbox_files(),
+            volumes_directory,
+            memory_limit_bytes: service.options.memory_limit_bytes,
+            cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
+        };
+        Ok(Self { installations, mount, cgroup, spawner_config, sandboxes: Mutex::default() })
+    }
+
+    /// Starts the spawner unless it is running.
+    pub async fn get_sandbox_pool(&self) -> Result<Arc<SandboxPool>> {
+        let mut sandboxes = self.sandboxes.lock().await;
+        if let Some(pool) = sandboxes.as_ref().filter(|pool| pool.is_running()) {
+            return Ok(pool.clone());
+        }
+        let pool = SandboxPool::start(&self.spawner_config).await.map_err(create_sandbox_error)?;
+        Ok(sandboxes.insert(pool).clone())
+    }
+
+    pub async fn take_sandbox(&self) -> Result<Sandbox> {
+        self.get_sandbox_pool().await?.take_sandbox().await.map_err(create_sandbox_error)
+    }
+}
+
+fn create_sandbox_error(cause: io::Error) -> Error {
+    error!(
+        Unavailable,
+        "cannot create a sandbox for PostgreSQL: {cause}; the query node needs Linux 5.12, and \
+         either root with CAP_SYS_ADMIN or permission to create user namespaces"
+    )
+}

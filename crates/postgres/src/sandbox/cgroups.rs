@@ -1,0 +1,208 @@
+//! The control groups of sandboxes: CPU per tenant, and memory per instance.
+//!
+//! Invariant: only directories beneath the node's own cgroup are created or changed. They are
+//! `pagefork-PID/tenant-ID-N/instance-N`, in each hierarchy that has a controller for that level.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use pagefork_types::TenantId;
+use procfs::process::Process;
+
+/// Short, so that a tenant at its limit is slowed evenly instead of stalled.
+const CPU_PERIOD_MICROS: u64 = 20_000;
+const MIN_CPU_QUOTA_MICROS: u64 = 1000;
+/// The leaf into which a node moves itself on cgroup v2, where an inner cgroup has no processes.
+const NODE_LEAF_NAME: &str = "pagefork-node";
+
+/// One cgroup in the hierarchy of each controller. On cgroup v2 the three paths are equal.
+#[derive(Clone)]
+pub struct Cgroup {
+    is_version_2: bool,
+    cpu_directory: PathBuf,
+    accounting_directory: PathBuf,
+    memory_directory: PathBuf,
+}
+
+impl Cgroup {
+    /// Creates the parent of the node's tenants.
+    pub fn create_root() -> Result<Self> {
+        let root =
+            Self::find_own_cgroup()?.create_child(&format!("pagefork-{}", std::process::id()))?;
+        // With the default weight, all instances together would count as one of the node's threads.
+        let core_count = std::thread::available_parallelism()?.get() as u64;
+        match root.is_version_2 {
+            true => write_value(&root.cpu_directory, "cpu.weight", (100 * core_count).min(10_000)),
+            false => write_value(&root.cpu_directory, "cpu.shares", 1024 * core_count),
+        }?;
+        Ok(root)
+    }
+
+    fn find_own_cgroup() -> Result<Self> {
+        let process = Process::myself()?;
+        let (memberships, mounts) = (process.cgroups()?.0, process.mountinfo()?.0);
+        // `None` selects the unified hierarchy.
+        let find_directory = |controller: Option<&str>| {
+            let membership = memberships.iter().find(|membership| match controller {
+                Some(controller) => membership.controllers.iter().any(|name| name == controller),
+                None => membership.hierarchy == 0,
+            })?;
+            let mount = mounts.iter().find(|mount| match controller {
+                Some(name) => mount.fs_type == "cgroup" && mount.super_options.contains_key(name),
+                None => mount.fs_type == "cgroup2",
+            })?;
+            let relative_path = Path::new(&membership.pathname).strip_prefix(&mount.root).ok()?;
+            Some(mount.mount_point.join(relative_path))
+        };
+        if let [Some(cpu_directory), Some(accounting_directory), Some(memory_directory)] =
+            ["cpu", "cpuacct", "memory"].map(|controller| find_directory(Some(controller)))
+        {
+            let is_version_2 = false;
+            return Ok(Self {
+                is_version_2,
+                cpu_directory,
+                accounting_directory,
+                memory_directory,
+            });
+        }
+        let mut directory = find_directory(None).context("no cgroup file system is mounted")?;
+        if directory.ends_with(NODE_LEAF_NAME) {
+            directory.pop();
+        } else {
+            let process_count = fs::read_to_string(directory.join("cgroup.procs"))?.lines().count();
+            ensure!(process_count == 1, "the node shares {directory:?} with other processes");
+            fs::create_dir_all(directory.join(NODE_LEAF_NAME))?;
+            write_value(&directory.join(NODE_LEAF_NAME), "cgroup.procs", 0)?;
+        }
+        Ok(Self {
+            is_version_2: true,
+            cpu_directory: directory.clone(),
+            accounting_directory: directory.clone(),
+            memory_directory: directory,
+        })
+    }
+
+    fn create_child(&self, name: &str) -> io::Result<Self> {
+        if self.is_version_2 {
+            write_value(&self.cpu_directory, "cgroup.subtree_control", "+cpu +memory")?;
+        }
+        let child = Self {
+            is_version_2: self.is_version_2,
+            cpu_directory: self.cpu_directory.join(name),
+            accounting_directory: self.accounting_directory.join(name),
+            memory_directory: self.memory_directory.join(name),
+        };
+        child.list_directories().iter().try_for_each(fs::create_dir_all)?;
+        Ok(child)
+    }
+
+    pub fn list_directories(&self) -> Vec<PathBuf> {
+        let directories = [&self.cpu_directory, &self.accounting_directory, &self.memory_directory];
+        directories.map(PathBuf::clone).into()
+    }
+
+    pub fn create_tenant(&self, id: TenantId) -> io::Result<TenantCgroup> {
+        // Separates the cgroup from an earlier one of the tenant that is still being removed.
+        static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
+        let sequence_number = SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
+        Ok(TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?))
+    }
+}
+
+/// Tenants have equal weights, whatever their numbers of processes. Dropping it removes it.
+pub struct TenantCgroup(Cgroup);
+
+impl TenantCgroup {
+    /// Returns the CPU time of its processes and descendants, past ones included.
+    pub fn read_cpu_time(&self) -> Result<Duration> {
+        if !self.0.is_version_2 {
+            let text = fs::read_to_string(self.0.accounting_directory.join("cpuacct.usage"))?;
+            return Ok(Duration::from_nanos(text.trim().parse()?));
+        }
+        let text = fs::read_to_string(self.0.accounting_directory.join("cpu.stat"))?;
+        let value = text.lines().find_map(|line| line.strip_prefix("usage_usec "));
+        Ok(Duration::from_micros(value.context("cpu.stat has no usage_usec")?.parse()?))
+    }
+
+    pub fn set_cpu_limit(&self, micros_per_second: u64) -> io::Result<()> {
+        let directory = &self.0.cpu_directory;
+        let quota_micros = (micros_per_second / (1_000_000 / CPU_PERIOD_MICROS))
+            .clamp(MIN_CPU_QUOTA_MICROS, u32::MAX.into());
+        if self.0.is_version_2 {
+            return write_value(
+                directory,
+                "cpu.max",
+                format!("{quota_micros} {CPU_PERIOD_MICROS}"),
+            );
+        }
+        write_value(directory, "cpu.cfs_period_us", CPU_PERIOD_MICROS)?;
+        write_value(directory, "cpu.cfs_quota_us", quota_micros)
+    }
+
+    /// Also returns the files to which a single-threaded process writes `0` to join.
+    pub fn create_instance(
+        self: Arc<Self>,
+        slot_index: u32,
+        memory_limit_bytes: u64,
+    ) -> io::Result<(InstanceCgroup, Vec<File>)> {
+        let Cgroup { is_version_2, cpu_directory, accounting_directory, memory_directory } =
+            &self.0;
+        let directory = memory_directory.join(format!("instance-{slot_index}"));
+        let member_paths = if *is_version_2 {
+            write_value(memory_directory, "cgroup.subtree_control", "+memory")?;
+            vec![directory.join("cgroup.procs")]
+        } else {
+            // Unlike `cgroup.procs`, `tasks` moves the writer without waiting for an RCU grace period.
+            [cpu_directory, accounting_directory, &directory].map(|path| path.join("tasks")).into()
+        };
+        fs::create_dir_all(&directory)?;
+        let limit_name = if *is_version_2 { "memory.max" } else { "memory.limit_in_bytes" };
+        let cgroup = InstanceCgroup { directory, _tenant: self };
+        write_value(&cgroup.directory, limit_name, memory_limit_bytes)?;
+        let files = member_paths.iter().map(|path| File::options().write(true).open(path));
+        Ok((cgroup, files.collect::<io::Result<_>>()?))
+    }
+}
+
+impl Drop for TenantCgroup {
+    fn drop(&mut self) {
+        self.0.list_directories().iter().for_each(|directory| remove_cgroup_tree(directory));
+    }
+}
+
+/// Dropping it removes it, provided that its processes have exited.
+pub struct InstanceCgroup {
+    directory: PathBuf,
+    _tenant: Arc<TenantCgroup>,
+}
+
+impl Drop for InstanceCgroup {
+    fn drop(&mut self) {
+        let _ = fs::remove_dir(&self.directory);
+    }
+}
+
+fn write_value(directory: &Path, name: &str, value: impl ToString) -> io::Result<()> {
+    let path = directory.join(name);
+    fs::write(&path, value.to_string())
+        .map_err(|cause| io::Error::new(cause.kind(), format!("cannot write {path:?}: {cause}")))
+}
+
+/// Leaves a cgroup that still has processes. The spawner removes it when the node ends.
+pub fn remove_cgroup_tree(directory: &Path) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        if entry.file_type().is_ok_and(|file_type| file_type.is_dir()) {
+            remove_cgroup_tree(&entry.path());
+        }
+    }
+    let _ = fs::remove_dir(directory);
+}

@@ -1,0 +1,235 @@
+//! Sandboxes, as the node sees them. Each has its own user and its own PID, mount, network, IPC and
+//! UTS namespaces. A few are prepared ahead, so that an instance starts with one `execve`.
+//!
+//! Invariant: two live sandboxes of a privileged node never share a user ID. An unprivileged node has
+//! only its own, and separates its sandboxes by their namespaces alone.
+
+mod cgroups;
+mod channel;
+mod root;
+mod spawner;
+
+use std::{
+    io,
+    os::fd::{AsFd, OwnedFd},
+    process::Stdio,
+    sync::Arc,
+};
+
+use parking_lot::Mutex;
+use rustix::{
+    fs::{FileType, Mode, OFlags},
+    process::{self, Signal},
+};
+use tokio::{
+    io::unix::AsyncFd,
+    net::unix::pipe,
+    process::{Child, Command},
+};
+
+use self::{
+    cgroups::InstanceCgroup,
+    channel::{AsyncChannel, CreateSandbox, convert_to_array, create_channel, register_descriptor},
+};
+pub use self::{
+    cgroups::{Cgroup, TenantCgroup},
+    channel::{Program, SpawnerConfig},
+    root::{DATA_DIRECTORY, FILES_DIRECTORY},
+    spawner::run_sandbox_spawner,
+};
+
+/// The subcommand with which the node's executable must call [`run_sandbox_spawner`].
+pub const SPAWNER_SUBCOMMAND: &str = "sandbox-spawner";
+const PREPARED_SANDBOX_COUNT: usize = 8;
+/// Above the ranges of login users, `subuid` and systemd's containers.
+const FIRST_USER_ID: u32 = 0x7000_0000;
+const USER_IDS_PER_NODE: u32 = 1 << 16;
+const USER_ID_RANGE_COUNT: u32 = 2048;
+/// Leaves user IDs for the prepared sandboxes.
+pub const MAX_SANDBOXES: u32 = USER_IDS_PER_NODE / 2;
+
+pub struct SandboxPool {
+    spawner: Mutex<Child>,
+    channel: AsyncChannel,
+    memory_limit_bytes: u64,
+    prepared_sandboxes: Mutex<Vec<Sandbox>>,
+    slots: Arc<Mutex<Slots>>,
+}
+
+#[derive(Default)]
+struct Slots {
+    free_indexes: Vec<u32>,
+    count: u32,
+}
+
+/// Numbers a live sandbox.
+struct Slot {
+    index: u32,
+    slots: Arc<Mutex<Slots>>,
+}
+
+impl Slot {
+    fn allocate(slots: Arc<Mutex<Slots>>) -> Self {
+        let index = {
+            let slots = &mut *slots.lock();
+            slots.free_indexes.pop().unwrap_or_else(|| {
+                slots.count += 1;
+                slots.count - 1
+            })
+        };
+        Self { index, slots }
+    }
+
+    fn get_user_id(&self) -> u32 {
+        if !process::geteuid().is_root() {
+            return process::geteuid().as_raw();
+        }
+        FIRST_USER_ID + std::process::id() % USER_ID_RANGE_COUNT * USER_IDS_PER_NODE + self.index
+    }
+}
+
+impl Drop for Slot {
+    fn drop(&mut self) {
+        self.slots.lock().free_indexes.push(self.index);
+    }
+}
+
+impl SandboxPool {
+    /// Returns once one sandbox has been created.
+    pub async fn start(config: &SpawnerConfig) -> io::Result<Arc<Self>> {
+        let (channel, spawner_socket) = create_channel()?;
+        // This path stays valid when an upgrade replaces the executable.
+        let spawner = Command::new("/proc/self/exe")
+            .arg0("pagefork")
+            .arg(SPAWNER_SUBCOMMAND)
+            .env_clear()
+            .stdin(spawner_socket)
+            .stdout(Stdio::null())
+            .spawn()?;
+        channel.send_message(config, &[]).await?;
+        channel.receive_status().await?;
+        let pool = Arc::new(Self {
+            spawner: spawner.into(),
+            channel,
+            memory_limit_bytes: config.memory_limit_bytes,
+            prepared_sandboxes: Mutex::default(),
+            slots: Arc::default(),
+        });
+        let first_sandbox = pool.create_sandbox().await?;
+        pool.prepared_sandboxes.lock().push(first_sandbox);
+        (1..PREPARED_SANDBOX_COUNT).for_each(|_| pool.prepare_sandbox());
+        Ok(pool)
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.spawner.lock().try_wait(), Ok(None))
+    }
+
+    pub async fn take_sandbox(self: &Arc<Self>) -> io::Result<Sandbox> {
+        let Some(sandbox) = self.prepared_sandboxes.lock().pop() else {
+            return self.create_sandbox().await;
+        };
+        self.prepare_sandbox();
+        Ok(sandbox)
+    }
+
+    fn prepare_sandbox(self: &Arc<Self>) {
+        let pool = self.clone();
+        tokio::spawn(async move {
+            match pool.create_sandbox().await {
+                Ok(sandbox) => pool.prepared_sandboxes.lock().push(sandbox),
+                Err(error) => tracing::warn!(%error, "cannot prepare a sandbox"),
+            }
+        });
+    }
+
+    async fn create_sandbox(&self) -> io::Result<Sandbox> {
+        let slot = Slot::allocate(self.slots.clone());
+        let (channel, sandbox_socket) = create_channel()?;
+        let (output, output_writer) = io::pipe()?;
+        let request = CreateSandbox { user_id: slot.get_user_id() };
+        self.channel
+            .send_message(&request, &[sandbox_socket.as_fd(), output_writer.as_fd()])
+            .await?;
+        drop((sandbox_socket, output_writer));
+        let [pidfd, temporary_directory] = convert_to_array(channel.receive_status().await?)?;
+        Ok(Sandbox {
+            launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
+            pidfd: register_descriptor(pidfd)?,
+            temporary_directory,
+            memory_limit_bytes: self.memory_limit_bytes,
+            cgroup: None,
+            slot,
+        })
+    }
+}
+
+/// Its program is process 1, so the kernel ends the other processes before the program counts as
+/// exited.
+pub struct Sandbox {
+    /// Its channel and output, until it has a program.
+    launcher: Option<(AsyncChannel, pipe::Receiver)>,
+    pidfd: AsyncFd<OwnedFd>,
+    temporary_directory: OwnedFd,
+    memory_limit_bytes: u64,
+    cgroup: Option<InstanceCgroup>,
+    slot: Slot,
+}
+
+impl Sandbox {
+    /// Returns the user and group that must own its volume.
+    pub fn get_owner_ids(&self) -> (u32, u32) {
+        let user_id = self.slot.get_user_id();
+        (user_id, if process::geteuid().is_root() { user_id } else { process::getegid().as_raw() })
+    }
+
+    /// Returns the program's standard output and error, which the caller must keep reading.
+    pub async fn start_program(
+        &mut self,
+        program: &Program,
+        tenant_cgroup: Option<Arc<TenantCgroup>>,
+    ) -> io::Result<pipe::Receiver> {
+        let (channel, output) = self.launcher.take().expect("a sandbox runs one program");
+        let mut member_files = Vec::new();
+        if let Some(parent) = tenant_cgroup {
+            let (slot_index, limit_bytes) = (self.slot.index, self.memory_limit_bytes);
+            let create_cgroup = move || parent.create_instance(slot_index, limit_bytes);
+            let cgroup;
+            (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
+            self.cgroup = Some(cgroup);
+        }
+        channel
+            .send_message(program, &Vec::from_iter(member_files.iter().map(AsFd::as_fd)))
+            .await?;
+        Ok(output)
+    }
+
+    /// Pins the socket `name` in its `/tmp`, so that the program cannot later redirect the node's
+    /// connections with a symbolic link. Connect through `/proc/self/fd`.
+    pub fn open_socket_file(&self, name: &str) -> io::Result<OwnedFd> {
+        let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+        let file = rustix::fs::openat(&self.temporary_directory, name, flags, Mode::empty())?;
+        match FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode) {
+            FileType::Socket => Ok(file),
+            file_type => Err(io::Error::other(format!("{name} is a {file_type:?}, not a socket"))),
+        }
+    }
+
+    pub fn send_signal(&self, signal: Signal) {
+        // The only possible error is that the program has exited.
+        let _ = process::pidfd_send_signal(self.pidfd.get_ref(), signal);
+    }
+
+    pub async fn wait_for_exit(&self) {
+        // It fails only while the runtime shuts down.
+        let _ = self.pidfd.readable().await;
+    }
+
+    /// Kills its processes, and returns once they have exited.
+    pub async fn destroy(self) {
+        self.send_signal(Signal::KILL);
+        self.wait_for_exit().await;
+        // Removing a cgroup takes a machine-wide lock.
+        tokio::task::spawn_blocking(|| drop(self));
+    }
+}

@@ -1,0 +1,98 @@
+//! The file view of a sandbox: read-only libraries, a private `/tmp`, and its volume as `/data`.
+
+use std::{
+    ffi::CString,
+    fs::{self, File},
+    io,
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    path::Path,
+};
+
+use anyhow::{Context, Result};
+use rustix::{
+    fs::Mode,
+    mount::{self, MountFlags, MountPropagationFlags, UnmountFlags},
+    process,
+};
+
+use super::channel::SpawnerConfig;
+
+pub const DATA_DIRECTORY: &str = "/data";
+pub const FILES_DIRECTORY: &str = "/pagefork";
+
+/// Builds the root that every sandbox inherits, and detaches the host's. Requires a mount namespace
+/// of its own.
+pub fn enter_root(config: &SpawnerConfig) -> Result<()> {
+    mount::mount_change("/", MountPropagationFlags::PRIVATE | MountPropagationFlags::REC)
+        .context("cannot make the mounts private")?;
+    mount_tmpfs(&config.root_directory, "mode=755")?;
+    process::chdir(&config.root_directory)?;
+    process::umask(Mode::from_raw_mode(0o022));
+    for directory in [DATA_DIRECTORY, FILES_DIRECTORY, "/dev", "/etc", "/tmp"] {
+        fs::create_dir(strip_root(directory.as_ref()))?;
+    }
+    symlink("/tmp", "dev/shm")?;
+    symlink("/tmp/passwd", "etc/passwd")?;
+    for (name, content) in &config.files {
+        fs::write(strip_root(FILES_DIRECTORY.as_ref()).join(name), content)?;
+    }
+    for path in config.read_only_paths.iter().filter(|path| path.exists()) {
+        bind_read_only(path).with_context(|| format!("cannot mount {}", path.display()))?;
+    }
+    mount::mount_bind(&config.volumes_directory, strip_root(DATA_DIRECTORY.as_ref()))
+        .context("cannot mount the page file system")?;
+    process::pivot_root(".", ".").context("cannot change the root directory")?;
+    mount::unmount(".", UnmountFlags::DETACH)?;
+    process::chdir("/")?;
+    Ok(set_read_only("/".as_ref(), 0)?)
+}
+
+/// Mounts one sandbox's `/tmp`, with the user entry that `initdb` looks up.
+pub fn mount_temporary_directory(user_id: u32, size_bytes: u64) -> Result<()> {
+    mount_tmpfs("/tmp".as_ref(), &format!("size={size_bytes}"))?;
+    Ok(fs::write("/tmp/passwd", format!("postgres:x:{user_id}:{user_id}::/tmp:/bin/false\n"))?)
+}
+
+fn strip_root(path: &Path) -> &Path {
+    path.strip_prefix("/").unwrap_or(path)
+}
+
+fn mount_tmpfs(directory: &Path, options: &str) -> Result<()> {
+    let flags = MountFlags::NOSUID | MountFlags::NODEV;
+    mount::mount("tmpfs", directory, "tmpfs", flags, CString::new(options)?.as_c_str())
+        .with_context(|| format!("cannot mount a tmpfs on {}", directory.display()))
+}
+
+/// Mounts the host's `path` below the working directory, unless an earlier mount contains it.
+fn bind_read_only(path: &Path) -> io::Result<()> {
+    let target = strip_root(path);
+    if target.exists() {
+        return Ok(());
+    }
+    if path.is_dir() {
+        fs::create_dir_all(target)?;
+    } else {
+        fs::create_dir_all(target.parent().unwrap_or(target))?;
+        File::create(target)?;
+    }
+    mount::mount_bind_recursive(path, target)?;
+    set_read_only(target, libc::AT_RECURSIVE)
+}
+
+/// Unlike a remount, this keeps the flags that a user namespace is not permitted to clear.
+fn set_read_only(path: &Path, flags: libc::c_int) -> io::Result<()> {
+    let path = CString::new(path.as_os_str().as_bytes())?;
+    let attributes = libc::mount_attr {
+        attr_set: libc::MOUNT_ATTR_RDONLY | libc::MOUNT_ATTR_NOSUID,
+        attr_clr: 0,
+        propagation: 0,
+        userns_fd: 0,
+    };
+    let size_bytes = size_of_val(&attributes);
+    // SAFETY: `path` is terminated, and `attributes` is valid for `size_bytes`.
+    let result = unsafe {
+        let (path, attributes) = (path.as_ptr(), &raw const attributes);
+        libc::syscall(libc::SYS_mount_setattr, libc::AT_FDCWD, path, flags, attributes, size_bytes)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}

@@ -1,0 +1,162 @@
+//! The spawner: a small single-threaded process that forks sandboxes for one query node.
+//!
+//! Invariant: no sandbox outlives the node. The spawner is process 1 of a PID namespace that contains
+//! every sandbox, and it exits when the node's end of its channel closes.
+
+use std::{
+    convert::Infallible,
+    fs,
+    io::{self, Write},
+    os::{
+        fd::{AsFd, BorrowedFd, OwnedFd},
+        unix::process::CommandExt,
+    },
+    path::Path,
+    process::{Command, exit},
+};
+
+use anyhow::{Context, Result};
+use rustix::{
+    fs::{Mode, OFlags},
+    mount::mount_bind,
+    process::{self, Gid, Pid, PidfdFlags, Resource, Rlimit, Uid, WaitOptions},
+    stdio,
+    thread::{self, UnshareFlags},
+};
+
+use super::{
+    cgroups::remove_cgroup_tree,
+    channel::{
+        CreateSandbox, Program, SpawnerConfig, Status, convert_to_array, receive_message,
+        send_message,
+    },
+    root::{DATA_DIRECTORY, enter_root, mount_temporary_directory},
+};
+
+/// Runs the spawner on the channel in standard input. The process must have one thread.
+pub fn run_sandbox_spawner() -> Result<()> {
+    let channel = stdio::stdin();
+    let (config, _) = receive_message::<SpawnerConfig>(channel)?;
+    // A signal to the node's process group must not prevent the cleanup below.
+    process::setsid()?;
+    let result = match enter_user_namespace().and_then(|()| fork_into_pid_namespace()) {
+        Ok(None) => exit(serve_requests(channel, &config).is_err().into()),
+        Ok(Some(pid)) => {
+            process::waitpid(Some(pid), WaitOptions::empty()).map(drop).map_err(Into::into)
+        }
+        Err(error) => report_status(channel, Err(error)),
+    };
+    config.cgroup_directories.iter().for_each(|directory| remove_cgroup_tree(directory));
+    result
+}
+
+/// Gives an unprivileged process the capabilities to create the other namespaces. A sandbox loses
+/// them when it executes its program, because its user is not root.
+fn enter_user_namespace() -> Result<()> {
+    let (user_id, group_id) = (process::geteuid(), process::getegid());
+    if !user_id.is_root() {
+        unshare_namespaces(UnshareFlags::NEWUSER).context("cannot create a user namespace")?;
+        fs::write("/proc/self/setgroups", "deny")?;
+        fs::write("/proc/self/uid_map", format!("{0} {0} 1", user_id.as_raw()))?;
+        fs::write("/proc/self/gid_map", format!("{0} {0} 1", group_id.as_raw()))?;
+    }
+    Ok(())
+}
+
+fn unshare_namespaces(flags: UnshareFlags) -> io::Result<()> {
+    // SAFETY: only `UnshareFlags::FILES` is unsafe, and no caller passes it.
+    Ok(unsafe { thread::unshare_unsafe(flags) }?)
+}
+
+/// Returns `None` in the child, which is process 1 of a new PID namespace.
+fn fork_into_pid_namespace() -> Result<Option<Pid>> {
+    let flags = libc::c_long::from(libc::CLONE_NEWPID | libc::SIGCHLD);
+    // SAFETY: without a stack argument, clone behaves like fork. The process has one thread, so the
+    // child inherits no held lock.
+    match unsafe { libc::syscall(libc::SYS_clone, flags, 0usize, 0usize, 0usize, 0usize) } {
+        -1 => Err(io::Error::last_os_error()).context("cannot create a PID namespace"),
+        pid => Ok(Pid::from_raw(pid as i32)),
+    }
+}
+
+/// Sends the outcome of a step to the node, and returns it.
+fn report_status(channel: impl AsFd, result: Result<()>) -> Result<()> {
+    let status: Status = result.as_ref().copied().map_err(|error| format!("{error:#}"));
+    send_message(channel, &status, &[])?;
+    result
+}
+
+/// Returns only with an error, such as the end of the node.
+fn serve_requests(channel: BorrowedFd, config: &SpawnerConfig) -> Result<Infallible> {
+    let result = unshare_namespaces(UnshareFlags::NEWNS).context("cannot create a mount namespace");
+    report_status(channel, result.and_then(|()| enter_root(config)))?;
+    // SAFETY: the handler only makes a system call. `signal` restarts an interrupted call.
+    unsafe { libc::signal(libc::SIGCHLD, reap_children as *const () as libc::sighandler_t) };
+    loop {
+        let (CreateSandbox { user_id }, descriptors) = receive_message(channel)?;
+        let [sandbox_channel, output] = convert_to_array(descriptors)?;
+        match fork_into_pid_namespace() {
+            Ok(Some(_)) => {}
+            Ok(None) => {
+                let Err(error) = run_sandbox(&sandbox_channel, output, user_id, config);
+                // The node reads the channel before it has sent a program, and the output afterwards.
+                let _ = writeln!(io::stderr(), "{error:#}");
+                let _ = report_status(&sandbox_channel, Err(error));
+                exit(1);
+            }
+            Err(error) => drop(report_status(&sandbox_channel, Err(error))),
+        }
+    }
+}
+
+/// Unlike ignoring SIGCHLD, this adds the sandboxes' CPU time to that of the spawner's children.
+extern "C" fn reap_children(_signal: libc::c_int) {
+    while let Ok(Some(_)) = process::wait(WaitOptions::NOHANG) {}
+}
+
+/// Performs the slow steps before the node names a program, then executes it as process 1.
+fn run_sandbox(
+    channel: &OwnedFd,
+    output: OwnedFd,
+    user_id: u32,
+    config: &SpawnerConfig,
+) -> Result<Infallible> {
+    stdio::dup2_stdin(fs::File::open("/dev/null")?)?;
+    stdio::dup2_stdout(&output)?;
+    stdio::dup2_stderr(output)?;
+    unshare_namespaces(
+        UnshareFlags::NEWNS | UnshareFlags::NEWNET | UnshareFlags::NEWIPC | UnshareFlags::NEWUTS,
+    )
+    .context("cannot create the namespaces of a sandbox")?;
+    rustix::system::sethostname(b"pagefork")?;
+    mount_temporary_directory(user_id, config.memory_limit_bytes)?;
+    let pidfd = process::pidfd_open(process::getpid(), PidfdFlags::empty())?;
+    let directory = rustix::fs::open("/tmp", OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    send_message(channel, &Status::Ok(()), &[pidfd.as_fd(), directory.as_fd()])?;
+
+    let (program, cgroup_files) = receive_message::<Program>(channel)?;
+    for file in cgroup_files {
+        rustix::io::write(file, b"0").context("cannot join a cgroup")?;
+    }
+    // The volume covers the directory of all volumes, and the program cannot unmount it.
+    mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
+        .context("cannot mount the volume")?;
+    for (resource, limit) in [(Resource::Core, 0), (Resource::Data, config.memory_limit_bytes)] {
+        process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+    }
+    if process::geteuid().is_root() {
+        switch_user(user_id).with_context(|| format!("cannot switch to user_id={user_id}"))?;
+    }
+    thread::set_no_new_privs(true)?;
+    process::nice(program.nice_increment)?;
+    let (path, arguments) = program.command.split_first().context("the command is empty")?;
+    let error = Command::new(path).args(arguments).env_clear().envs(program.environment).exec();
+    Err(error).with_context(|| format!("cannot execute {}", path.display()))
+}
+
+fn switch_user(user_id: u32) -> rustix::io::Result<()> {
+    let (group_id, user_id) = (Gid::from_raw(user_id), Uid::from_raw(user_id));
+    thread::set_thread_groups(&[])?;
+    thread::set_thread_res_gid(group_id, group_id, group_id)?;
+    thread::set_thread_res_uid(user_id, user_id, user_id)
+}

@@ -1,0 +1,126 @@
+//! Connections to a running PostgreSQL server.
+
+use std::{
+    os::fd::{AsRawFd, OwnedFd},
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use futures_util::future::{BoxFuture, Shared};
+use pagefork_types::{Result, ensure, error};
+use pagefork_volume::Volume;
+use parking_lot::Mutex;
+use tokio::{
+    io::{AsyncReadExt, BufReader},
+    net::UnixStream,
+};
+
+use crate::wire::{self, CancelKey, Parameters, send_bytes};
+
+/// A tenant can neither drop nor configure this database.
+const ADMIN_DATABASE: &str = "template1";
+/// Bounds the settings and notices that a login reports.
+const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
+
+/// The roles of `assets/create_roles.sql`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Role {
+    Owner,
+    Reader,
+    /// The superuser. No client gets it.
+    Admin,
+}
+
+pub struct Server {
+    pub volume: Volume,
+    /// The checkpoint that forks are waiting for.
+    pub checkpoint: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
+    socket_file: OwnedFd,
+}
+
+pub struct Login {
+    pub stream: UnixStream,
+    /// The messages up to the first `ReadyForQuery` or `ErrorResponse`.
+    pub response: Vec<u8>,
+    /// Absent if the server refused the connection.
+    pub cancel_key: Option<CancelKey>,
+}
+
+impl Server {
+    pub fn new(volume: Volume, socket_file: OwnedFd) -> Arc<Self> {
+        Arc::new(Self { volume, checkpoint: Mutex::default(), socket_file })
+    }
+
+    async fn connect_socket(&self) -> Result<UnixStream> {
+        UnixStream::connect(format!("/proc/self/fd/{}", self.socket_file.as_raw_fd()))
+            .await
+            .map_err(|cause| error!(Unavailable, "cannot connect to PostgreSQL: {cause}"))
+    }
+
+    /// `settings` must not contain `user`, `database` or `replication`.
+    pub async fn open_connection(
+        &self,
+        role: Role,
+        database: &Bytes,
+        settings: &Parameters,
+    ) -> Result<Login> {
+        let role_name = match role {
+            Role::Owner => "postgres",
+            Role::Reader => "pagefork_reader",
+            Role::Admin => "pagefork_admin",
+        };
+        // The last value of a parameter wins, also over the client's `options`.
+        let mut parameters = settings.clone();
+        parameters
+            .extend([("user".into(), role_name.into()), ("database".into(), database.clone())]);
+        if role == Role::Reader {
+            let names = ["pagefork.read_only", "default_transaction_read_only"];
+            parameters.extend(names.map(|name| (name.into(), "on".into())));
+        }
+        let mut stream = BufReader::new(self.connect_socket().await?);
+        send_bytes(&mut stream, &wire::encode_startup_packet(&parameters)).await?;
+        let (mut response, mut cancel_key) = (Vec::new(), None);
+        loop {
+            let (message_type, body) = (wire::read_message(&mut stream).await)
+                .map_err(|cause| error!(Unavailable, "cannot log in to PostgreSQL: {cause}"))?;
+            response.extend(wire::encode_message(message_type, &body));
+            ensure!(
+                response.len() <= MAX_LOGIN_RESPONSE_BYTES,
+                TooLarge,
+                "the response to the login exceeds {MAX_LOGIN_RESPONSE_BYTES} bytes"
+            );
+            match message_type {
+                wire::BACKEND_KEY_DATA => cancel_key = body[..].try_into().ok(),
+                wire::READY_FOR_QUERY | wire::ERROR_RESPONSE => break,
+                _ => {}
+            }
+        }
+        response.extend(stream.buffer());
+        Ok(Login { stream: stream.into_inner(), response, cancel_key })
+    }
+
+    /// Runs `sql` as the superuser, and discards its rows.
+    pub async fn run_admin_sql(&self, sql: &str) -> Result<()> {
+        let Login { mut stream, response, cancel_key } =
+            self.open_connection(Role::Admin, &ADMIN_DATABASE.into(), &Vec::new()).await?;
+        let cause = String::from_utf8_lossy(&response);
+        ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the superuser: {cause:?}");
+        send_bytes(&mut stream, &wire::encode_query(sql)).await?;
+        loop {
+            match wire::read_message(&mut stream).await? {
+                (wire::READY_FOR_QUERY, _) => return Ok(()),
+                (wire::ERROR_RESPONSE, body) => {
+                    return Err(error!(Internal, "{sql}: {}", wire::parse_error_message(&body)));
+                }
+                _ => {}
+            }
+        }
+    }
+
+    /// Returns once the server has signalled the session.
+    pub async fn cancel_statement(&self, key: CancelKey) -> Result<()> {
+        let mut stream = self.connect_socket().await?;
+        send_bytes(&mut stream, &wire::encode_cancel_request(key)).await?;
+        Ok(stream.read(&mut [0]).await.map(drop)?)
+    }
+}

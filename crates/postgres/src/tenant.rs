@@ -1,0 +1,74 @@
+//! The CPU of one tenant's instances on this node.
+//!
+//! The kernel divides the CPU equally between tenants. To hold the quota, their cgroup's usage is
+//! charged to it periodically, and the cgroup's limit follows the balance.
+
+use std::{io, sync::Arc, time::Duration};
+
+use pagefork_client::TenantQuota;
+use pagefork_protocol::quota::Rate;
+use pagefork_types::{Result, TenantId};
+use tokio::{sync::OnceCell, task, time};
+
+use crate::{Service, metrics::CpuCounter, runtime::Runtime, sandbox::TenantCgroup};
+
+const CHARGE_INTERVAL: Duration = Duration::from_millis(100);
+/// Without debt, one interval can use the quota's burst of one second.
+const BURST_FACTOR: u64 = 10;
+/// With debt, the tenant runs at this fraction of its rate until it has paid.
+const DEBT_DIVISOR: u64 = 2;
+
+pub struct Tenant {
+    pub id: TenantId,
+    cgroup: OnceCell<Arc<TenantCgroup>>,
+}
+
+impl Tenant {
+    pub fn new(id: TenantId) -> Arc<Self> {
+        Arc::new(Self { id, cgroup: OnceCell::new() })
+    }
+
+    pub async fn get_cgroup(
+        &self,
+        service: &Service,
+        runtime: &Runtime,
+    ) -> Result<Option<Arc<TenantCgroup>>> {
+        let Some(parent) = runtime.cgroup.clone() else { return Ok(None) };
+        let create_cgroup = async || {
+            let id = self.id;
+            let cgroup = Arc::new(task::spawn_blocking(move || parent.create_tenant(id)).await??);
+            let (quota, cpu_seconds) =
+                (service.client.get_tenant_quota(id), service.metrics.cpu_seconds.clone());
+            tokio::spawn(enforce_quota(cgroup.clone(), quota, cpu_seconds));
+            io::Result::Ok(cgroup)
+        };
+        Ok(Some(self.cgroup.get_or_try_init(create_cgroup).await?.clone()))
+    }
+}
+
+/// Returns after it has charged the last instance.
+async fn enforce_quota(cgroup: Arc<TenantCgroup>, quota: TenantQuota, cpu_seconds: CpuCounter) {
+    let (mut charged_time, mut current_limit) = (Duration::ZERO, None);
+    while Arc::strong_count(&cgroup) > 1 {
+        time::sleep(CHARGE_INTERVAL).await;
+        let cpu_time = cgroup.read_cpu_time().unwrap_or(charged_time);
+        let cost = cpu_time.saturating_sub(std::mem::replace(&mut charged_time, cpu_time));
+        if cost.is_zero() {
+            continue;
+        }
+        cpu_seconds.inc_by(cost.as_secs_f64());
+        quota.charge_work(Rate::SqlCpuMicros, cost.as_micros() as u64);
+        let limit = match quota.get_local_rate(Rate::SqlCpuMicros) {
+            (limit, true) => limit / DEBT_DIVISOR,
+            (limit, false) => limit.saturating_mul(BURST_FACTOR),
+        };
+        if current_limit.replace(limit) != Some(limit) {
+            let cgroup = cgroup.clone();
+            if let Ok(Err(error)) = task::spawn_blocking(move || cgroup.set_cpu_limit(limit)).await
+            {
+                tracing::warn!(%error, "cannot limit a tenant's CPU");
+            }
+        }
+    }
+    task::spawn_blocking(|| drop(cgroup));
+}

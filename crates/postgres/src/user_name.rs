@@ -1,0 +1,52 @@
+//! The user name `TENANT~BRANCH`, which selects a branch. Neither name can contain `~`, so it also
+//! stands for each `/` of the branch name, and most URLs need no percent-encoding.
+
+use pagefork_types::{Result, error, validate_branch_name};
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+
+pub const DEFAULT_DATABASE: &str = "postgres";
+const RESERVED_CHARACTERS: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
+
+/// `address` is `HOST:PORT`, or `HOST` for HTTP's default port.
+pub fn format_url(address: &str, has_tls: bool, tenant_name: &str, branch_name: &str) -> String {
+    let user_name = format!("{tenant_name}~{}", branch_name.replace('/', "~"));
+    let user_name = utf8_percent_encode(&user_name, RESERVED_CHARACTERS);
+    let (default_port, query) = if has_tls { (":443", "?sslmode=require") } else { (":80", "") };
+    let port = if address.contains(':') && !address.ends_with(']') { "" } else { default_port };
+    format!("postgresql://{user_name}@{address}{port}/{DEFAULT_DATABASE}{query}")
+}
+
+/// Returns the names of the tenant and the branch.
+pub fn parse_user_name(user_name: &[u8]) -> Result<(&str, String)> {
+    let names = str::from_utf8(user_name).ok().and_then(|text| text.split_once('~'));
+    let (tenant_name, branch_name) = names.ok_or_else(|| {
+        let user_name = String::from_utf8_lossy(user_name);
+        error!(
+            InvalidArgument,
+            "the user name \"{user_name:.100}\" must be TENANT~BRANCH, such as acme~main, with a \
+             token as the password"
+        )
+    })?;
+    let branch_name = branch_name.replace('~', "/");
+    validate_branch_name(&branch_name)?;
+    Ok((tenant_name, branch_name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn format_and_parse_branch_names() {
+        let url = format_url("db.test:7700", true, "acme", "renovate/@types/ü");
+        let user_name = "acme~renovate~%40types~%C3%BC";
+        assert_eq!(url, format!("postgresql://{user_name}@db.test:7700/postgres?sslmode=require"));
+        assert_eq!(format_url("[::1]", false, "a", "b"), "postgresql://a~b@[::1]:80/postgres");
+        let names = parse_user_name("acme~renovate~@types/ü".as_bytes()).unwrap();
+        assert_eq!(names, ("acme", "renovate/@types/ü".to_owned()));
+        for user_name in [&b"acme"[..], b"acme~", b"acme~a~~b", b"acme~\xff"] {
+            assert!(parse_user_name(user_name).is_err(), "user_name={user_name:?}");
+        }
+    }
+}
