@@ -94,7 +94,17 @@ async fn check_snapshot_on_replicas(
             page_numbers: info.layout.get_segment_pages(segment.index).collect(),
         };
         let goal = format!("node_id={node_id} serves segment {}", request.segment);
-        let batch = wait_until(&goal, || cluster.send_to_node(node_id, &request)).await;
+        let read_pages = async || match cluster.send_to_node(node_id, &request).await {
+            Ok(batch) => Ok(Some(batch)),
+            Err(error) => {
+                // Rebalancing can move the replica after `segments` was listed.
+                let segments = list_segments(cluster, &opened.tenant).await;
+                let has_moved = (segments.iter())
+                    .any(|it| it.index == segment.index && !it.replicas.contains(&node_id));
+                if has_moved { Ok(None) } else { Err(error) }
+            }
+        };
+        let Some(batch) = wait_until(&goal, read_pages).await else { return };
         let mut writes = batch.iter().peekable();
         for &page_number in &request.page_numbers {
             let mut page = vec![0; info.layout.page_size as usize];
