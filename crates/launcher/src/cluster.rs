@@ -26,7 +26,6 @@ pub struct LocalCluster {
     config: LocalClusterConfig,
     credentials: Credentials,
     rpc: RpcClient,
-    _ports: PortReservations,
     _lock: DirectoryLock,
 }
 
@@ -34,6 +33,8 @@ struct ClusterState {
     description: ClusterDescription,
     /// In the order of `description.nodes`. `None` after the node was killed or its exit was reported.
     processes: Vec<Option<ChildProcess>>,
+    topology: Topology,
+    ports: PortReservations,
 }
 
 /// A node whose process ended although the launcher did not kill it.
@@ -72,12 +73,12 @@ impl LocalCluster {
             nodes: topology.describe_nodes(&config)?,
         };
         let processes = description.nodes.iter().map(|_| None).collect();
-        let mut state = ClusterState { description, processes };
+        let mut state = ClusterState { description, processes, topology, ports };
         (0..state.processes.len()).try_for_each(|index| state.spawn_node(index))?;
         let network = TlsNetwork::new(Arc::new(TcpNetwork), &credentials.join_secret)?;
         let rpc = RpcClient::new(Arc::new(network));
         let state = Mutex::new(state);
-        let cluster = Self { state, config, credentials, rpc, _ports: ports, _lock: lock };
+        let cluster = Self { state, config, credentials, rpc, _lock: lock };
         cluster.wait_until_serving().await?;
         Ok(cluster)
     }
@@ -124,6 +125,33 @@ impl LocalCluster {
         for process in processes {
             process.wait_for_exit().await;
         }
+    }
+
+    /// Sends SIGTERM and waits until the process has ended.
+    pub async fn stop_node(&self, node_id: u32) -> Result<()> {
+        let process = {
+            let mut state = self.state.lock();
+            let index = state.get_node_index(node_id);
+            state.processes[index].take().with_context(|| format!("node_id={node_id} is down"))?
+        };
+        process.send_signal(Signal::TERM);
+        process.wait_for_exit().await;
+        Ok(())
+    }
+
+    /// Starts `count` more log or storage nodes, and returns their IDs once the whole cluster serves.
+    pub async fn add_nodes(&self, role: NodeRole, count: usize) -> Result<Vec<u32>> {
+        {
+            let state = &mut *self.state.lock();
+            for node in state.topology.add_nodes(role, count, &self.config, &mut state.ports)? {
+                state.description.nodes.push(node);
+                state.processes.push(None);
+                state.spawn_node(state.processes.len() - 1)?;
+            }
+        }
+        self.wait_until_serving().await?;
+        let mut node_ids = self.list_node_ids(role);
+        Ok(node_ids.split_off(node_ids.len() - count))
     }
 
     /// Sends SIGSTOP.

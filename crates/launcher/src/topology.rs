@@ -18,6 +18,7 @@ use crate::{
     ports::PortReservations,
 };
 
+const FILE_NAME: &str = "topology.json";
 const FORMAT_VERSION: u32 = 1;
 const INTERNAL_HOST: IpAddr = IpAddr::V4(Ipv4Addr::LOCALHOST);
 const MAX_NODES_PER_ROLE: usize = 1000;
@@ -27,7 +28,7 @@ pub(crate) struct Topology {
     format_version: u32,
     log_replica_count: usize,
     storage_replica_count: usize,
-    /// Sorted by role, then by `number`.
+    /// Sorted by role, then by `number`, apart from those added since the topology was opened.
     nodes: Vec<TopologyNode>,
 }
 
@@ -52,7 +53,7 @@ impl Topology {
             .with_context(|| {
                 format!("invalid listen address {:?}, expected HOST:PORT", config.listen_address)
             })?;
-        let path = config.data_directory.join("topology.json");
+        let path = config.data_directory.join(FILE_NAME);
         let mut topology =
             if path.try_exists()? { Self::read_file(&path)? } else { Self::new(config) };
         for node in &topology.nodes {
@@ -71,8 +72,29 @@ impl Topology {
         for node in topology.nodes.iter_mut().filter(|node| node.role == NodeRole::Query) {
             node.reserve_http_address(listen_address, ports)?;
         }
-        write_private_file(&path, &serde_json::to_string_pretty(&topology)?)?;
+        topology.write_file(config)?;
         Ok(topology)
+    }
+
+    /// Returns the new nodes as [`Self::describe_nodes`] does. Panics for a role without data.
+    pub fn add_nodes(
+        &mut self,
+        role: NodeRole,
+        count: usize,
+        config: &LocalClusterConfig,
+        ports: &mut PortReservations,
+    ) -> Result<Vec<NodeDescription>> {
+        assert!(matches!(role, NodeRole::Log | NodeRole::Storage), "cannot add a {role:?} node");
+        let existing_count = self.nodes.iter().filter(|node| node.role == role).count();
+        self.set_node_count(role, Some(existing_count + count), ports)?;
+        self.write_file(config)?;
+        let new_nodes = &self.nodes[self.nodes.len() - count..];
+        new_nodes.iter().map(|node| self.describe_node(node, config)).collect()
+    }
+
+    fn write_file(&self, config: &LocalClusterConfig) -> Result<()> {
+        let path = config.data_directory.join(FILE_NAME);
+        write_private_file(&path, &serde_json::to_string_pretty(self)?)
     }
 
     fn new(config: &LocalClusterConfig) -> Self {

@@ -2,6 +2,7 @@
 
 mod forced_recovery;
 mod replicas;
+mod scaling;
 mod workload;
 
 use futures_util::future::try_join_all;

@@ -35,6 +35,7 @@ struct BranchModel {
 pub struct TenantModel {
     name: String,
     branches: Vec<BranchModel>,
+    pub errors: Vec<ApiError>,
 }
 
 #[derive(Default)]
@@ -58,7 +59,7 @@ impl Workload {
                           CREATE INDEX items_by_length ON items (length(payload))";
             client.execute_script(&name, "main", schema).await.unwrap();
             let main = BranchModel { name: "main".to_owned(), ..BranchModel::default() };
-            let model = TenantModel { name, branches: vec![main] };
+            let model = TenantModel { name, branches: vec![main], errors: Vec::new() };
             let progress = Arc::<WriterProgress>::default();
             let task = tokio::spawn(model.run_writer(client.clone(), seed, progress.clone()));
             writers.push((progress, task));
@@ -105,6 +106,7 @@ impl TenantModel {
                 self.insert_row(&client, branch_index, operation_id).await
             };
             progress.success_count.fetch_add(u64::from(result.is_ok()), Ordering::Relaxed);
+            self.errors.extend(result.err());
             tokio::time::sleep(OPERATION_INTERVAL).await;
         }
         self
