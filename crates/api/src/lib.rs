@@ -9,6 +9,7 @@ mod cluster;
 mod history;
 mod keys;
 mod quota;
+mod sql_value;
 mod tenant;
 mod token;
 
@@ -22,6 +23,7 @@ pub use keys::*;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 pub use quota::*;
 use serde::{Deserialize, Deserializer, Serialize};
+pub use sql_value::{BorrowedText, SqlValue};
 pub use tenant::*;
 pub use token::*;
 use utoipa::{IntoParams, ToSchema};

@@ -5,11 +5,11 @@
 
 use std::borrow::Cow;
 
-use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
+pub use pagefork_api::BorrowedText as Text;
+use pagefork_api::SqlValue;
 use pagefork_sqlite::Value;
 use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
-use serde_json::value::RawValue;
 
 use crate::limits::MAX_OPERATION_COUNT;
 
@@ -29,10 +29,6 @@ pub fn check_operation_count(operation_count: usize) -> Result<()> {
     );
     Ok(())
 }
-
-/// serde borrows a `Cow` only when it is a field by itself, not inside an `Option`.
-#[derive(Deserialize)]
-pub struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
 
 #[derive(Deserialize)]
 #[serde(try_from = "RequestFields<'a>", bound(deserialize = "'de: 'a"))]
@@ -209,48 +205,18 @@ impl<'de: 'a, 'a> Deserialize<'de> for Statement<'a> {
 }
 
 #[derive(Deserialize)]
-#[serde(try_from = "ValueFields<'a>", bound(deserialize = "'de: 'a"))]
+#[serde(from = "SqlValue<'a>", bound(deserialize = "'de: 'a"))]
 pub struct Argument<'a>(pub Value<'a>);
 
-#[derive(Deserialize)]
-#[serde(rename_all = "snake_case")]
-enum ValueType {
-    Null,
-    Integer,
-    Float,
-    Text,
-    Blob,
-}
-
-#[derive(Deserialize)]
-#[serde(bound(deserialize = "'de: 'a"))]
-struct ValueFields<'a> {
-    r#type: ValueType,
-    /// Unparsed, because serde_json rejects `1e999`, the only way to write an infinity in JSON.
-    value: Option<&'a RawValue>,
-    base64: Option<Text<'a>>,
-}
-
-impl<'a> TryFrom<ValueFields<'a>> for Argument<'a> {
-    type Error = &'static str;
-
-    fn try_from(fields: ValueFields<'a>) -> Result<Self, Self::Error> {
-        let json = fields.value.map_or("", RawValue::get);
-        let value = match fields.r#type {
-            ValueType::Null => Ok(Value::Null),
-            ValueType::Integer => (json.trim_matches('"').parse().map(Value::Integer))
-                .map_err(|_| "the `value` of an integer must be a decimal 64-bit signed integer"),
-            ValueType::Float => {
-                json.parse().map(Value::Real).map_err(|_| "the `value` of a float must be a number")
-            }
-            ValueType::Text => (serde_json::from_str(json).map(|Text(text)| Value::Text(text)))
-                .map_err(|_| "the `value` of a text must be a string without unpaired surrogates"),
-            ValueType::Blob => (fields.base64)
-                .and_then(|Text(text)| STANDARD_NO_PAD.decode(text.trim_end_matches('=')).ok())
-                .map(|blob| Value::Blob(blob.into()))
-                .ok_or("the `base64` of a blob must be a string in standard Base64"),
-        };
-        value.map(Self)
+impl<'a> From<SqlValue<'a>> for Argument<'a> {
+    fn from(value: SqlValue<'a>) -> Self {
+        Self(match value {
+            SqlValue::Null => Value::Null,
+            SqlValue::Integer(integer) => Value::Integer(integer),
+            SqlValue::Float(real) => Value::Real(real),
+            SqlValue::Text(text) => Value::Text(text),
+            SqlValue::Blob(blob) => Value::Blob(blob.into()),
+        })
     }
 }
 

@@ -1,12 +1,10 @@
 //! SQLite values and their Hrana JSON form.
 
-use std::borrow::Cow;
-
 use base64::{Engine, engine::general_purpose::STANDARD_NO_PAD};
-use serde::{Deserialize, Serialize, Serializer, ser::SerializeMap};
+use pagefork_api::SqlValue;
+use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
-#[serde(try_from = "EncodedValue")]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Value {
     Null,
     Integer(i64),
@@ -69,41 +67,14 @@ impl Serialize for Value {
     }
 }
 
-/// A flat structure, because serde buffers every field of an internally tagged enum.
-#[derive(Deserialize)]
-struct EncodedValue<'a> {
-    #[serde(rename = "type")]
-    value_type: ValueType,
-    #[serde(borrow)]
-    value: Option<&'a serde_json::value::RawValue>,
-    base64: Option<Cow<'a, str>>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum ValueType {
-    Null,
-    Integer,
-    Float,
-    Text,
-    Blob,
-}
-
-impl TryFrom<EncodedValue<'_>> for Value {
-    type Error = Box<dyn std::error::Error>;
-
-    fn try_from(encoded: EncodedValue<'_>) -> Result<Self, Self::Error> {
-        let json = encoded.value.map_or("", |value| value.get());
-        Ok(match encoded.value_type {
-            ValueType::Null => Self::Null,
-            ValueType::Integer => Self::Integer(json.trim_matches('"').parse()?),
-            // Unlike serde_json, `parse` reads a literal such as 1e999 as infinity.
-            ValueType::Float => Self::Float(json.parse()?),
-            ValueType::Text => Self::Text(serde_json::from_str(json)?),
-            ValueType::Blob => {
-                let base64 = encoded.base64.ok_or("a blob has no field `base64`")?;
-                Self::Blob(STANDARD_NO_PAD.decode(base64.trim_end_matches('='))?)
-            }
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Ok(match SqlValue::deserialize(deserializer)? {
+            SqlValue::Null => Self::Null,
+            SqlValue::Integer(integer) => Self::Integer(integer),
+            SqlValue::Float(float) => Self::Float(float),
+            SqlValue::Text(text) => Self::Text(text.into_owned()),
+            SqlValue::Blob(blob) => Self::Blob(blob),
         })
     }
 }

@@ -2,12 +2,12 @@
 //!
 //! They require `node`, `npm` and `python3`. The first run installs the packages.
 
-use std::process::Stdio;
+use std::{process::Stdio, time::Duration};
 
 use pagefork_test_support::TEST_TIMEOUT;
 use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncBufReadExt, BufReader},
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
     process::Command,
     time,
 };
@@ -77,4 +77,44 @@ async fn run_drizzle() {
 #[tokio::test]
 async fn run_python_libsql() {
     run_client_program(&[".venv/bin/python", "python_client.py"]).await;
+}
+
+/// Each driver idles inside and outside a transaction, on a node that stays up and on one that restarts.
+#[tokio::test]
+async fn keep_idle_clients_working() {
+    const IDLE_DURATION: Duration = Duration::from_secs(60);
+    run_command(&mut create_command(&["./install.sh"])).await;
+    let fixture = Fixture::start().await;
+    let mut programs = Vec::new();
+    for (client, outcome) in fixture.clients.iter().zip(["commit", "abort"]) {
+        for (interpreter, script, scheme) in [
+            ("node", "idle-client.js", "http"),
+            ("node", "idle-client.js", "ws"),
+            (".venv/bin/python", "idle_client.py", "http"),
+        ] {
+            let path = fixture.create_branch(&format!("{script}-{scheme}-{outcome}")).await;
+            let url = format!("{}{path}", client.get_url().replace("http", scheme));
+            let mut command = create_command(&[interpreter, script, &url, outcome]);
+            command.env("DATABASE_TOKEN", &fixture.token).stdin(Stdio::piped());
+            let mut program = command.stdout(Stdio::piped()).spawn().unwrap();
+            let line = BufReader::new(program.stdout.take().unwrap()).lines().next_line().await;
+            assert_eq!(line.unwrap().as_deref(), Some("idle"), "{path}");
+            programs.push((program, path, outcome, time::Instant::now()));
+        }
+    }
+    let node_id = fixture.get_query_node_id(1);
+    fixture.cluster.kill_node(node_id).await;
+    fixture.cluster.start_node(node_id).await.unwrap();
+    fixture.cluster.wait_until_serving().await.unwrap();
+
+    for (mut program, path, outcome, idle_start) in programs {
+        // The idle time is the input of this test.
+        time::sleep_until(idle_start + IDLE_DURATION).await;
+        program.stdin.take().unwrap().write_all(b"\n").await.unwrap();
+        let status = time::timeout(TEST_TIMEOUT, program.wait()).await.unwrap().unwrap();
+        assert!(status.success(), "{path}");
+        let query = "SELECT group_concat(id ORDER BY id) FROM items";
+        let ids = HttpStream::new(&path).query_rows(&fixture.clients[0], query).await;
+        assert_eq!(ids, json!([[if outcome == "commit" { "1,2,3,4" } else { "3,4" }]]), "{path}");
+    }
 }

@@ -1,0 +1,36 @@
+"""Usage: idle_client.py URL commit|abort
+
+Leaves two connections idle, one of them in a transaction, until a line arrives on standard input.
+crates/cli/tests/hrana/stock_clients.rs provides the cluster and DATABASE_TOKEN.
+"""
+
+import os
+import sys
+from unittest import TestCase
+
+import libsql
+
+url, expected_outcome = sys.argv[1:]
+idle_connection = libsql.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
+writing_connection = libsql.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
+idle_connection.execute("SELECT 1").fetchall()
+writing_connection.execute("INSERT INTO items VALUES (1, 'before')")
+
+print("idle", flush=True)
+sys.stdin.readline()
+
+
+def finish_transaction() -> None:
+    writing_connection.execute("INSERT INTO items VALUES (2, 'after')")
+    writing_connection.commit()
+
+
+if expected_outcome == "commit":
+    finish_transaction()
+else:
+    TestCase().assertRaisesRegex(ValueError, "TRANSACTION_ABORTED", finish_transaction)
+    writing_connection.rollback()
+idle_connection.execute("INSERT INTO items VALUES (3, 'idle client')")
+idle_connection.commit()
+writing_connection.execute("INSERT INTO items VALUES (4, 'writing client')")
+writing_connection.commit()
