@@ -53,15 +53,9 @@ Point reads of one client beside 16 endless queries:
 | Yield every 1 ms, stay on the worker (2 runs) | 720 to 770 | 2.2 to 2.6 ms | 7.2 to 7.7 ms |
 | Leave the worker after 1 ms, with `block_in_place` (4 runs) | 8,400 to 33,000 | 24 to 27 µs | 0.35 to 7.8 ms |
 
-Yielding alone makes every wake-up of a short request wait for a slice. So a statement leaves the worker
-pool after its first slice, and after its second it queues for one of as many permits as there are cores.
-That queue is first come, first served, and is where scheduling by tenant belongs.
-
-Some work reaches no callback: one `instr` or `LIKE` on large values is quadratic, and so is some
-compilation. A statement that names such a function, has more than 32 KiB of text or uses a spill file
-therefore leaves the worker first. This is reasoned, not measured, and incomplete: a function inside a
-CHECK constraint, a generated column or an index expression is not seen, and no such call can be
-interrupted.
+Yielding alone makes every wake-up of a short request wait for a slice. So a statement leaves the runtime's
+thread after its first slice. `block_in_place` and its first-come, first-served queue were later replaced:
+see sql-isolation.md.
 
 ## Memory and stack limits
 
@@ -73,7 +67,7 @@ took a query node with a budget of 1 GiB to a peak resident size of 3.9 GiB. Con
 one counter in steps of 64 KiB, and those above 8 MiB may fill only half of the budget. The same load then
 peaked at 1.3 GiB: all eight failed, and every small query beside them succeeded (one run each, dev
 profile). The counter omits a transaction's buffers outside SQLite and memory that the allocator keeps
-after a free. The alternatives were only reasoned about:
+after a free (sql-isolation.md has the later limits per tenant). The alternatives were only reasoned about:
 
 | Option | Why not |
 |---|---|
