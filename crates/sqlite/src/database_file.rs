@@ -88,7 +88,7 @@ impl Transaction {
             snapshot,
             write_access,
             busy_timeout: Duration::ZERO,
-            read_ahead: ReadAhead::default(),
+            read_ahead: ReadAhead::new(scratch_space.clone()),
             dirty_pages: DirtyPages::new(scratch_space, tenant_id, page_size),
             size_bytes: 0,
             visible_page_count: 0,
@@ -232,7 +232,7 @@ impl Transaction {
             Err(error) if error.code == ErrorCode::HeadMoved => return Err(self.record_conflict()),
             Err(error) => return Err(error.into()),
         };
-        self.read_ahead = ReadAhead::default();
+        self.read_ahead.clear();
         self.discard_writes();
         self.is_committed = true;
         self.has_changed_schema = changes_schema;

@@ -19,7 +19,7 @@ const RESERVATION_STEP_BYTES: usize = 64 << 10;
 
 pub(crate) struct MemoryBudget {
     limiter: Arc<Limiter>,
-    max_tenant_bytes: usize,
+    headroom_bytes: usize,
     max_account_bytes: usize,
 }
 
@@ -31,11 +31,21 @@ impl MemoryBudget {
             per_tenant: max_tenant_bytes,
             per_node: max_bytes,
         };
-        Self { limiter: Limiter::new(limit), max_tenant_bytes, max_account_bytes }
+        Self {
+            limiter: Limiter::new(limit),
+            headroom_bytes: max_tenant_bytes / 4,
+            max_account_bytes,
+        }
     }
 
     pub fn create_permit(&self, tenant_id: TenantId) -> Permit {
         self.limiter.create_empty_permit(tenant_id)
+    }
+
+    /// For optional buffers, which leave a quarter of the tenant's limit to its statements.
+    pub fn acquire_spare_bytes(&self, tenant_id: TenantId, size_bytes: usize) -> Option<Permit> {
+        let mut permit = self.create_permit(tenant_id);
+        permit.grow_leaving(size_bytes, self.headroom_bytes).is_ok().then_some(permit)
     }
 
     pub fn create_account(&self, tenant_id: TenantId) -> MemoryAccount {
@@ -43,7 +53,7 @@ impl MemoryBudget {
             permit: RefCell::new(self.create_permit(tenant_id)),
             allocated_bytes: Cell::new(0),
             max_bytes: self.max_account_bytes,
-            headroom_bytes: self.max_tenant_bytes / 4,
+            headroom_bytes: self.headroom_bytes,
         }
     }
 }

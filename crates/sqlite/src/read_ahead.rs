@@ -3,14 +3,14 @@
 //! Prefetched pages are kept here until the scan has passed them, so a small cache cannot evict
 //! them before they are used.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{SqlResult, coroutine};
+use crate::{Permit, SqlResult, coroutine, spill_file::ScratchSpace};
 
 /// A table's leaves alternate with those of its indexes, so a scan skips pages.
 const MAX_SCAN_STRIDE: PageNumber = 16;
@@ -21,8 +21,8 @@ const TRACKED_RUN_COUNT: usize = 4;
 const MAX_WINDOW_PAGES: PageNumber = 256;
 const MAX_PREFETCH_DISTANCE: PageNumber = 4 * MAX_WINDOW_PAGES;
 
-#[derive(Default)]
 pub(crate) struct ReadAhead {
+    space: Arc<ScratchSpace>,
     /// The most recently extended run is last.
     runs: VecDeque<MissRun>,
     /// Adjacent ranges, in the direction of the scan.
@@ -45,9 +45,21 @@ struct Window {
     task: Option<AbortOnDropHandle<Result<Vec<Bytes>>>>,
     /// Empty if the prefetch failed.
     pages: Vec<Bytes>,
+    _memory_permit: Permit,
 }
 
 impl ReadAhead {
+    pub fn new(space: Arc<ScratchSpace>) -> Self {
+        let (runs, windows) = Default::default();
+        Self { space, runs, windows, is_descending: false, start_page_number: 0 }
+    }
+
+    /// Precedes a change of snapshot.
+    pub fn clear(&mut self) {
+        self.runs.clear();
+        self.windows.clear();
+    }
+
     /// Every call must pass the same `snapshot`.
     pub fn read_page(&mut self, snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<Bytes> {
         if let Some(page) = self.read_from_window(snapshot, page_number)? {
@@ -129,17 +141,29 @@ impl ReadAhead {
         }
     }
 
-    /// Returns `false` if `range` has no page of the database.
+    /// Returns `false` if `range` has no page of the database, or the tenant is short of memory.
     // Never inlined: spawning uses thread-local storage.
     #[inline(never)]
     fn add_window(&mut self, snapshot: &Snapshot, range: PageRange) -> bool {
         let (start, end) = (range.start, range.end.min(snapshot.get_info().attributes.page_count));
-        if start < end {
-            let snapshot = snapshot.clone();
-            let task = tokio::spawn(async move { snapshot.read_pages(start..end).await });
-            let task = Some(AbortOnDropHandle::new(task));
-            self.windows.push_back(Window { range: start..end, task, pages: Vec::new() });
+        if start >= end {
+            return false;
         }
-        start < end
+        let size_bytes = (end - start) as usize * snapshot.get_info().layout.page_size as usize;
+        let budget = &self.space.memory_budget;
+        let Some(_memory_permit) = budget.acquire_spare_bytes(snapshot.get_tenant_id(), size_bytes)
+        else {
+            return false;
+        };
+        let snapshot = snapshot.clone();
+        let task = tokio::spawn(async move { snapshot.read_pages(start..end).await });
+        let task = Some(AbortOnDropHandle::new(task));
+        self.windows.push_back(Window {
+            range: start..end,
+            task,
+            pages: Vec::new(),
+            _memory_permit,
+        });
+        true
     }
 }
