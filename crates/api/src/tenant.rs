@@ -118,12 +118,27 @@ pub struct Usage {
     pub logical_bytes: u64,
     /// The bytes that one storage replica holds, history included.
     pub physical_bytes: u64,
+    /// What counts against `max_storage_bytes`. Far below the quota, it may include collected history.
+    pub storage_bytes: u64,
     /// Live branches.
     pub branch_count: u64,
+    /// Open SQL connections.
+    pub connection_count: u64,
     /// Cumulative.
     pub fork_count: u64,
     /// Cumulative.
     pub commit_count: u64,
     /// Cumulative bytes of page writes, after delta encoding and compression.
     pub written_bytes: u64,
+    /// Cumulative pages read from storage nodes. When a log leader fails, this counter and those
+    /// below lose the last 5 seconds.
+    pub read_pages: u64,
+    /// Cumulative.
+    pub branch_ops: u64,
+    /// Cumulative.
+    pub sql_cpu_millis: u64,
+    /// Cumulative time that requests waited for a rate quota.
+    pub throttled_millis: u64,
+    /// Cumulative requests refused because of a quota.
+    pub refusal_count: u64,
 }

@@ -1,6 +1,11 @@
 //! Turns a token and a tenant name into a tenant ID and a principal.
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use pagefork_membership::Cluster;
 use pagefork_platform::{Clock, Environment};
@@ -141,6 +146,11 @@ impl Authenticator {
             }
             _ => Err(error!(PermissionDenied, "this request requires the admin token")),
         }
+    }
+
+    /// Returns the names of the live tenants among `tenant_ids`, without asking the controller.
+    pub fn find_tenant_names(&self, tenant_ids: &HashSet<TenantId>) -> HashMap<TenantId, String> {
+        self.0.directory.find_tenant_names(tenant_ids)
     }
 
     /// Checks only that `token` has a valid signature and has not expired.

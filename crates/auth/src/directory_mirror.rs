@@ -7,7 +7,7 @@
 //! Format: a metadata file that holds the directory's version and the map from names to IDs.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     path::{Path, PathBuf},
     sync::{Arc, Weak},
 };
@@ -50,6 +50,13 @@ impl DirectoryMirror {
 
     pub fn get_tenant_id(&self, name: &str) -> Option<TenantId> {
         self.0.read().get(name).copied()
+    }
+
+    /// Visits every tenant.
+    pub fn find_tenant_names(&self, tenant_ids: &HashSet<TenantId>) -> HashMap<TenantId, String> {
+        let entries = self.0.read();
+        let matches = entries.iter().filter(|(_, tenant_id)| tenant_ids.contains(tenant_id));
+        matches.map(|(name, &tenant_id)| (tenant_id, name.clone())).collect()
     }
 
     /// Asks the controller, and keeps the answer unless the entry has changed meanwhile.

@@ -27,7 +27,7 @@ fn get_public_form(code: &ErrorCode) -> (u16, &'static str) {
         ErrorCode::LockTimeout => (409, "lock_timeout"),
         ErrorCode::PositionNotRetained => (410, "position_not_retained"),
         ErrorCode::TooLarge => (413, "too_large"),
-        ErrorCode::QuotaExceeded => (429, "quota_exceeded"),
+        ErrorCode::QuotaExceeded | ErrorCode::StorageQuotaExceeded => (429, "quota_exceeded"),
         ErrorCode::Corrupt => (500, "corrupt"),
         ErrorCode::Internal => (500, "internal"),
         ErrorCode::NotLeader { .. } | ErrorCode::Unavailable => (503, "unavailable"),

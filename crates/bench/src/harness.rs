@@ -3,6 +3,8 @@
 use std::{num::NonZeroUsize, time::Duration};
 
 use anyhow::{Context, Result};
+use pagefork_protocol::quota::Quota;
+use pagefork_sdk::QuotaUpdate;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde::Serialize;
 use tokio::signal::unix::{SignalKind, signal};
@@ -90,4 +92,9 @@ pub fn parse_positive_number(text: &str) -> Result<f64, String> {
 
 pub fn parse_seconds(text: &str) -> Result<Duration, String> {
     parse_positive_number(text).map(Duration::from_secs_f64)
+}
+
+/// Returns a quota that is accounted as usual, and that no measurement of a peak reaches.
+pub(crate) fn create_peak_quota() -> QuotaUpdate {
+    QuotaUpdate::from_uniform_value(Quota::MAX_VALUE)
 }

@@ -14,8 +14,9 @@ use pagefork_types::{
 use crate::{
     Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
+    deadlines::Deadline,
     tenant::{ApplyContext, validate_duration},
-    timelines::{Branch, BranchState, ForkPoint},
+    timelines::{Branch, BranchState, ForkPoint, MAX_REMOVALS_PER_STEP},
 };
 
 fn create_unprotected_state(ttl_seconds: Option<u64>, now: Timestamp) -> Result<BranchState> {
@@ -253,17 +254,23 @@ impl Tenant {
         Some((timeline_id, was_replaced))
     }
 
-    fn purge_replaced_timelines(
+    pub(crate) fn purge_replaced_timelines(
         &mut self,
         name: ArcStr,
         branch_id: BranchId,
         context: &mut ApplyContext,
     ) {
-        let timeline_ids: Vec<_> = (self.restorable_branches)
+        let mut timeline_ids: Vec<_> = (self.restorable_branches)
             .range((name.clone(), TimelineId(0))..=(name, TimelineId(u64::MAX)))
             .map(|&(_, timeline_id)| timeline_id)
             .filter(|&timeline_id| self.get_named_timeline(timeline_id).1.id == branch_id)
+            .take(MAX_REMOVALS_PER_STEP + 1)
             .collect();
+        if timeline_ids.len() > MAX_REMOVALS_PER_STEP
+            && let Some(timeline_id) = timeline_ids.pop()
+        {
+            self.deadlines.insert((context.now, Deadline::PurgeReplacedTimelines(timeline_id)));
+        }
         timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
     }
 

@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Bounds the time that one entry takes when many branches expire together.
-const MAX_DEADLINES_PER_ENTRY: usize = 1024;
+const MAX_DEADLINES_PER_ENTRY: usize = 128;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalog {
@@ -30,6 +30,11 @@ pub struct Catalog {
     purged_tenants: OrdSet<TenantId>,
     /// Each tenant's earliest deadline.
     deadlines: OrdSet<(Timestamp, TenantId)>,
+    /// The tenants that are near their storage quota.
+    tenants_to_measure: OrdSet<TenantId>,
+    /// Purged tenants, whose memory is freed in slices. No command reads them.
+    #[serde(skip)]
+    discarded_tenants: Vec<Arc<Tenant>>,
     sessions: ClientSessions,
     backlog_bytes: u64,
     /// The number of tenants that have a backlog.
@@ -42,13 +47,25 @@ impl Catalog {
     /// Starts an entry: moves the time forward, never back, and applies the deadlines that passed.
     pub fn advance_time(&mut self, time: Timestamp, effects: &mut Effects) {
         self.time = self.time.max(time);
-        for _ in 0..MAX_DEADLINES_PER_ENTRY {
-            let Some(&(_, tenant_id)) =
-                self.deadlines.get_min().filter(|(deadline, _)| *deadline <= self.time)
-            else {
-                break;
-            };
-            self.modify_tenant(tenant_id, effects, Tenant::apply_next_deadline);
+        if let Some(tenant) = self.discarded_tenants.last_mut()
+            && Arc::make_mut(tenant).free_memory_slice()
+        {
+            self.discarded_tenants.pop();
+        }
+        // Tenants share the entry equally, so that one tenant's expiries do not delay another's.
+        let mut remaining_count = MAX_DEADLINES_PER_ENTRY;
+        while remaining_count > 0
+            && self.deadlines.get_min().is_some_and(|&(deadline, _)| deadline <= self.time)
+        {
+            let tenant_ids: Vec<_> = (self.deadlines.iter())
+                .take_while(|&&(deadline, _)| deadline <= self.time)
+                .take(remaining_count)
+                .map(|&(_, tenant_id)| tenant_id)
+                .collect();
+            remaining_count -= tenant_ids.len();
+            for tenant_id in tenant_ids {
+                self.modify_tenant(tenant_id, effects, Tenant::apply_next_deadline);
+            }
         }
     }
 
@@ -65,6 +82,13 @@ impl Catalog {
                 self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
                     tenant.change_placement(segment.index, epoch, change)
                 });
+            }
+            Command::UpdateUsage(updates) => {
+                for (tenant_id, update) in updates {
+                    self.modify_tenant(tenant_id, effects, |tenant, _| {
+                        tenant.apply_usage_update(update)
+                    });
+                }
             }
             Command::TrimBacklog(points) => {
                 for point in points {
@@ -150,14 +174,22 @@ impl Catalog {
         let tenant = Arc::make_mut(self.tenants.get_mut(&tenant_id)?);
         let (old_deadline, old_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
+        let needed_measurement = tenant.needs_storage_measurement();
         let output =
             modify(tenant, &mut ApplyContext { now: self.time, settings: &self.settings, effects });
         let (mut new_deadline, mut new_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());
+        let needs_measurement =
+            tenant.needs_storage_measurement() && tenant.lifecycle != Lifecycle::Purged;
+        if needs_measurement && !needed_measurement {
+            self.tenants_to_measure.insert(tenant_id);
+        } else if needed_measurement && !needs_measurement {
+            self.tenants_to_measure.remove(&tenant_id);
+        }
         if tenant.lifecycle == Lifecycle::Purged {
             (new_deadline, new_backlog_bytes) = (None, 0);
-            self.tenants.remove(&tenant_id);
+            self.discarded_tenants.extend(self.tenants.remove(&tenant_id));
             self.purged_tenants.insert(tenant_id);
             effects.purged_tenants.push(tenant_id);
         }
@@ -195,7 +227,12 @@ impl Catalog {
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.deadlines.get_min().map(|&(time, _)| time)
+        let deadline = self.deadlines.get_min().map(|&(time, _)| time);
+        if self.discarded_tenants.is_empty() { deadline } else { Some(self.time) }
+    }
+
+    pub fn list_tenants_to_measure(&self) -> OrdSet<TenantId> {
+        self.tenants_to_measure.clone()
     }
 
     pub fn get_settings(&self) -> &PartitionSettings {

@@ -13,7 +13,10 @@ use pagefork_types::{CellId, Lsn, NodeId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::UsageUpdate;
+
 const COMMAND_OVERHEAD_BYTES: usize = 96;
+const USAGE_UPDATE_BYTES: usize = 48;
 const TRIM_POINT_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,6 +26,7 @@ pub enum Command {
     AdvanceTime,
     Configure(PartitionSettings),
     TrimBacklog(Vec<TrimPoint>),
+    UpdateUsage(Vec<(TenantId, UsageUpdate)>),
     /// Takes the next step in moving a segment's replicas. Ignored unless the segment's placement
     /// still has `epoch`.
     ChangePlacement {
@@ -67,6 +71,7 @@ impl Command {
                 Self::Record(command) => {
                     command.record.get_pages().map_or(0, |pages| pages.as_bytes().len())
                 }
+                Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
                 Self::AdvanceTime | Self::Configure(_) | Self::ChangePlacement { .. } => 0,
             }

@@ -31,7 +31,15 @@ impl Tenant {
         commit: Commit,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
-        let Commit { timeline_id, base_lsn, attributes, mut discards, stage_id, pages } = commit;
+        let Commit {
+            timeline_id,
+            base_lsn,
+            attributes,
+            mut discards,
+            stage_id,
+            pages,
+            may_use_storage_reserve,
+        } = commit;
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
             (timeline.link, timeline.get_head_lsn(), timeline.get_head_attributes());
@@ -72,6 +80,13 @@ impl Tenant {
             attributes.page_count
         );
 
+        if !may_use_storage_reserve {
+            self.check_database_size(base_attributes, attributes)?;
+        }
+        let written_bytes = pages.as_bytes().len() as u64;
+        let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
+        self.charge_storage(written_bytes, may_use_storage_reserve)?;
+
         // Pages past the base's page_count are zeros already, and need no tombstone.
         discards.push(attributes.page_count..base_attributes.page_count);
         discards.retain_mut(|range| {
@@ -96,7 +111,6 @@ impl Tenant {
         }
         self.advance_head(timeline_id, lsn, attributes, context.now);
         self.usage.commit_count += 1;
-        self.usage.written_bytes += pages.as_bytes().len() as u64;
         self.usage.logical_bytes += self.get_logical_bytes(attributes);
         self.usage.logical_bytes -= self.get_logical_bytes(base_attributes);
 
@@ -106,9 +120,9 @@ impl Tenant {
             ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
             page_numbers = SmallVec::new();
         }
-        self.get_timeline_mut(timeline_id)
-            .get_commits_mut()
-            .add_written_pages(&page_numbers, &ranges);
+        let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+        commits.add_written_pages(&page_numbers, &ranges);
+        commits.written_bytes += written_bytes + staged_bytes;
         let event =
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };
         context.effects.events.push((self.id, lsn, event));

@@ -13,6 +13,10 @@ use crate::{
 pub(crate) enum Deadline {
     /// A TTL or the period for restoring the branch ends.
     PurgeBranch(TimelineId),
+    /// Continues to remove a long chain of ancestors.
+    RemoveTimeline(TimelineId),
+    /// Continues to purge the timelines that resets of a purged branch replaced, from this one on.
+    PurgeReplacedTimelines(TimelineId),
     PurgeTenant,
     AbortStage(StageId),
     ReleaseLease(LeaseId),
@@ -29,6 +33,17 @@ impl Tenant {
         let (_, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
         match deadline {
             Deadline::PurgeBranch(timeline_id) => self.purge_branch(timeline_id, context),
+            Deadline::RemoveTimeline(timeline_id) => {
+                self.remove_unread_timelines(timeline_id, context);
+            }
+            Deadline::PurgeReplacedTimelines(timeline_id) => {
+                let timeline = self.timelines.get(&timeline_id);
+                if let Some(branch) = timeline.and_then(|timeline| timeline.branch.as_ref())
+                    && !branch.state.is_live()
+                {
+                    self.purge_replaced_timelines(branch.name.clone(), branch.id, context);
+                }
+            }
             Deadline::PurgeTenant => self.lifecycle = Lifecycle::Purged,
             Deadline::AbortStage(stage_id) => self.abort_stage(stage_id, context),
             Deadline::ReleaseLease(lease_id) => self.release_lease(lease_id),

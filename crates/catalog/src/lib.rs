@@ -17,6 +17,7 @@ mod history;
 mod lookups;
 mod ownership;
 mod placement;
+mod quotas;
 mod recovery;
 mod retention;
 mod segments;
@@ -32,6 +33,7 @@ pub use command::{
     Command, Effects, PartitionSettings, PlacementChange, RecordCommand, StorageNode, TrimPoint,
 };
 pub use placement::PlannedChange;
+pub use quotas::UsageUpdate;
 pub use segments::Segment;
 pub use tenant::Tenant;
 

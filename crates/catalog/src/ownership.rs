@@ -41,6 +41,7 @@ impl Tenant {
             discards: Vec::new(),
             stage_id: None,
             pages: PageBatch::default(),
+            may_use_storage_reserve: false,
         };
         self.apply_commit(principal, commit, context)?;
         let epoch = self.last_lsn;

@@ -23,6 +23,8 @@ pub(crate) struct Stage {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     chunk_ranges: OrdMap<PageNumber, PageNumber>,
     expires_at: Timestamp,
+    pub written_bytes: u64,
+    may_use_storage_reserve: bool,
 }
 
 impl Stage {
@@ -47,6 +49,7 @@ impl Tenant {
         &mut self,
         principal: Principal,
         timeline_id: TimelineId,
+        may_use_storage_reserve: bool,
         now: Timestamp,
     ) -> Result<RecordOutcome> {
         self.find_writable_timeline(principal, timeline_id)?;
@@ -56,6 +59,8 @@ impl Tenant {
             segment_indexes: OrdSet::new(),
             chunk_ranges: OrdMap::new(),
             expires_at: now,
+            written_bytes: 0,
+            may_use_storage_reserve,
         };
         self.insert_stage(stage_id, stage, now);
         Ok(RecordOutcome::StageBegun(stage_id))
@@ -84,9 +89,12 @@ impl Tenant {
             .ok_or_else(|| error!(InvalidArgument, "a staged chunk must not be empty"))?;
         let range = first_write.page_number..last_write.page_number + 1;
         stage.check_no_overlap(range.clone())?;
+        let written_bytes = pages.as_bytes().len() as u64;
+        self.charge_storage(written_bytes, stage.may_use_storage_reserve)?;
 
         self.allocate_lsn();
         let mut stage = self.remove_stage(stage_id).expect("the stage was found");
+        stage.written_bytes += written_bytes;
         stage.chunk_ranges.insert(range.start, range.end);
         for (index, pages) in pages.split_by_segment(self.layout) {
             stage.segment_indexes.insert(index);
@@ -97,13 +105,13 @@ impl Tenant {
             );
         }
         self.insert_stage(stage_id, stage, context.now);
-        self.usage.written_bytes += pages.as_bytes().len() as u64;
         Ok(RecordOutcome::Done)
     }
 
     pub(crate) fn abort_stage(&mut self, stage_id: StageId, context: &mut ApplyContext) {
         if let Some(stage) = self.remove_stage(stage_id) {
             self.allocate_lsn();
+            self.storage.release_bytes(stage.written_bytes);
             for index in stage.segment_indexes {
                 self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
             }

@@ -17,6 +17,7 @@ use crate::{
     Effects, PartitionSettings, RecordCommand,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
+    quotas::StorageAccount,
     retention::RetentionState,
     segments::Segments,
     stages::Stage,
@@ -44,6 +45,7 @@ pub struct Tenant {
     pub(crate) created_at: Timestamp,
     pub(crate) last_lsn: Lsn,
     pub(crate) usage: TenantUsage,
+    pub(crate) storage: StorageAccount,
     pub(crate) lifecycle: Lifecycle,
     /// Orders the controller's deletions and restores.
     directory_version: u64,
@@ -111,6 +113,7 @@ impl Tenant {
             created_at: context.now,
             last_lsn: Lsn::ZERO,
             usage: TenantUsage::default(),
+            storage: StorageAccount::default(),
             lifecycle: Lifecycle::Live,
             directory_version: 0,
             timelines: OrdMap::new(),
@@ -140,6 +143,8 @@ impl Tenant {
             last_lsn: self.last_lsn,
             token_generation: self.token_generation,
             usage: self.usage.clone(),
+            storage_bytes: self.get_storage_bytes(),
+            connection_count: 0,
         }
     }
 
@@ -197,6 +202,7 @@ impl Tenant {
         record: Record,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
+        self.check_catalog_limits(principal, &record)?;
         match record {
             Record::CreateTenant { .. } => Ok(RecordOutcome::Tenant(self.get_info().into())),
             Record::UpdateTenant(update) => self.update_settings(principal, update, context.now),
@@ -223,8 +229,8 @@ impl Tenant {
                 self.restore_branch(principal, &name, timeline_id, new_name)
             }
             Record::Commit(commit) => self.apply_commit(principal, commit, context),
-            Record::BeginStage { timeline_id } => {
-                self.begin_stage(principal, timeline_id, context.now)
+            Record::BeginStage { timeline_id, may_use_storage_reserve } => {
+                self.begin_stage(principal, timeline_id, may_use_storage_reserve, context.now)
             }
             Record::AddStageChunk { stage_id, pages } => {
                 self.add_stage_chunk(principal, stage_id, pages, context)

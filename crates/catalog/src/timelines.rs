@@ -1,6 +1,7 @@
 //! The timeline tree, and the branches that name its nodes.
 //!
-//! Invariant: a timeline exists while it has a live or restorable branch, or a child.
+//! Invariant: a timeline exists while it has a live or restorable branch, a child, or a pending
+//! `Deadline::RemoveTimeline`.
 
 use std::sync::Arc;
 
@@ -21,6 +22,9 @@ use crate::{
     tenant::ApplyContext,
 };
 
+/// Bounds the work of one record or deadline. A deadline continues it.
+pub(crate) const MAX_REMOVALS_PER_STEP: usize = 256;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Timeline {
     pub link: TimelineLink,
@@ -38,6 +42,7 @@ pub(crate) struct CommitState {
     pub head_lsn: Lsn,
     pub head_attributes: TimelineAttributes,
     pub retained_from: Lsn,
+    pub written_bytes: u64,
     /// Ascending. `None` for the root, and once there are too many.
     pub written_pages: Option<Vec<PageNumber>>,
     pub owner: Option<Box<BranchOwner>>,
@@ -71,6 +76,7 @@ impl Timeline {
                 head_lsn: self.link.fork_lsn,
                 head_attributes: self.fork_attributes,
                 retained_from: self.link.fork_lsn,
+                written_bytes: 0,
                 written_pages: self.link.parent_id.map(|_| Vec::new()),
                 owner: None,
             })
@@ -271,19 +277,48 @@ impl Tenant {
     }
 
     /// Removes a branch for good, and every timeline that nothing else reads.
-    pub(crate) fn purge_branch(&mut self, mut timeline_id: TimelineId, context: &mut ApplyContext) {
-        let lsn = self.allocate_lsn();
+    pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         self.detach_branch(timeline_id);
         self.retention.remove_history(timeline_id);
-        while let Timeline { branch: None, child_count: 0, link, .. } =
-            *self.timelines[&timeline_id]
-        {
+        self.remove_unread_timelines(timeline_id, context);
+    }
+
+    /// Removes the timeline and its ancestors, up to the first with a branch or another child.
+    pub(crate) fn remove_unread_timelines(
+        &mut self,
+        mut timeline_id: TimelineId,
+        context: &mut ApplyContext,
+    ) {
+        let lsn = self.allocate_lsn();
+        for _ in 0..MAX_REMOVALS_PER_STEP {
+            let Some(Timeline { branch: None, child_count: 0, link, commits, .. }) =
+                self.timelines.get(&timeline_id).map(Arc::as_ref)
+            else {
+                return;
+            };
+            let parent_id = link.parent_id;
+            self.storage.release_bytes(commits.as_ref().map_or(0, |commits| commits.written_bytes));
             self.timelines.remove(&timeline_id);
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
-            let Some(parent_id) = link.parent_id else { break };
+            let Some(parent_id) = parent_id else { return };
             self.get_timeline_mut(parent_id).child_count -= 1;
             timeline_id = parent_id;
         }
+        self.deadlines.insert((context.now, Deadline::RemoveTimeline(timeline_id)));
+    }
+
+    /// Frees a bounded part of a purged tenant. Returns whether little remains.
+    pub(crate) fn free_memory_slice(&mut self) -> bool {
+        (0..MAX_REMOVALS_PER_STEP).any(|_| {
+            let name = self.live_branches.get_min().map(|(name, _)| name.clone());
+            name.and_then(|name| self.live_branches.remove(&name));
+            let key = self.idempotent_outcomes.get_min().map(|&(key, _)| key);
+            key.and_then(|key| self.idempotent_outcomes.remove(&key));
+            let timeline_id = self.timelines.get_min().map(|&(timeline_id, _)| timeline_id);
+            timeline_id.and_then(|timeline_id| self.timelines.remove(&timeline_id));
+            self.restorable_branches.remove_min();
+            self.deadlines.remove_min().is_none() && timeline_id.is_none()
+        })
     }
 }
 

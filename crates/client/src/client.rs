@@ -4,10 +4,12 @@ use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
     lookup::{LockRequest, OpenSnapshot},
+    quota::Rate,
     record::{AppendRecord, AppendResponse, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
 };
-use pagefork_types::{PartitionId, Result, TenantId};
+use pagefork_scheduler::Priority;
+use pagefork_types::{ErrorCode, PartitionId, Result, TenantId};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustc_hash::FxHashMap;
@@ -112,6 +114,8 @@ impl Client {
         lock: Option<LockRequest>,
     ) -> Result<Snapshot> {
         let BranchAddress { tenant_id, principal, name } = branch.clone();
+        // The first grant for the tenant is fetched concurrently with the lookup.
+        let quota = self.get_tenant_quota(tenant_id);
         let view = self.0.views.get_view(tenant_id);
         let known_lsn = view.read().known_lsn;
         let request =
@@ -122,6 +126,7 @@ impl Client {
             .cluster
             .wait_on_partition(tenant_id.get_partition_id(), &request, wait_duration)
             .await?;
+        quota.wait_for_first_grant().await;
         self.0.views.apply_update(tenant_id, &view, response.update, &self.0.cache);
         Ok(Snapshot::new(SnapshotState {
             client: self.clone(),
@@ -140,6 +145,9 @@ impl Client {
         record: Record,
         idempotency_key: Option<IdempotencyKey>,
     ) -> Result<RecordOutcome> {
+        if record.is_branch_operation() {
+            self.get_tenant_quota(tenant_id).admit_work(Rate::BranchOps, 1, Priority::Low).await?;
+        }
         let request = AppendRecord {
             tenant_id,
             principal,
@@ -160,6 +168,14 @@ impl Client {
             self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone();
         let guard = request_ids.begin_request();
         request.request_id = Some(guard.request_id);
-        self.0.cluster.submit_to_partition(partition_id, &request).await
+        let response = self.0.cluster.submit_to_partition(partition_id, &request).await;
+        response.inspect_err(|error| {
+            let quota_name = match error.code {
+                ErrorCode::StorageQuotaExceeded => "max_storage_bytes",
+                ErrorCode::QuotaExceeded if request.record.is_branch_operation() => "max_branches",
+                _ => return,
+            };
+            self.get_tenant_quota(request.tenant_id).record_catalog_refusal(quota_name);
+        })
     }
 }

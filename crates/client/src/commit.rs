@@ -5,8 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
+    quota::Rate,
     record::{AppendRecord, Commit, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
-    tenant::{Principal, TimelineAttributes},
+    tenant::{Engine, Principal, TimelineAttributes},
 };
 use pagefork_types::{
     Error, ErrorCode, PageBatch, PageBatchBuilder, PageNumber, PageRange, Result, StageId,
@@ -21,7 +22,9 @@ use crate::{BranchLock, Client, Snapshot, change_index::PagePosition, snapshot::
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
 const FULL_BATCH_BYTES: usize = MAX_RECORD_PAGE_BYTES - 2 * TenantLayout::MAX_PAGE_SIZE as usize;
-const MAX_CHUNKS_IN_FLIGHT: usize = 4;
+/// Chunks are smaller, so that the log can admit other tenants' records between them.
+const FULL_CHUNK_BYTES: usize = 256 * 1024;
+const MAX_CHUNKS_IN_FLIGHT: usize = 12;
 /// The first pages of a commit enter the cache; those of a bulk load would only evict others.
 const MAX_CACHED_PAGES: usize = 2048;
 /// How long a record is retried while the log refuses it because of the tenant's backlog.
@@ -43,12 +46,19 @@ pub struct CommitBuilder {
     chunk_pages: PageBatchBuilder,
     stage_id: Option<StageId>,
     chunks_in_flight: JoinSet<Result<RecordOutcome>>,
+    may_use_storage_reserve: bool,
+    /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
+    is_admitted: bool,
 }
 
 impl CommitBuilder {
     /// `discards` become zeros before any page is written.
     pub fn new(base: Snapshot, principal: Principal, discards: Vec<PageRange>) -> Self {
+        // PostgreSQL writes its WAL even to delete data, and stops when a write fails.
+        let is_postgres = matches!(base.get_info().engine, Engine::Postgres { .. });
         Self {
+            may_use_storage_reserve: is_postgres,
+            is_admitted: is_postgres,
             base,
             principal,
             discards,
@@ -59,6 +69,11 @@ impl CommitBuilder {
             stage_id: None,
             chunks_in_flight: JoinSet::new(),
         }
+    }
+
+    /// Lets a change that deletes data exceed the tenant's storage quota. Precedes the first page.
+    pub fn allow_storage_reserve(&mut self) {
+        self.may_use_storage_reserve = true;
     }
 
     /// Writes a page. Page numbers must ascend. After an error, drop the builder.
@@ -77,7 +92,7 @@ impl CommitBuilder {
 
         if self.inline_pages.get_size_bytes() >= FULL_BATCH_BYTES {
             self.chunk_pages.add_page(tenant_id, page_number, &page, None);
-            if self.chunk_pages.get_size_bytes() >= FULL_BATCH_BYTES {
+            if self.chunk_pages.get_size_bytes() >= FULL_CHUNK_BYTES {
                 self.send_chunk().await?;
             }
             return Ok(());
@@ -111,6 +126,7 @@ impl CommitBuilder {
         if self.chunk_pages.get_size_bytes() > 0 {
             self.send_chunk().await?;
         }
+        self.charge_write_quota(self.inline_pages.get_size_bytes()).await?;
         self.wait_for_chunks(0).await?;
 
         let base = self.base.clone();
@@ -123,6 +139,7 @@ impl CommitBuilder {
             discards: std::mem::take(&mut self.discards),
             stage_id: self.stage_id,
             pages: self.inline_pages.take_batch(),
+            may_use_storage_reserve: self.may_use_storage_reserve,
         };
         let response = retry_under_backpressure(|| {
             client.send_append(AppendRecord {
@@ -162,13 +179,27 @@ impl CommitBuilder {
         }))
     }
 
+    async fn charge_write_quota(&mut self, bytes: usize) -> Result<()> {
+        let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
+        let is_admitted = std::mem::replace(&mut self.is_admitted, true);
+        if is_admitted {
+            quota.throttle_work(Rate::WriteBytes, bytes as u64, priority).await;
+            return Ok(());
+        }
+        quota.admit_work(Rate::WriteBytes, bytes as u64, priority).await
+    }
+
     async fn send_chunk(&mut self) -> Result<()> {
+        self.charge_write_quota(self.chunk_pages.get_size_bytes()).await?;
         let SnapshotState { client, tenant_id, info, .. } = &*self.base.0;
         let (client, tenant_id, principal) = (client.clone(), *tenant_id, self.principal);
         let stage_id = match self.stage_id {
             Some(stage_id) => stage_id,
             None => {
-                let record = Record::BeginStage { timeline_id: info.timeline.id };
+                let record = Record::BeginStage {
+                    timeline_id: info.timeline.id,
+                    may_use_storage_reserve: self.may_use_storage_reserve,
+                };
                 match append_stage_record(client.clone(), tenant_id, principal, record).await? {
                     RecordOutcome::StageBegun(stage_id) => *self.stage_id.insert(stage_id),
                     outcome => return Err(error!(Internal, "BeginStage returned {outcome:?}")),

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use futures_util::future::try_join_all;
 use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
+    quota::Rate,
     storage::{MAX_PAGES_PER_READ, ReadPages},
     tenant::Engine,
 };
@@ -11,11 +12,14 @@ use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
 
 use crate::{
-    Client, change_index::Resolution, storage_reader::get_zero_page, tenant_view::SharedTenantView,
+    Client, TenantQuota, change_index::Resolution, storage_reader::get_zero_page,
+    tenant_view::SharedTenantView,
 };
 
 /// Written pages only improve the cache's hit rate, so a read waits no longer for them.
 const WRITTEN_PAGES_TIMEOUT: Duration = Duration::from_millis(10);
+/// A read for a running statement is slowed by up to this much before it is refused.
+const MAX_READ_QUOTA_DELAY: Duration = Duration::from_secs(10);
 
 /// An immutable view of a timeline at one LSN.
 ///
@@ -48,6 +52,10 @@ impl Snapshot {
 
     pub fn get_info(&self) -> &SnapshotInfo {
         &self.0.info
+    }
+
+    pub(crate) fn get_quota(&self) -> TenantQuota {
+        self.0.client.get_tenant_quota(self.0.tenant_id)
     }
 
     /// Returns the priority of work on this snapshot within its tenant.
@@ -93,6 +101,17 @@ impl Snapshot {
             });
             pages.push(page);
         }
+        if !missing_keys.is_empty() {
+            // PostgreSQL cannot recover from a failed read of its own files.
+            let max_delay = match self.0.info.engine {
+                Engine::Sqlite => MAX_READ_QUOTA_DELAY,
+                Engine::Postgres { .. } => Duration::MAX,
+            };
+            let (quota, page_count) = (self.get_quota(), missing_keys.len() as u64);
+            quota
+                .admit_work_within(Rate::ReadPages, page_count, self.get_priority(), max_delay)
+                .await?;
+        }
         let reads: Vec<_> = missing_keys
             .chunk_by(|(_, left), (_, right)| {
                 left.page_number < right.page_number
@@ -118,6 +137,7 @@ impl Snapshot {
     /// Reads the page from a storage node, bypassing the cache. Only a page in a segment that has
     /// never been written needs no request.
     pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
+        self.get_quota().admit_work(Rate::ReadPages, 1, self.get_priority()).await?;
         Ok(self.read_from_storage(vec![page_number], self.0.info.lsn).await?.remove(0))
     }
 

@@ -3,7 +3,7 @@
 use pagefork_catalog::{Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode};
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
-    audit, cluster, directory, history, keys, lookup, ownership, record, retention, storage,
+    audit, cluster, directory, history, keys, lookup, ownership, quota, record, retention, storage,
     tenant, verification,
 };
 use pagefork_types::{
@@ -53,6 +53,8 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<lookup::GetWrittenPages>();
     fuzz_request::<ownership::FindOwner>();
     fuzz_request::<ownership::CheckOwnership>();
+    fuzz_request::<quota::ReportUsage>();
+    fuzz_request::<quota::ListBusiestTenants>();
     fuzz_request::<record::AppendRecord>();
     fuzz_request::<retention::GetAncestry>();
     fuzz_request::<retention::GetRetention>();
@@ -113,6 +115,7 @@ fn create_catalog() -> (Catalog, [record::Record; 3]) {
             discards: Vec::new(),
             stage_id: None,
             pages: create_page_batch(),
+            may_use_storage_reserve: false,
         }),
         record::Record::Fork(record::Fork {
             name: Some("child".into()),

@@ -6,8 +6,8 @@ use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     history::ListHistory,
     lookup::{
-        GetBranch, GetTenant, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot,
-        ReleaseLock, RenewLock, SnapshotResponse,
+        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot, ReleaseLock,
+        RenewLock, SnapshotResponse,
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
@@ -55,11 +55,6 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ReleaseLock| {
         find_led_partition(&node, request.tenant_id)
             .map(|partition| partition.locks.release_lock(request.owner))
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetTenant| {
-        read_tenant(&node, request.tenant_id, request.principal)
-            .await?
-            .describe_tenant(request.principal)
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetBranch| {
         read_tenant(&node, request.tenant_id, request.principal)
@@ -148,14 +143,10 @@ async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<Appe
         }
     }
 
-    let command = Command::Record(RecordCommand {
-        tenant_id,
-        principal,
-        request_id,
-        idempotency_key,
-        record,
-    });
-    let outcome = partition.group.propose(command).await??;
+    let command = RecordCommand { tenant_id, principal, request_id, idempotency_key, record };
+    let permit = partition.admission.admit_record(&partition.machine, &command).await?;
+    let outcome = partition.group.propose(Command::Record(command)).await??;
+    drop(permit);
     if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
     }

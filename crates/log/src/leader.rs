@@ -13,6 +13,7 @@ use crate::{
     change_feed::ChangeFeed,
     delivery::{Delivery, run_delivery},
     partition::{LeaderState, Partition},
+    quotas::run_usage_updates,
 };
 
 /// The precision of TTLs and lock leases.
@@ -28,7 +29,7 @@ pub(crate) async fn run_leader_terms(
 ) {
     let mut leadership = partition.group.subscribe_to_leadership();
     while leadership.wait_for(Option::is_some).await.is_ok() {
-        let delivery = Arc::new(Delivery::default());
+        let delivery = Arc::new(Delivery::new(context.isolation));
         partition.machine.0.write().leader =
             Some(LeaderState { change_feed: ChangeFeed::default(), delivery: delivery.clone() });
         let term = *leadership.borrow_and_update();
@@ -37,10 +38,12 @@ pub(crate) async fn run_leader_terms(
             _ = leadership.wait_for(|new_term| new_term.is_none() || *new_term != term) => {}
             () = install_settings(&partition, partition_id, &context) => {}
             () = run_timers(&partition) => {}
+            () = run_usage_updates(&partition, &context.cluster) => {}
             () = run_delivery(&partition, delivery, &context.cluster, partition_id, &config) => {}
         }
         partition.machine.0.write().leader = None;
         partition.locks.clear();
+        partition.accounts.clear();
     }
 }
 

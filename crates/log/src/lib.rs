@@ -5,6 +5,7 @@
 //! term of one leader, and losing it costs time but never a right answer.
 
 mod admin;
+mod admission;
 mod change_feed;
 mod delivery;
 mod handlers;
@@ -13,6 +14,7 @@ mod locks;
 mod node;
 mod ownership;
 mod partition;
+mod quotas;
 mod replica_status;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};

@@ -18,10 +18,12 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::watch, time};
 
 use crate::{
+    admission::Admission,
     handlers::add_routes,
     leader::run_leader_terms,
     locks::LockTable,
     partition::{Partition, PartitionMachine},
+    quotas::Accounts,
 };
 
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -93,6 +95,7 @@ pub async fn start_log_node(
     let mut map_receiver = context.cluster.subscribe_to_map();
     let node = Arc::new(LogNode { context, partitions: RwLock::default() });
     add_routes(&node, router);
+    crate::quotas::add_routes(&node, router);
     crate::replica_status::add_routes(&node, router);
 
     let measured_node = node.clone();
@@ -144,7 +147,13 @@ impl PartitionOpener {
                 let (sender, members) = watch::channel(addresses);
                 let machine = Arc::<PartitionMachine>::default();
                 let group = self.host.open_group(partition_id.0, machine.clone(), members).await?;
-                let partition = Arc::new(Partition { group, machine, locks: LockTable::default() });
+                let partition = Arc::new(Partition {
+                    group,
+                    machine,
+                    locks: LockTable::default(),
+                    admission: Admission::new(context.isolation),
+                    accounts: Accounts::default(),
+                });
                 tokio::spawn(run_leader_terms(
                     partition.clone(),
                     partition_id,

@@ -11,12 +11,17 @@ use pagefork_replication::{Group, StateMachine};
 use pagefork_types::{Lsn, Result, TenantId, Timestamp};
 use parking_lot::RwLock;
 
-use crate::{change_feed::ChangeFeed, delivery::Delivery, locks::LockTable};
+use crate::{
+    admission::Admission, change_feed::ChangeFeed, delivery::Delivery, locks::LockTable,
+    quotas::Accounts,
+};
 
 pub(crate) struct Partition {
     pub group: Group<PartitionMachine>,
     pub machine: Arc<PartitionMachine>,
     pub locks: LockTable,
+    pub admission: Admission,
+    pub accounts: Accounts,
 }
 
 #[derive(Default)]

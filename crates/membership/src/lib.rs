@@ -7,6 +7,7 @@ mod cluster;
 mod health;
 mod heartbeat;
 mod leader_route;
+mod segment_statuses;
 
 use std::path::PathBuf;
 
@@ -16,6 +17,7 @@ pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;
 use pagefork_scheduler::Isolation;
+pub use segment_statuses::fetch_segment_statuses;
 
 /// What a log, storage or query node starts from.
 ///

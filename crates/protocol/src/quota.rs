@@ -233,6 +233,13 @@ impl TenantLoad {
         self.recent_usage.used[rate] as f64 / self.window_seconds
     }
 
+    /// Keeps the first `limit` loads by descending utilization.
+    pub fn retain_busiest(loads: &mut Vec<Self>, limit: usize) {
+        // The bits of non-negative floats have the order of their values.
+        loads.sort_by_cached_key(|load| (!load.get_utilization().to_bits(), load.tenant_id));
+        loads.truncate(limit);
+    }
+
     /// Returns the largest fraction of a rate or connection quota that the tenant uses.
     pub fn get_utilization(&self) -> f64 {
         Rate::ALL

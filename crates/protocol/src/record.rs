@@ -93,7 +93,7 @@ pub enum Record {
     Commit(Commit),
     /// Begins a transaction too large for one record. A stage without a new chunk for a minute is
     /// aborted. Outcome: `StageBegun`.
-    BeginStage { timeline_id: TimelineId },
+    BeginStage { timeline_id: TimelineId, may_use_storage_reserve: bool },
     /// Adds page images. The chunks of a stage must not overlap, and may arrive in any order.
     /// Outcome: `Done`.
     AddStageChunk { stage_id: StageId, pages: PageBatch },
@@ -116,6 +116,19 @@ pub enum Record {
 }
 
 impl Record {
+    /// Returns whether the record counts against `branch_ops_per_second`.
+    pub fn is_branch_operation(&self) -> bool {
+        matches!(
+            self,
+            Self::Fork(_)
+                | Self::UpdateBranch { .. }
+                | Self::ResetBranch { .. }
+                | Self::DeleteBranch { .. }
+                | Self::PurgeBranch { .. }
+                | Self::RestoreBranch { .. }
+        )
+    }
+
     /// Returns the page writes of a commit or a staged chunk.
     pub fn get_pages(&self) -> Option<&PageBatch> {
         match self {
@@ -153,6 +166,8 @@ pub struct Commit {
     pub stage_id: Option<StageId>,
     /// A delta applies to the page at `base_lsn`, or to zeros if this commit discards it.
     pub pages: PageBatch,
+    /// Lets the commit exceed `max_storage_bytes`, within a bound, so that a tenant can delete data.
+    pub may_use_storage_reserve: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

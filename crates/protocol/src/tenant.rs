@@ -3,7 +3,7 @@
 use pagefork_types::{BranchId, Lsn, TenantId, TenantLayout, TimelineId, Timestamp, TokenId};
 use serde::{Deserialize, Serialize};
 
-use crate::quota::{Quota, QuotaUpdate};
+use crate::quota::{Quota, QuotaUpdate, UsageCounters};
 
 /// The engine that interprets a tenant's pages. Log and storage nodes only store this value.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +69,10 @@ pub struct TenantInfo {
     /// Tokens of an earlier generation are revoked.
     pub token_generation: u16,
     pub usage: TenantUsage,
+    /// What counts against `max_storage_bytes`.
+    pub storage_bytes: u64,
+    /// Known only in the response to `GetTenant`, and 0 elsewhere.
+    pub connection_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -83,6 +87,8 @@ pub struct TenantUsage {
     pub commit_count: u64,
     /// Cumulative encoded bytes of page writes.
     pub written_bytes: u64,
+    /// Cumulative.
+    pub counters: UsageCounters,
 }
 
 /// The attributes of a timeline that commits set and forks inherit. The catalog keeps their history.

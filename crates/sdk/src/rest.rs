@@ -7,7 +7,7 @@ use http::Method;
 use pagefork_api::*;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{ApiClient, RawResponse, Result};
+use crate::{ApiClient, RawResponse, Result, TopTenants};
 
 /// A response covers at least one whole segment, with all its history.
 const VERIFY_TIMEOUT: Duration = Duration::from_secs(3600);
@@ -53,6 +53,10 @@ impl ApiClient {
 
     pub async fn get_usage(&self, tenant: &str) -> Result<Usage> {
         self.get_json(&format_tenant_path(tenant, "/usage")).await
+    }
+
+    pub async fn list_top_tenants(&self, limit: u32) -> Result<TopTenants> {
+        self.get_json(&format!("/v1/top?limit={limit}")).await
     }
 
     pub async fn create_token(&self, tenant: &str, request: &CreateTokenRequest) -> Result<Token> {

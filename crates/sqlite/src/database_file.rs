@@ -74,6 +74,8 @@ pub(crate) struct Transaction {
     pub has_conflict: bool,
     pub is_committed: bool,
     pub has_changed_schema: bool,
+    /// A transaction that only removes data commits even at the tenant's storage quota.
+    pub may_add_data: bool,
 }
 
 impl Transaction {
@@ -96,6 +98,7 @@ impl Transaction {
             has_conflict: false,
             is_committed: false,
             has_changed_schema: false,
+            may_add_data: false,
         };
         transaction.discard_writes();
         transaction
@@ -226,6 +229,9 @@ impl Transaction {
 
         self.omit_counter_change()?;
         let mut builder = CommitBuilder::new(self.snapshot.clone(), branch.principal, discards);
+        if !self.may_add_data {
+            builder.allow_storage_reserve();
+        }
         self.dirty_pages.drain_into(&mut builder)?;
         self.snapshot = match coroutine::block_on(builder.commit(attributes, lock))? {
             Ok(snapshot) => snapshot,

@@ -120,9 +120,8 @@ pub(crate) fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
     Some((text, ""))
 }
 
-pub(crate) fn classify_statement(sql: &str) -> StatementKind {
-    const QUERY_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
-    const ROW_CHANGE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
+/// Returns the keyword that names the statement's action, and the tokens after it.
+fn find_main_keyword(sql: &str) -> (&str, Tokens<'_>) {
     let mut tokens = Tokens(sql);
     let mut keyword = tokens.find(|token| *token != ";").unwrap_or_default();
     if is_any(keyword, &["WITH"]) {
@@ -136,7 +135,22 @@ pub(crate) fn classify_statement(sql: &str) -> StatementKind {
         };
         keyword = tokens.find(is_main_keyword).unwrap_or_default();
     }
+    (keyword, tokens)
+}
 
+/// Returns whether the statement writes for another purpose than to remove data.
+pub(crate) fn may_add_data(sql: &str, kind: StatementKind) -> bool {
+    kind.is_write() && {
+        let (keyword, mut tokens) = find_main_keyword(sql);
+        !(is_any(keyword, &["BEGIN", "DELETE", "DROP", "VACUUM"])
+            || is_any(keyword, &["PRAGMA"]) && tokens.accept(&["incremental_vacuum"]))
+    }
+}
+
+pub(crate) fn classify_statement(sql: &str) -> StatementKind {
+    const QUERY_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
+    const ROW_CHANGE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
+    let (keyword, mut tokens) = find_main_keyword(sql);
     if is_any(keyword, QUERY_KEYWORDS) {
         StatementKind::Query
     } else if is_any(keyword, ROW_CHANGE_KEYWORDS) {

@@ -40,6 +40,8 @@ pub enum ErrorCode {
     LockTimeout,
     /// The tenant is over a quota or has too large a backlog. Retry later.
     QuotaExceeded,
+    /// The tenant is at `max_storage_bytes`. A retry fails until it frees space.
+    StorageQuotaExceeded,
     /// Retry at `leader_address`, or at another replica.
     NotLeader {
         leader_address: Option<String>,

@@ -60,7 +60,9 @@ impl ClusterBackend {
 impl Backend for ClusterBackend {
     async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
         let retention_seconds = Some(self.retention_seconds);
-        let request = CreateTenantRequest { retention_seconds, ..CreateTenantRequest::new(name) };
+        let quota = Some(crate::harness::create_peak_quota());
+        let request =
+            CreateTenantRequest { retention_seconds, quota, ..CreateTenantRequest::new(name) };
         let token = self.admin_clients[0].create_tenant(&request).await?.token;
         let clients = self.admin_clients.iter().map(|client| client.with_token(&token));
         let clients = clients.collect::<Result<_, _>>()?;

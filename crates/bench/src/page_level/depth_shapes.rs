@@ -174,6 +174,7 @@ async fn commit_history(tenant: &PageTenant, commit_count: u32) -> Result<Vec<(L
             discards: Vec::new(),
             stage_id: None,
             pages: pages.take_batch(),
+            may_use_storage_reserve: false,
         };
         (edit, tenant.append_record(Record::Commit(commit)).await)
     };

@@ -92,7 +92,9 @@ impl PageCluster {
         retention_seconds: u64,
     ) -> Result<PageTenant> {
         let retention_seconds = Some(retention_seconds);
-        let request = CreateTenantRequest { retention_seconds, ..CreateTenantRequest::new(&name) };
+        let quota = Some(crate::harness::create_peak_quota());
+        let request =
+            CreateTenantRequest { retention_seconds, quota, ..CreateTenantRequest::new(&name) };
         let id = TenantId(self.api_clients[0].create_tenant(&request).await?.tenant.id);
         let name_bytes: Vec<_> = name.bytes().map(u64::from).collect();
         let mut tenant = PageTenant {

@@ -17,7 +17,7 @@ fn take_changes(fixture: &mut Fixture) -> Vec<(u32, SegmentChange)> {
 fn stage_pages(fixture: &mut Fixture, page_numbers: &[u32]) -> StageId {
     let timeline_id = fixture.create_commit("main", 0).timeline_id;
     let Ok(RecordOutcome::StageBegun(stage_id)) =
-        fixture.append_record(Record::BeginStage { timeline_id })
+        fixture.append_record(Record::BeginStage { timeline_id, may_use_storage_reserve: false })
     else {
         panic!("the stage did not begin");
     };

@@ -173,6 +173,7 @@ impl Fixture {
             discards: Vec::new(),
             stage_id: None,
             pages: create_pages([0]),
+            may_use_storage_reserve: false,
         }
     }
 

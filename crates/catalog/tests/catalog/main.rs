@@ -3,4 +3,5 @@ mod commits;
 mod fixture;
 mod ownership;
 mod placement;
+mod quotas;
 mod retention;

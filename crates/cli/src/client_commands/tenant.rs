@@ -41,10 +41,28 @@ const TENANT_FIELDS: &[&str] = &[
 const USAGE_FIELDS: &[&str] = &[
     "logical_bytes",
     "physical_bytes",
+    "storage_bytes",
+    "connection_count",
     "branch_count",
     "fork_count",
     "commit_count",
     "written_bytes",
+    "read_pages",
+    "branch_ops",
+    "sql_cpu_millis",
+    "throttled_millis",
+    "refusal_count",
+];
+
+const TOP_FIELDS: &[&str] = &[
+    "name",
+    "utilization",
+    "usage/read_pages_per_second",
+    "usage/write_bytes_per_second",
+    "usage/branch_ops_per_second",
+    "usage/sql_cpu_millis_per_second",
+    "usage/connection_count",
+    "refusals_per_second",
 ];
 
 #[derive(Subcommand)]
@@ -99,6 +117,12 @@ pub enum TenantCommand {
     },
     /// Show a tenant's sizes and cumulative counters.
     Usage { tenant: String },
+    /// List the tenants that use the largest fraction of a quota, over the last 5 to 10 seconds.
+    Top {
+        /// The most tenants to list, up to 1000.
+        #[arg(long, value_name = "N", default_value_t = 20)]
+        limit: u32,
+    },
     /// Delete a tenant. It can be restored for its retention period.
     Delete {
         tenant: String,
@@ -165,6 +189,9 @@ impl TenantCommand {
                 };
                 output
                     .print_object(&client.update_tenant(&tenant, &request).await?, TENANT_FIELDS)?;
+            }
+            Self::Top { limit } => {
+                output.print_list(&client.list_top_tenants(limit).await?.tenants, TOP_FIELDS)?;
             }
             Self::Usage { tenant } => {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;

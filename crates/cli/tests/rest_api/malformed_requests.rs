@@ -27,7 +27,7 @@ async fn reject_malformed_bodies() {
         ("/v1/tenants", r#"{"name": ""}"#, "tenant name"),
         ("/v1/tenants", r#"{"name": "a/b"}"#, "tenant name"),
         ("/v1/tenants", &long_name, "256 bytes"),
-        ("/v1/tenants", r#"{"name": "a", "quota": {}}"#, "`quota`"),
+        ("/v1/tenants", r#"{"name": "a", "quotas": {}}"#, "`quotas`"),
         ("/v1/tenants", r#"{"name": "a", "engine": "mysql"}"#, "engine"),
         ("/v1/tenants", r#"{"name": "a", "retention_seconds": -1}"#, "retention_seconds"),
         (

@@ -177,12 +177,16 @@ impl TenantQuota {
         Ok((delay, state.quota.get_rate_limit(rate)))
     }
 
+    pub(crate) fn record_catalog_refusal(&self, quota_name: &'static str) {
+        self.record_refusal(&mut self.lock_for_use(), quota_name);
+    }
+
     fn record_refusal(&self, state: &mut QuotaState, quota_name: &'static str) {
         state.unreported_usage.refusal_count += 1;
         self.0.report_queue.metrics.record_refusal(quota_name);
     }
 
-    async fn wait_for_first_grant(&self) {
+    pub(crate) async fn wait_for_first_grant(&self) {
         if self.0.state.lock().is_initialized {
             return;
         }

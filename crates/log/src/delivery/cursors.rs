@@ -1,22 +1,21 @@
 //! One storage node's progress in each segment that it may not hold durably yet.
 
-use std::collections::VecDeque;
-
 use pagefork_catalog::{Catalog, Segment};
 use pagefork_protocol::storage::{SegmentRecord, SegmentStatus};
+use pagefork_scheduler::{FairQueue, Isolation, Priority, QueueLimits};
 use pagefork_types::{Lsn, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-const MAX_BATCH_BYTES: usize = 4 * 1024 * 1024;
+/// A light tenant's record waits for one such batch at most, and is then first in the next.
+const MAX_BATCH_BYTES: usize = 768 * 1024;
 /// A segment's turn ends after this many bytes, so that one tenant's backlog does not delay others.
-const SEGMENT_QUANTUM_BYTES: usize = 256 * 1024;
+const SEGMENT_QUANTUM_BYTES: usize = 64 * 1024;
 
-#[derive(Default)]
 pub(super) struct Cursors {
     pub by_segment: FxHashMap<SegmentKey, Cursor>,
-    /// The segments that may have unsent records, in round-robin order.
-    ready_segments: VecDeque<SegmentKey>,
+    /// The segments that may have unsent records, each at most once.
+    ready_segments: FairQueue<SegmentKey>,
 }
 
 pub(super) struct Cursor {
@@ -37,6 +36,11 @@ pub(super) struct Cursor {
 }
 
 impl Cursors {
+    pub fn new(isolation: Isolation) -> Self {
+        let ready_segments = FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX));
+        Self { by_segment: FxHashMap::default(), ready_segments }
+    }
+
     /// Starts to track the segment, assuming until the next report that the node has `sent_lsn`.
     pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) -> &mut Cursor {
         self.by_segment.entry(key).or_insert_with(|| Cursor {
@@ -58,7 +62,8 @@ impl Cursors {
             .get_mut(&key)
             .is_some_and(|cursor| !std::mem::replace(&mut cursor.is_ready, true));
         if was_added {
-            self.ready_segments.push_back(key);
+            let result = self.ready_segments.push_item(key.tenant_id, Priority::High, 0, key);
+            result.expect("the queue has no limit");
         }
         was_added
     }
@@ -67,7 +72,7 @@ impl Cursors {
     pub fn take_batch(&mut self, catalog: &Catalog) -> Vec<SegmentRecord> {
         let (mut records, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < MAX_BATCH_BYTES
-            && let Some(key) = self.ready_segments.pop_front()
+            && let Some(key) = self.ready_segments.pop_item()
         {
             let Some(cursor) = self.by_segment.get_mut(&key) else { continue };
             cursor.is_ready = false;
@@ -78,9 +83,9 @@ impl Cursors {
             else {
                 continue;
             };
-            let quantum_end = batch_bytes + SEGMENT_QUANTUM_BYTES;
+            let start_bytes = batch_bytes;
             for record in segment.list_records_after(cursor.sent_lsn) {
-                if batch_bytes >= quantum_end {
+                if batch_bytes >= start_bytes + SEGMENT_QUANTUM_BYTES {
                     self.mark_ready(key);
                     break;
                 }
@@ -88,6 +93,7 @@ impl Cursors {
                 cursor.sent_lsn = record.lsn;
                 records.push(SegmentRecord::clone(record));
             }
+            self.ready_segments.charge_tenant(key.tenant_id, (batch_bytes - start_bytes) as u64);
         }
         records
     }

@@ -17,6 +17,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::SegmentRecord;
+use pagefork_scheduler::Isolation;
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -32,6 +33,7 @@ const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(crate) struct Delivery {
+    isolation: Isolation,
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
     /// The storage nodes that last reported low disk space.
     low_space_node_ids: RwLock<FxHashSet<NodeId>>,
@@ -42,13 +44,16 @@ pub(crate) struct Delivery {
 }
 
 /// The work for one storage node.
-#[derive(Default)]
 struct NodeQueue {
     cursors: Mutex<Cursors>,
     work_added: Notify,
 }
 
 impl Delivery {
+    pub fn new(isolation: Isolation) -> Self {
+        Self { isolation, ..Self::default() }
+    }
+
     /// Must be called in the same critical section in which the records entered the catalog.
     pub fn announce_records<R: AsRef<[NodeId]>>(&self, records: &[(Arc<SegmentRecord>, R)]) {
         for (record, replicas) in records {
@@ -73,7 +78,9 @@ impl Delivery {
     fn get_queue(&self, node_id: NodeId) -> Arc<NodeQueue> {
         let queue = self.queues.read().get(&node_id).cloned();
         queue.unwrap_or_else(|| {
-            let queue = self.queues.write().entry(node_id).or_default().clone();
+            let cursors = Mutex::new(Cursors::new(self.isolation));
+            let queue = Arc::new(NodeQueue { cursors, work_added: Notify::new() });
+            let queue = self.queues.write().entry(node_id).or_insert(queue).clone();
             self.queue_added.notify_one();
             queue
         })

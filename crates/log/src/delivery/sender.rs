@@ -25,8 +25,8 @@ const URGENT_STATUS_INTERVAL: Duration = Duration::from_millis(40);
 /// The backlog share from which the node is asked to flush a tenant's segments.
 const FLUSH_BACKLOG_SHARE: f64 = 0.35;
 const MAX_SEGMENTS_PER_STATUS_REQUEST: usize = 8192;
-/// A record of this size suggests a bulk load, whose backlog can fill within one `STATUS_INTERVAL`.
-const BULK_RECORD_BYTES: usize = 256 * 1024;
+/// A batch of this size suggests a bulk load, whose backlog can fill within one `STATUS_INTERVAL`.
+const BULK_BATCH_BYTES: usize = 128 * 1024;
 const MAX_REPAIRS_PER_ROUND: usize = 256;
 const REPAIR_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -99,8 +99,8 @@ impl Sender {
         let request = IngestRecords { records };
         let response = self.call_node(&request).await?;
         self.observe_incarnation(response.incarnation);
-        let is_bulk_batch =
-            request.records.iter().any(|record| record.get_size_bytes() > BULK_RECORD_BYTES);
+        let batch_bytes: usize = request.records.iter().map(|record| record.get_size_bytes()).sum();
+        let is_bulk_batch = batch_bytes > BULK_BATCH_BYTES;
         if is_bulk_batch || !response.rejected.is_empty() {
             self.next_status_time =
                 self.next_status_time.min(Instant::now() + URGENT_STATUS_INTERVAL);

@@ -3,5 +3,6 @@
 mod cluster;
 mod controllers;
 mod disks;
+mod quotas;
 mod tenant;
 mod writers;

@@ -76,6 +76,7 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
         .routes(routes!(usage::get_usage))
+        .routes(routes!(usage::list_top_tenants))
         .routes(routes!(tokens::create_token))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::rotate_tokens))

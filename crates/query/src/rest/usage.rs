@@ -1,18 +1,18 @@
-use std::{collections::BTreeMap, time::Duration};
-
 use axum::Json;
-use futures_util::future::join_all;
-use pagefork_api::Usage;
-use pagefork_membership::Cluster;
-use pagefork_protocol::{
-    lookup::SegmentInfo,
-    storage::{GetSegmentStatus, SegmentStatus},
+use futures_util::future::try_join_all;
+use pagefork_api::{MAX_LIST_LIMIT, QuotaUse, TenantLoad, TopOptions, TopTenants, Usage};
+use pagefork_auth::Access;
+use pagefork_membership::fetch_segment_statuses;
+use pagefork_protocol::quota::{self, ListBusiestTenants, Rate};
+use pagefork_types::error;
+
+use super::{
+    error::RestResult,
+    request::{NoFields, RestRequest},
 };
-use pagefork_types::{NodeId, Result, SegmentIndex, SegmentKey, TenantId, error};
 
-use super::{error::RestResult, request::RestRequest};
-
-const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const DEFAULT_TOP_LIMIT: u32 = 20;
+const MICROS_PER_MILLI: u64 = 1_000;
 
 /// Get a tenant's sizes and cumulative counters
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/usage", params(("tenant" = String, Path)),
@@ -20,49 +20,82 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) async fn get_usage(
     RestRequest { context, path: tenant, .. }: RestRequest<String>,
 ) -> RestResult<Json<Usage>> {
-    let (info, segments) =
-        context.run_with_access(&tenant, |access| context.fetch_tenant(access)).await?;
+    let fetch_tenant = async |access: Access| {
+        // The counters then include every request that this query node has answered.
+        context.state.client.get_tenant_quota(access.tenant_id).refresh_grant().await;
+        context.fetch_tenant(access).await
+    };
+    let (info, segments) = context.run_with_access(&tenant, fetch_tenant).await?;
+    let statuses = fetch_segment_statuses(&context.state.cluster, info.id, &segments).await?;
+    let counters = info.usage.counters;
     Ok(Json(Usage {
         logical_bytes: info.usage.logical_bytes,
-        physical_bytes: sum_physical_bytes(&context.state.cluster, info.id, &segments).await?,
+        physical_bytes: statuses.values().map(|status| status.physical_bytes).sum(),
+        storage_bytes: info.storage_bytes,
         branch_count: info.usage.branch_count,
+        connection_count: info.connection_count,
         fork_count: info.usage.fork_count,
         commit_count: info.usage.commit_count,
         written_bytes: info.usage.written_bytes,
+        read_pages: counters.used[Rate::ReadPages],
+        branch_ops: counters.used[Rate::BranchOps],
+        sql_cpu_millis: counters.used[Rate::SqlCpuMicros] / MICROS_PER_MILLI,
+        throttled_millis: counters.throttled_micros / MICROS_PER_MILLI,
+        refusal_count: counters.refusal_count,
     }))
 }
 
-/// Counts each segment at its most complete replica, so that one that is down, empty or behind does
-/// not lower the sum.
-async fn sum_physical_bytes(
-    cluster: &Cluster,
-    tenant_id: TenantId,
-    segments: &[SegmentInfo],
-) -> Result<u64> {
-    let mut segments_by_node = BTreeMap::<NodeId, Vec<SegmentKey>>::new();
-    for segment in segments {
-        for &node_id in &segment.replicas {
-            let key = SegmentKey { tenant_id, index: segment.index };
-            segments_by_node.entry(node_id).or_default().push(key);
-        }
+/// List the tenants that use the largest fraction of a quota (admin)
+#[utoipa::path(get, path = "/v1/top", params(TopOptions),
+    responses((status = 200, description = "The busiest tenants", body = TopTenants)))]
+pub(super) async fn list_top_tenants(
+    RestRequest { context, query, .. }: RestRequest<(), NoFields, TopOptions>,
+) -> RestResult<Json<TopTenants>> {
+    context.require_admin(None)?;
+    let limit = query.limit.unwrap_or(DEFAULT_TOP_LIMIT);
+    if !(1..=MAX_LIST_LIMIT).contains(&limit) {
+        let error = error!(InvalidArgument, "limit={limit} must be from 1 to {MAX_LIST_LIMIT}");
+        return Err(error.into());
     }
-    let responses = segments_by_node.into_iter().map(|(node_id, segments)| async move {
-        let request = GetSegmentStatus { segments, request_flush: false };
-        let response =
-            tokio::time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));
-        let statuses = response.await.ok()?.ok()?.statuses;
-        Some(request.segments.into_iter().zip(statuses))
+    let cluster = &context.state.cluster;
+    let map = cluster.get_map();
+    let responses = map.partitions.iter().map(async |partition| {
+        let request = ListBusiestTenants { partition_id: partition.id, limit };
+        cluster.query_partition(partition.id, &request).await
     });
-    let mut best_statuses = BTreeMap::<SegmentIndex, SegmentStatus>::new();
-    for (key, status) in join_all(responses).await.into_iter().flatten().flatten() {
-        let best_status = best_statuses.entry(key.index).or_insert(status);
-        if status.applied_lsn > best_status.applied_lsn {
-            *best_status = status;
-        }
-    }
-    let get_segment_bytes = |SegmentInfo { index, .. }: &SegmentInfo| {
-        (best_statuses.get(index).map(|status| status.physical_bytes))
-            .ok_or_else(|| error!(Unavailable, "no storage replica of segment {index} responded"))
+    let mut loads = try_join_all(responses).await?.concat();
+    quota::TenantLoad::retain_busiest(&mut loads, limit as usize);
+    let tenant_ids = loads.iter().map(|load| load.tenant_id).collect();
+    let mut names = context.state.authenticator.find_tenant_names(&tenant_ids);
+    // A tenant without a name has been deleted.
+    let tenants =
+        loads.iter().filter_map(|load| Some(describe_load(names.remove(&load.tenant_id)?, load)));
+    Ok(Json(TopTenants { tenants: tenants.collect() }))
+}
+
+fn describe_load(name: String, load: &quota::TenantLoad) -> TenantLoad {
+    let round_value = |value: f64| (value * 1000.0).round() / 1000.0;
+    let get_rate = |rate: Rate| {
+        round_value(load.get_use_per_second(rate) / rate.get_units_per_quota_unit() as f64)
     };
-    segments.iter().map(get_segment_bytes).sum()
+    let throttled_millis = load.recent_usage.throttled_micros as f64 / MICROS_PER_MILLI as f64;
+    TenantLoad {
+        id: load.tenant_id.0,
+        name,
+        utilization: round_value(load.get_utilization()),
+        usage: QuotaUse {
+            read_pages_per_second: get_rate(Rate::ReadPages),
+            write_bytes_per_second: get_rate(Rate::WriteBytes),
+            branch_ops_per_second: get_rate(Rate::BranchOps),
+            sql_cpu_millis_per_second: get_rate(Rate::SqlCpuMicros),
+            connection_count: load.connection_count,
+            branch_count: load.branch_count,
+            storage_bytes: load.storage_bytes,
+        },
+        quota: load.quota.list_values().into(),
+        throttled_millis_per_second: round_value(throttled_millis / load.window_seconds),
+        refusals_per_second: round_value(
+            load.recent_usage.refusal_count as f64 / load.window_seconds,
+        ),
+    }
 }

@@ -265,6 +265,7 @@ impl Worker {
             discards: transaction.discards.clone(),
             stage_id: Some(stage_id),
             pages: encode_pages(inline_writes, true),
+            may_use_storage_reserve: false,
         });
         let result = match choice {
             2 => None,
@@ -281,7 +282,10 @@ impl Worker {
     }
 
     async fn stage_chunks(&self, base: &OpenedSnapshot, chunks: Vec<PageBatch>) -> Result<StageId> {
-        let record = Record::BeginStage { timeline_id: base.snapshot.get_info().timeline.id };
+        let record = Record::BeginStage {
+            timeline_id: base.snapshot.get_info().timeline.id,
+            may_use_storage_reserve: false,
+        };
         let stage_id = match self.append_record(base, record).await? {
             RecordOutcome::StageBegun(stage_id) => stage_id,
             outcome => return Err(error!(Internal, "BeginStage returned {outcome:?}")),

@@ -9,7 +9,7 @@ use crate::{
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
     scheduler::yield_before_work,
-    sql_text::StatementKind,
+    sql_text::{StatementKind, may_add_data},
     statement::Statement,
 };
 
@@ -123,6 +123,9 @@ impl Session {
                 return Ok(());
             }
         };
+        if let Some(mut transaction) = connection.get_transaction() {
+            transaction.may_add_data |= may_add_data(sql, kind);
+        }
         connection.load_counters(self.state.counters);
         let result = connection.run_statement(runner, &mut statement, arguments, visitor).await;
         let has_conflict =

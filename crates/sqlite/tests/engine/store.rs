@@ -92,8 +92,9 @@ impl StoreState {
         if let Some(code) = self.next_commit_error.take() {
             return Err(Error::new(code, "injected commit error"));
         }
-        let Commit { timeline_id, base_lsn, attributes, discards: mut ranges, stage_id, pages } =
-            commit;
+        let Commit {
+            timeline_id, base_lsn, attributes, discards: mut ranges, stage_id, pages, ..
+        } = commit;
         let lsn = self.allocate_lsn();
         let branch = self.branches.values_mut().find(|branch| branch.timeline.id == timeline_id);
         let branch = branch.ok_or_else(|| error!(TimelineReplaced, "no timeline {timeline_id}"))?;

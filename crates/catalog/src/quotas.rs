@@ -1,0 +1,175 @@
+//! The quotas `max_branches` and `max_storage_bytes`, and the durable copy of the usage counters.
+//!
+//! A tenant's storage is the lower of two estimates, each of which counts branches and history, and
+//! counts shared data once:
+//! - the bytes ever written to the timelines and stages that still exist, which drop at once when a
+//!   branch is purged;
+//! - the last measurement on storage nodes plus the bytes written since, which drop when history is
+//!   collected.
+
+use pagefork_protocol::{
+    quota::{Quota, UsageCounters},
+    record::Record,
+    tenant::{Engine, Principal, TenantUsage, TimelineAttributes},
+};
+use pagefork_types::{Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Tenant, timelines::BranchState};
+
+/// A tenant may have this many timelines without a live branch, or `max_branches` if that is more.
+const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
+const MAX_REVOKED_TOKEN_COUNT: usize = 1_000_000;
+/// Beyond its storage quota, a tenant can write this much plus twice its storage to delete data.
+const MIN_STORAGE_RESERVE_BYTES: u64 = 64 << 20;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct StorageAccount {
+    existing_bytes: u64,
+    measured_bytes: u64,
+    /// The writes since the last one that was within the quota.
+    used_reserve_bytes: u64,
+}
+
+impl StorageAccount {
+    /// Accounts for a removed timeline or an aborted stage.
+    pub fn release_bytes(&mut self, written_bytes: u64) {
+        self.existing_bytes -= written_bytes;
+    }
+}
+
+/// What the leader has learned about a tenant outside the log. Applying it twice changes nothing.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum UsageUpdate {
+    /// Cumulative values.
+    Counters(UsageCounters),
+    /// The tenant occupied `physical_bytes` when it had written `written_bytes` in total.
+    Storage { physical_bytes: u64, written_bytes: u64 },
+}
+
+impl Tenant {
+    pub fn get_quota(&self) -> &Quota {
+        &self.settings.quota
+    }
+
+    pub fn get_usage(&self) -> &TenantUsage {
+        &self.usage
+    }
+
+    /// Returns what counts against `max_storage_bytes`.
+    pub fn get_storage_bytes(&self) -> u64 {
+        self.storage.existing_bytes.min(self.storage.measured_bytes)
+    }
+
+    /// Returns whether the tenant is so close to its storage quota that a precise value matters.
+    pub fn needs_storage_measurement(&self) -> bool {
+        self.get_storage_bytes() > self.settings.quota.max_storage_bytes / 2
+    }
+
+    /// Returns whether `record` writes to a protected branch.
+    pub fn is_protected_write(&self, record: &Record) -> bool {
+        let timeline_id = match record {
+            Record::Commit(commit) => Some(commit.timeline_id),
+            Record::BeginStage { timeline_id, .. } => Some(*timeline_id),
+            Record::AddStageChunk { stage_id, .. } => {
+                self.stages.get(stage_id).map(|stage| stage.timeline_id)
+            }
+            _ => None,
+        };
+        (timeline_id.and_then(|timeline_id| self.timelines.get(&timeline_id)?.branch.as_ref()))
+            .is_some_and(|branch| matches!(branch.state, BranchState::Protected))
+    }
+
+    pub(crate) fn apply_usage_update(&mut self, update: UsageUpdate) {
+        match update {
+            UsageUpdate::Counters(counters) => {
+                self.usage.counters = self.usage.counters.combine_with(&counters, u64::max);
+            }
+            UsageUpdate::Storage { physical_bytes, written_bytes } => {
+                let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
+                self.storage.measured_bytes = physical_bytes.saturating_add(later_bytes);
+            }
+        }
+    }
+
+    /// Fails if `record` would add a live branch, a timeline or a revocation beyond its limit.
+    pub(crate) fn check_catalog_limits(&self, principal: Principal, record: &Record) -> Result<()> {
+        let (adds_branch, adds_timeline) = match record {
+            Record::Fork(fork) => {
+                let is_new =
+                    fork.name.as_deref().is_none_or(|name| !self.live_branches.contains_key(name));
+                (is_new, is_new)
+            }
+            Record::ResetBranch { .. } => (false, true),
+            Record::RestoreBranch { .. } => (true, false),
+            Record::RevokeToken { .. } if principal != Principal::Admin => {
+                ensure!(
+                    self.revoked_tokens.len() < MAX_REVOKED_TOKEN_COUNT,
+                    QuotaExceeded,
+                    "the tenant has revoked {MAX_REVOKED_TOKEN_COUNT} tokens; only the administrator \
+                     can revoke more, or all at once"
+                );
+                return Ok(());
+            }
+            _ => return Ok(()),
+        };
+        let max_branches = self.settings.quota.max_branches;
+        ensure!(
+            !adds_branch || self.usage.branch_count < max_branches,
+            QuotaExceeded,
+            "the tenant has reached its quota max_branches={max_branches}; delete a branch first"
+        );
+        let retired_count = self.timelines.len() as u64 - self.usage.branch_count;
+        ensure!(
+            !adds_timeline || retired_count < max_branches.max(MIN_RETIRED_TIMELINE_LIMIT),
+            QuotaExceeded,
+            "the tenant keeps {retired_count} deleted or replaced branches, the most that its quota \
+             max_branches={max_branches} allows; give throwaway branches a TTL, or purge them"
+        );
+        Ok(())
+    }
+
+    /// Fails if a SQLite database would grow beyond the storage quota, however well it compresses.
+    pub(crate) fn check_database_size(
+        &self,
+        base_attributes: TimelineAttributes,
+        attributes: TimelineAttributes,
+    ) -> Result<()> {
+        let max_bytes = self.settings.quota.max_storage_bytes;
+        let logical_bytes = self.get_logical_bytes(attributes);
+        ensure!(
+            self.engine != Engine::Sqlite
+                || attributes.page_count <= base_attributes.page_count
+                || logical_bytes <= max_bytes,
+            StorageQuotaExceeded,
+            "a database of {logical_bytes} bytes would exceed the tenant's quota \
+             max_storage_bytes={max_bytes}"
+        );
+        Ok(())
+    }
+
+    /// Charges a write, or fails and changes nothing. No later step of its record may fail.
+    pub(crate) fn charge_storage(&mut self, bytes: u64, may_use_reserve: bool) -> Result<()> {
+        let (stored_bytes, max_bytes) =
+            (self.get_storage_bytes(), self.settings.quota.max_storage_bytes);
+        let account = &mut self.storage;
+        if stored_bytes.saturating_add(bytes) <= max_bytes {
+            account.used_reserve_bytes = 0;
+        } else if bytes > 0 {
+            let base_bytes = stored_bytes.saturating_sub(account.used_reserve_bytes);
+            let reserve_bytes = MIN_STORAGE_RESERVE_BYTES + 2 * base_bytes;
+            ensure!(
+                may_use_reserve && account.used_reserve_bytes + bytes <= reserve_bytes,
+                StorageQuotaExceeded,
+                "the tenant stores {stored_bytes} bytes, history included, and this write would \
+                 exceed its quota max_storage_bytes={max_bytes}; delete branches, or delete data and \
+                 lower retention_seconds"
+            );
+            account.used_reserve_bytes += bytes;
+        }
+        account.existing_bytes += bytes;
+        account.measured_bytes += bytes;
+        self.usage.written_bytes += bytes;
+        Ok(())
+    }
+}

@@ -1,0 +1,60 @@
+//! Bounds the records that a partition has proposed and not yet applied, and admits the others in
+//! fair order. A light tenant's record therefore follows a few milliseconds of other work at most.
+
+use std::time::Duration;
+
+use pagefork_catalog::RecordCommand;
+use pagefork_scheduler::{
+    FairSemaphore, Isolation, Permit, PermitRequest, Priority, QueueLimits, SemaphoreConfig,
+};
+use pagefork_types::{Result, error};
+use tokio::time;
+
+use crate::partition::PartitionMachine;
+
+/// Applying a record takes about as long as replicating this many bytes.
+const RECORD_COST_BYTES: u64 = 2 << 10;
+const MAX_IN_FLIGHT_BYTES: u64 = 2 << 20;
+/// Light tenants may add this much without waiting for an entry to commit.
+const RESERVED_BYTES: u64 = 2 << 20;
+const MAX_LIGHT_COST_BYTES: u64 = 64 << 10;
+const QUEUE_LIMITS: QueueLimits = QueueLimits { max_item_count: 32_768, max_cost: 64 << 20 };
+const WAIT_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub(crate) struct Admission(FairSemaphore);
+
+impl Admission {
+    pub fn new(isolation: Isolation) -> Self {
+        Self(FairSemaphore::new(SemaphoreConfig {
+            isolation,
+            permit_count: MAX_IN_FLIGHT_BYTES,
+            reserved_permit_count: RESERVED_BYTES,
+            max_light_cost: MAX_LIGHT_COST_BYTES,
+            queue_limits: QUEUE_LIMITS,
+        }))
+    }
+
+    /// Fails with `Unavailable`, which keeps a client aware of an earlier attempt that may be applied.
+    pub async fn admit_record(
+        &self,
+        machine: &PartitionMachine,
+        command: &RecordCommand,
+    ) -> Result<Permit> {
+        let RecordCommand { tenant_id, ref record, .. } = *command;
+        let page_bytes = record.get_pages().map_or(0, |pages| pages.as_bytes().len());
+        let cost = RECORD_COST_BYTES + page_bytes as u64;
+        let request =
+            PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
+        if let Some(permit) = self.0.try_acquire_permit(request) {
+            return Ok(permit);
+        }
+        let is_protected = (machine.0.read().catalog.get_tenant(tenant_id))
+            .is_some_and(|tenant| tenant.is_protected_write(record));
+        let request =
+            PermitRequest { priority: Priority::from_protection(is_protected), ..request };
+        let permit = Box::pin(time::timeout(WAIT_TIMEOUT, self.0.acquire_permit(request))).await;
+        Ok(permit.map_err(|_| {
+            error!(Unavailable, "the log is overloaded, and the record waited {WAIT_TIMEOUT:?}")
+        })??)
+    }
+}

@@ -1,0 +1,169 @@
+//! Shares each tenant's quota between query nodes, and counts its usage.
+//!
+//! The accounts belong to one term of a partition's leader. A new leader starts with full buckets,
+//! and with the counters that were last written to the catalog.
+//!
+//! Lock order: a partition's accounts, then its state.
+
+mod account;
+mod storage;
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_catalog::{Command, UsageUpdate};
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    lookup::{GetTenant, SegmentInfo},
+    quota::{ListBusiestTenants, Quota, QuotaGrant, ReportUsage, TenantLoad, UsageReport},
+    tenant::TenantInfo,
+};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, TenantId};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{
+    task,
+    time::{self, Instant},
+};
+
+use self::account::Account;
+use crate::{node::LogNode, partition::Partition};
+
+/// Counters are written to the catalog this often. It is also the length of a window.
+const FLUSH_INTERVAL: Duration = Duration::from_secs(5);
+/// Bounds the time for which one step holds the accounts or occupies the log.
+const MAX_TENANTS_PER_STEP: usize = 128;
+
+/// The accounts of a partition's recently active tenants.
+#[derive(Default)]
+pub(crate) struct Accounts(Mutex<FxHashMap<TenantId, Box<Account>>>);
+
+impl Accounts {
+    pub fn clear(&self) {
+        self.0.lock().clear();
+    }
+
+    fn list_tenant_ids(&self) -> Vec<TenantId> {
+        self.0.lock().keys().copied().collect()
+    }
+}
+
+pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
+    router.add_route(node.clone(), report_usage);
+    router.add_route(node.clone(), list_busiest_tenants);
+    router.add_route(node.clone(), get_tenant);
+}
+
+async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Option<QuotaGrant>>> {
+    let partition = node.find_partition(request.partition_id)?;
+    partition.group.confirm_leadership().await?;
+    let mut accounts = partition.accounts.0.lock();
+    let (state, now) = (partition.machine.0.read(), Instant::now());
+    let apply_report = |report: &UsageReport| {
+        let tenant = state.catalog.get_tenant(report.tenant_id)?;
+        let quota =
+            if node.context.isolation.is_enabled() { *tenant.get_quota() } else { Quota::MAX };
+        let account = (accounts.entry(report.tenant_id))
+            .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
+        let grant =
+            account.apply_report((request.client_id, request.sequence_number), report, quota, now);
+        let is_storage_full = tenant.get_storage_bytes() >= tenant.get_quota().max_storage_bytes;
+        Some(QuotaGrant { is_storage_full, ..grant })
+    };
+    Ok(request.reports.iter().map(apply_report).collect())
+}
+
+async fn get_tenant(
+    node: Arc<LogNode>,
+    request: GetTenant,
+) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
+    let GetTenant { tenant_id, principal } = request;
+    let partition = node.find_partition(tenant_id.get_partition_id())?;
+    partition.group.confirm_leadership().await?;
+    let mut accounts = partition.accounts.0.lock();
+    let state = partition.machine.0.read();
+    let (mut info, segments) =
+        state.catalog.find_tenant(tenant_id, principal)?.describe_tenant(principal)?;
+    if let Some(account) = accounts.get_mut(&tenant_id) {
+        info.usage.counters = account.counters;
+        info.connection_count = account.count_connections(Instant::now());
+    }
+    Ok((info, segments))
+}
+
+async fn list_busiest_tenants(
+    node: Arc<LogNode>,
+    request: ListBusiestTenants,
+) -> Result<Vec<TenantLoad>> {
+    let partition = node.find_partition(request.partition_id)?;
+    partition.group.confirm_leadership().await?;
+    let catalog = partition.machine.0.read().catalog.clone();
+    let mut loads = Vec::new();
+    for tenant_ids in partition.accounts.list_tenant_ids().chunks(MAX_TENANTS_PER_STEP) {
+        task::yield_now().await;
+        let (mut accounts, now) = (partition.accounts.0.lock(), Instant::now());
+        loads.extend(tenant_ids.iter().filter_map(|&tenant_id| {
+            let (account, tenant) = (accounts.get_mut(&tenant_id)?, catalog.get_tenant(tenant_id)?);
+            let (recent_usage, window_seconds) = account.get_recent_usage(now);
+            Some(TenantLoad {
+                tenant_id,
+                quota: *tenant.get_quota(),
+                recent_usage,
+                window_seconds,
+                connection_count: account.count_connections(now),
+                branch_count: tenant.get_usage().branch_count,
+                storage_bytes: tenant.get_storage_bytes(),
+            })
+        }));
+        if loads.len() / 2 > request.limit as usize {
+            TenantLoad::retain_busiest(&mut loads, request.limit as usize);
+        }
+    }
+    TenantLoad::retain_busiest(&mut loads, request.limit as usize);
+    Ok(loads)
+}
+
+/// Writes counters and storage measurements to the catalog. Runs until its future is dropped.
+pub(crate) async fn run_usage_updates(partition: &Partition, cluster: &Cluster) {
+    let flush_periodically = async {
+        loop {
+            time::sleep(FLUSH_INTERVAL).await;
+            for tenant_ids in partition.accounts.list_tenant_ids().chunks(MAX_TENANTS_PER_STEP) {
+                propose_updates(partition, close_windows(partition, tenant_ids)).await;
+            }
+        }
+    };
+    tokio::join!(biased; flush_periodically, storage::run_measurements(partition, cluster));
+}
+
+/// Returns the counters that the catalog lacks, and drops idle accounts.
+fn close_windows(partition: &Partition, tenant_ids: &[TenantId]) -> Vec<(TenantId, UsageUpdate)> {
+    let mut accounts = partition.accounts.0.lock();
+    let (state, now) = (partition.machine.0.read(), Instant::now());
+    let mut updates = Vec::new();
+    for &tenant_id in tenant_ids {
+        let Some(account) = accounts.get_mut(&tenant_id) else { continue };
+        let Some(tenant) = state.catalog.get_tenant(tenant_id) else {
+            accounts.remove(&tenant_id);
+            continue;
+        };
+        account.start_window(now);
+        let durable_counters = &tenant.get_usage().counters;
+        account.counters = account.counters.combine_with(durable_counters, u64::max);
+        if account.counters != *durable_counters {
+            updates.push((tenant_id, UsageUpdate::Counters(account.counters)));
+        } else if account.is_idle(now) {
+            accounts.remove(&tenant_id);
+        }
+    }
+    updates
+}
+
+/// The next round repeats an update that fails.
+async fn propose_updates(partition: &Partition, updates: Vec<(TenantId, UsageUpdate)>) {
+    if updates.is_empty() {
+        task::yield_now().await;
+    } else if let Err(error) = partition.group.propose(Command::UpdateUsage(updates)).await {
+        tracing::debug!(%error, "cannot record usage");
+    }
+}

@@ -1,0 +1,63 @@
+# Quotas and fairness on the log
+
+## Problem
+
+A quota is per tenant across all query nodes, and the request path has a budget of about 100 µs of CPU, so a round trip per
+charge is out of the question. A refusal must also mean that nothing was applied.
+
+## Where tokens are spent
+
+Only the last option was built. The first two were rejected by reasoning, not by measurement.
+
+| Option | For | Against |
+|---|---|---|
+| The leader charges each append and lookup | Exact for writes and branch operations | The leader may not refuse a record whose earlier attempt may have been proposed. The record has already crossed the network. Reads and SQL CPU never pass the leader |
+| Grants ride on lookups and appends | No additional messages | A long scan or a runaway statement sends neither, so it needs a separate request anyway. Every lookup grows and takes a lock at the leader |
+| Local buckets, and one batched report per partition every 100 ms | One mechanism for all four rates and connections. The refusal precedes any message | Up to 100 ms of overspending, which the leader's bucket takes back as debt |
+
+A node's share of the balance and the rate is the larger of its fraction of recent use and 1/N. With 1/N alone, a tenant that
+sends nearly everything through one of 20 nodes would be refused within its quota (computed, not run).
+
+Measured in virtual time with real log nodes (`crates/node/tests/faults/quotas.rs`), offering ten times the quota for 20 s:
+
+| Split of the load between query nodes | Admitted, as a fraction of the quota, burst included |
+|---|---|
+| 100% | 1.041 |
+| 50%, 50% | 1.043 |
+| 90%, 9.5%, 0.5% | 1.043 |
+
+A load of 95% of the quota, split 17:1:1, was never delayed.
+
+Work waits for its own cost, and only the debt of earlier work refuses it. If work waited only for earlier debt, one large
+read or commit would pass at once and have the same client's next request refused.
+
+A report carries the limits under which its usage was admitted. Otherwise, lowering 256 MiB/s to 100 KB/s would turn the last
+100 ms of legitimate writes into four minutes of debt.
+
+**Wrong guess.** The first version fetched a tenant's first grant at its first read or commit. A fault test that cuts the
+responses between a lookup and a commit showed the commit waiting 500 ms for that grant before it was sent. The grant is now
+fetched concurrently with the first lookup.
+
+## What storage counts
+
+All four options were only reasoned about; the last is built.
+
+| Option | Fails because |
+|---|---|
+| The sum of the branches' sizes | A fork of 1 TB would cost 1 TB |
+| The largest branch | A thousand forks can each rewrite it for free, and history is free |
+| Bytes measured on storage nodes | Deleting a branch helps only after a collection and a measurement |
+| The lower of the bytes written to existing timelines, and the last measurement plus later writes | Chosen. Both estimates cover branches and history. The first drops at a purge, and the second at a collection |
+
+The catalog cannot recognize a deletion: SQLite's `DELETE` writes pages like an `UPDATE`. Admitting every commit that does not
+grow the file would let updates on forks store without limit. The engine therefore marks transactions that only delete, and the
+catalog bounds what marked commits may add, because a trigger can turn a `DELETE` into any write.
+
+## Log admission
+
+The proposal queue was first in, first out, with 8 MiB in flight and 1 MiB chunks, so a small commit could follow the whole
+queue. Now a fair semaphore admits 2 MiB, chunks have 256 KiB, and a light tenant has reserved permits. These sizes come from an
+estimate (2 MiB take 7 ms at 300 MB/s). Neither their gain in latency nor their cost in bulk throughput has been measured by
+itself.
+
+`--no-isolation` is off by default because it gains nothing. It shows that a benchmark's load would hurt without isolation.
