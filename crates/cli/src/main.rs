@@ -2,6 +2,7 @@
 
 mod client_commands;
 mod cluster_command;
+mod help;
 mod memory;
 mod node_command;
 mod node_operations;
@@ -10,10 +11,13 @@ mod process;
 mod tls_options;
 mod up_command;
 
-use std::process::ExitCode;
+use std::{
+    io::{self, Write},
+    process::ExitCode,
+};
 
 use anyhow::Result;
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use pagefork_bench::{BenchCommand, DemoCommand};
 use pagefork_fault_test::FaultTestCommand;
 
@@ -29,10 +33,18 @@ Examples:
   pagefork tenant create acme              Create a database with the branch main
   pagefork sql acme main 'SELECT 1'        Run SQL on a branch
   pagefork branch create acme feature      Fork main as the branch feature
+  pagefork branch run acme -- npm test     Run a command on a fork, and delete the fork
 
 Environment:
   PAGEFORK_URL, PAGEFORK_TOKEN             The query node and token of client commands
-  PAGEFORK_LOG                             The log filter, such as debug or info,pagefork_log=debug";
+  PAGEFORK_LOG                             The log filter, such as debug or info,pagefork_log=debug
+  PAGEFORK_LOG_FORMAT                      text, or json for one object per line";
+
+const COMPLETION_EXAMPLES: &str = "\
+Examples:
+  pagefork completions bash > ~/.local/share/bash-completion/completions/pagefork
+  pagefork completions zsh > ~/.zfunc/_pagefork
+  pagefork completions fish > ~/.config/fish/completions/pagefork.fish";
 
 /// Shared storage for many databases, with instant writable branches.
 #[derive(Parser)]
@@ -60,6 +72,16 @@ enum Command {
     Bench(BenchCommand),
     /// Run clients while nodes fail, and check every reply against the guarantees.
     FaultTest(FaultTestCommand),
+    /// Print the completion script for a shell.
+    #[command(after_help = COMPLETION_EXAMPLES)]
+    Completions {
+        /// The shell that loads the script.
+        shell: clap_complete::Shell,
+    },
+}
+
+fn create_command() -> clap::Command {
+    help::complete_help(Arguments::command())
 }
 
 fn main() -> ExitCode {
@@ -67,8 +89,9 @@ fn main() -> ExitCode {
     {
         return u8::from(pagefork_postgres::run_sandbox_spawner().is_err()).into();
     }
-    run_command(Arguments::parse().command).unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+    let arguments = Arguments::from_arg_matches(&create_command().get_matches());
+    run_command(arguments.unwrap_or_else(|error| error.exit()).command).unwrap_or_else(|error| {
+        eprintln!("error: {}", pagefork_auth::redact_tokens(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }
@@ -90,20 +113,16 @@ fn run_command(command: Command) -> Result<ExitCode> {
             Command::Node(options) => node_command::run_node(*options).await?,
             Command::Bench(command) => command.run().await?,
             Command::FaultTest(command) => return command.run().await,
+            Command::Completions { shell } => {
+                // clap_complete panics if its writer fails.
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut create_command(), "pagefork", &mut script);
+                io::stdout().write_all(&script)?
+            }
         }
         Ok(ExitCode::SUCCESS)
     });
     // A blocked read of standard input, or a long query, must not delay the exit.
     runtime.shutdown_background();
     result
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::CommandFactory;
-
-    #[test]
-    fn validate_argument_definitions() {
-        super::Arguments::command().debug_assert();
-    }
 }

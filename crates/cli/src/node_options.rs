@@ -212,7 +212,7 @@ fn create_role_parser() -> impl TypedValueParser<Value = NodeRole> {
     })
 }
 
-fn parse_node_address(text: &str) -> Result<String> {
+pub fn parse_node_address(text: &str) -> Result<String> {
     let text = text.trim();
     let is_valid = text.rsplit_once(':').is_some_and(|(host, port)| {
         !host.is_empty()

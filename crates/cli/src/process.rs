@@ -7,7 +7,7 @@ use std::{
     panic,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::{
     runtime::{Builder, Runtime},
@@ -15,17 +15,20 @@ use tokio::{
 };
 use tracing_subscriber::EnvFilter;
 
-/// Logs to standard error, filtered by `PAGEFORK_LOG` or else at `default_level`.
+/// Logs to standard error in `PAGEFORK_LOG_FORMAT`, filtered by `PAGEFORK_LOG` or else at `default_level`.
 pub fn initialize_logging(default_level: &str) -> Result<()> {
     // openraft logs every failed request to a peer that is down as an error.
     let filter =
         env::var("PAGEFORK_LOG").unwrap_or_else(|_| format!("{default_level},openraft=off"));
-    tracing_subscriber::fmt()
+    let builder = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::try_new(&filter).context("invalid PAGEFORK_LOG")?)
-        .with_ansi(io::stderr().is_terminal())
         .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .init();
+        .log_internal_errors(false);
+    match env::var("PAGEFORK_LOG_FORMAT").unwrap_or_default().as_str() {
+        "" | "text" => builder.with_ansi(io::stderr().is_terminal()).init(),
+        "json" => builder.json().flatten_event(true).init(),
+        format => bail!("PAGEFORK_LOG_FORMAT is {format:?}, expected text or json"),
+    }
     Ok(())
 }
 

@@ -59,10 +59,10 @@ pub struct FaultTestCommand {
     #[arg(value_parser = PossibleValuesParser::new(["3", "5"]).try_map(|text| text.parse::<usize>()))]
     log_nodes: usize,
     /// The query nodes of an existing cluster, in which something else injects the faults.
-    #[arg(long = "url", value_name = "URL", value_delimiter = ',', requires = "token")]
+    #[arg(long = "url", value_name = "URL", value_delimiter = ',')]
     urls: Vec<String>,
     /// The admin token of the existing cluster.
-    #[arg(long, env = "PAGEFORK_TOKEN", hide_env_values = true)]
+    #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     token: Option<String>,
     /// The concurrent clients.
     #[arg(long, value_name = "N", default_value_t = 16, value_parser = value_parser!(u16).range(1..=1024))]
@@ -98,7 +98,7 @@ impl FaultTestCommand {
         };
         let (urls, token) = match cluster.as_ref().map(LocalCluster::get_description) {
             Some(description) => (description.query_urls, description.admin_token),
-            None => (self.urls.clone(), self.token.clone().context("--url needs --token")?),
+            None => (self.urls.clone(), self.token.clone().context("--url requires the admin token in PAGEFORK_TOKEN")?),
         };
         let admin_clients = urls.iter().map(|url| ApiClient::new(url, &token));
         let admin_clients = admin_clients.collect::<Result<Vec<_>, _>>()?;

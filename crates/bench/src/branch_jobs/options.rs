@@ -49,10 +49,10 @@ pub struct BranchJobsOptions {
     #[arg(long, value_enum, default_value_t = BackendKind::Pagefork)]
     pub backend: BackendKind,
     /// Use the cluster with these query nodes instead of a temporary one.
-    #[arg(long, value_delimiter = ',', requires = "token", conflicts_with = "backend")]
+    #[arg(long, value_delimiter = ',', conflicts_with = "backend")]
     pub url: Vec<String>,
     /// The admin token for --url.
-    #[arg(long, env = "PAGEFORK_TOKEN", hide_env_values = true)]
+    #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     pub token: Option<String>,
     /// The measured time [default: three retention windows; 480 for --profile peak]
     #[arg(long, value_parser = parse_seconds, value_name = "SECONDS")]

@@ -6,16 +6,27 @@ use pagefork_sdk::{
 use serde_json::json;
 
 use super::{
+    branch_run::RunCommand,
     branch_tree::print_tree,
+    confirmation::Consequence,
     duration::{create_update, parse_seconds},
     output::Output,
+    paging::collect_pages,
 };
 
 pub const EXAMPLES: &str = "\
 Examples:
   pagefork branch create acme feature/login --ttl 2h
   pagefork branch create acme before-outage --timestamp 2027-01-06T08:00:00Z
+  pagefork branch run acme -- npm test
+  pagefork branch run acme --parent staging -- sh -c 'echo $DATABASE_URL'
+  pagefork branch list acme --deleted
   pagefork branch tree acme
+  pagefork branch show acme feature/login --json
+  pagefork branch history acme main
+  pagefork branch update acme staging --protected
+  pagefork branch delete acme feature/login
+  pagefork branch reset acme staging --lsn 1042
   pagefork branch reset acme staging --source main
   pagefork branch undelete acme staging --new-name staging-before-reset";
 
@@ -45,14 +56,26 @@ const DELETED_LIST_FIELDS: &[&str] = &[
 pub struct PositionOptions {
     /// Use this position of the history instead of the head.
     #[arg(long)]
-    lsn: Option<u64>,
+    pub lsn: Option<u64>,
     /// Use the position at this RFC 3339 time, such as 2027-01-06T08:00:00Z.
     #[arg(long, conflicts_with = "lsn")]
-    timestamp: Option<jiff::Timestamp>,
+    pub timestamp: Option<jiff::Timestamp>,
 }
 
 #[derive(Subcommand)]
 pub enum BranchCommand {
+    #[command(flatten)]
+    Single(SingleBranchCommand),
+    /// Fork a branch, run a command on the fork, delete the fork, and exit with the command's status.
+    ///
+    /// The command gets the fork's URL in DATABASE_URL, and a token for that fork alone in
+    /// PAGEFORK_TOKEN, and for PostgreSQL in PGPASSWORD. DATABASE_URL_WITH_TOKEN holds both.
+    Run(RunCommand),
+}
+
+/// The commands that print one result.
+#[derive(Subcommand)]
+pub enum SingleBranchCommand {
     /// Fork a branch, without copying data.
     Create {
         tenant: String,
@@ -81,6 +104,16 @@ pub enum BranchCommand {
     Tree { tenant: String },
     /// Show a branch and its URL.
     Show { tenant: String, branch: String },
+    /// Show a branch's schema changes and a sample of its other commits, newest first.
+    ///
+    /// To undo a commit, fork or reset with --lsn at its PREVIOUS_LSN.
+    History {
+        tenant: String,
+        branch: String,
+        /// The most entries to show.
+        #[arg(long, value_name = "N", default_value_t = 50)]
+        limit: u32,
+    },
     /// Change a branch's TTL or protection.
     #[command(group(ArgGroup::new("changes").required(true).multiple(true)))]
     Update {
@@ -111,9 +144,12 @@ pub enum BranchCommand {
     Delete {
         tenant: String,
         branch: String,
-        /// Delete it permanently.
+        /// Delete it permanently, also if it is already deleted.
         #[arg(long)]
         purge: bool,
+        /// Purge this entry of `branch list --deleted`, and no live branch.
+        #[arg(long, requires = "purge")]
+        timeline_id: Option<u64>,
     },
     /// Restore a deleted branch, or the data that a reset replaced.
     Undelete {
@@ -128,7 +164,7 @@ pub enum BranchCommand {
     },
 }
 
-impl BranchCommand {
+impl SingleBranchCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
         let branch = match self {
             Self::Create { tenant, branch, parent, position, ttl, if_not_exists } => {
@@ -151,6 +187,14 @@ impl BranchCommand {
                 return Ok(print_tree(&client.list_all_branches(&tenant, false).await?, output)?);
             }
             Self::Show { tenant, branch } => client.get_branch(&tenant, &branch).await?,
+            Self::History { tenant, branch, limit } => {
+                let entries = collect_pages(limit, async |options| {
+                    let page = client.list_history(&tenant, &branch, &options).await?;
+                    Ok((page.entries, page.next_cursor))
+                });
+                let fields = ["time", "event", "lsn", "previous_lsn", "logical_bytes"];
+                return Ok(output.print_list(&entries.await?, &fields)?);
+            }
             Self::Update { tenant, branch, ttl, no_ttl, protected } => {
                 let request =
                     UpdateBranchRequest { ttl_seconds: create_update(ttl, no_ttl), protected };
@@ -162,12 +206,19 @@ impl BranchCommand {
                 source,
                 position: PositionOptions { lsn, timestamp },
             } => {
+                let action = format!("Replace the data of branch {branch} of tenant {tenant}");
+                output.confirm_action(&action, Consequence::Routine)?;
                 let source = source.unwrap_or_else(|| branch.clone());
                 let request = ResetBranchRequest { source, lsn, timestamp };
                 client.reset_branch(&tenant, &branch, &request).await?
             }
-            Self::Delete { tenant, branch, purge } => {
-                client.delete_branch(&tenant, &branch, purge).await?;
+            Self::Delete { tenant, branch, purge, timeline_id } => {
+                let action = format!("Delete branch {branch} of tenant {tenant}");
+                output.confirm_action(&action, Consequence::of_deletion(purge))?;
+                match timeline_id {
+                    Some(id) => client.purge_timeline(&tenant, &branch, id).await?,
+                    None => client.delete_branch(&tenant, &branch, purge).await?,
+                }
                 let message = format!("Deleted branch {branch}.");
                 let result = json!({ "name": branch, "deleted": true });
                 return Ok(output.print_message(&result, &message)?);

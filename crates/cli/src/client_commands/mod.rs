@@ -1,26 +1,31 @@
 //! The commands that act on a running cluster through its public API.
 
+mod audit;
 mod branch;
+mod branch_run;
 mod branch_tree;
+pub mod confirmation;
 pub mod duration;
+mod key;
 pub mod output;
 mod postgres_splitter;
 mod postgres_sql;
+mod paging;
 mod sql;
 mod sql_output;
 mod sql_splitter;
 mod tenant;
 mod token;
 
-use std::{io, path::PathBuf, process::ExitCode};
+use std::{env, fs, io, path::PathBuf, process::ExitCode};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::{Args, Subcommand};
 use pagefork_sdk::{ApiClient, ApiError};
 
 use self::{
-    branch::BranchCommand, output::Output, sql::SqlCommand, tenant::TenantCommand,
-    token::TokenCommand,
+    audit::AuditCommand, branch::BranchCommand, key::KeyCommand, output::Output, sql::SqlCommand,
+    tenant::TenantCommand, token::TokenCommand,
 };
 
 /// What a shell reports for a process that SIGPIPE ended.
@@ -36,7 +41,7 @@ pub enum ClientCommand {
         #[command(flatten)]
         options: ClientOptions,
     },
-    /// Fork, inspect, reset, delete and restore branches.
+    /// Fork, inspect, reset, delete and restore branches, or run a command on a fork.
     #[command(after_help = branch::EXAMPLES)]
     Branch {
         #[command(subcommand)]
@@ -44,11 +49,27 @@ pub enum ClientCommand {
         #[command(flatten)]
         options: ClientOptions,
     },
-    /// Create and revoke a tenant's tokens.
+    /// Create, revoke and rotate a tenant's tokens.
     #[command(after_help = token::EXAMPLES)]
     Token {
         #[command(subcommand)]
         command: TokenCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Rotate the admin token and the key that signs tokens.
+    #[command(after_help = key::EXAMPLES)]
+    Key {
+        #[command(subcommand)]
+        command: KeyCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Show who changed what, newest first. Requires the admin token.
+    #[command(after_help = audit::EXAMPLES)]
+    Audit {
+        #[command(flatten)]
+        command: AuditCommand,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -66,17 +87,27 @@ pub enum ClientCommand {
 #[command(next_help_heading = "Client options")]
 pub struct ClientOptions {
     /// The base URL of a query node.
-    #[arg(long, global = true, env = "PAGEFORK_URL", default_value = "http://127.0.0.1:7700")]
+    #[arg(
+        long,
+        global = true,
+        env = "PAGEFORK_URL",
+        hide_env_values = true,
+        default_value = "http://127.0.0.1:7700"
+    )]
     url: String,
-    /// The admin token or a tenant's token. Prefer the variable: other users can see arguments.
-    #[arg(long, global = true, env = "PAGEFORK_TOKEN", hide_env_values = true)]
-    token: Option<String>,
+    // No option takes the token itself, because other users can read a process's arguments.
+    /// Read the token from this file [default: the variable PAGEFORK_TOKEN]
+    #[arg(long, global = true, value_name = "FILE")]
+    token_file: Option<PathBuf>,
     /// Trust these PEM certificates for an https URL [default: SSL_CERT_FILE, or the system's]
     #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Print one JSON document instead of a table.
     #[arg(long, global = true)]
     json: bool,
+    /// Do not ask before a destructive action.
+    #[arg(long, short, global = true)]
+    yes: bool,
 }
 
 impl ClientOptions {
@@ -85,18 +116,36 @@ impl ClientOptions {
         self,
         command: impl AsyncFnOnce(&ApiClient, &mut Output) -> Result<()>,
     ) -> Result<ExitCode> {
-        let token = self.token.as_deref().unwrap_or_default().trim();
+        let client = self.create_client()?;
+        self.run_with_output(async |output| command(&client, output).await).await
+    }
+
+    fn create_client(&self) -> Result<ApiClient> {
+        let token = match &self.token_file {
+            Some(path) => {
+                fs::read_to_string(path).with_context(|| format!("cannot read {path:?}"))?
+            }
+            None => env::var("PAGEFORK_TOKEN").unwrap_or_default(),
+        };
+        let token = token.trim_start_matches('\u{feff}').trim();
         ensure!(
             !token.is_empty(),
             "no token is set. Set PAGEFORK_TOKEN to a tenant's token or to the admin token, which \
-             `pagefork up` writes to cluster.json in its data directory"
+             `pagefork up` writes to admin-token in its data directory"
         );
         let mut client = ApiClient::new(self.url.trim(), token)?;
         if let Some(ca_file) = &self.ca_file {
             client = client.with_ca_file(ca_file)?;
         }
-        let mut output = Output::new(self.json);
-        let result = command(&client, &mut output).await;
+        Ok(client)
+    }
+
+    async fn run_with_output(
+        &self,
+        command: impl AsyncFnOnce(&mut Output) -> Result<()>,
+    ) -> Result<ExitCode> {
+        let mut output = Output::new(self.json, self.yes);
+        let result = command(&mut output).await;
         let flush_result = io::Write::flush(&mut output.writer);
         let Err(error) = result.and(flush_result.map_err(Into::into)) else {
             return Ok(ExitCode::SUCCESS);
@@ -104,10 +153,7 @@ impl ClientOptions {
         if error.downcast_ref().is_some_and(is_closed_pipe) {
             return Ok(ExitCode::from(CLOSED_PIPE_EXIT_CODE));
         }
-        match error.downcast_ref().and_then(get_advice) {
-            Some(advice) => Err(anyhow!("{error:#}\nhint: {advice}")),
-            None => Err(error),
-        }
+        Err(add_advice(error))
     }
 }
 
@@ -117,7 +163,19 @@ impl ClientCommand {
             Self::Tenant { command, options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
-            Self::Branch { command, options } => {
+            Self::Branch { command: BranchCommand::Run(command), options } => {
+                command.run(&options.create_client()?).await.map_err(add_advice)
+            }
+            Self::Key { command: KeyCommand::Recover(command), options } => {
+                options.run_with_output(async |output| command.run(output).await).await
+            }
+            Self::Key { command: KeyCommand::Api(command), options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Audit { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Branch { command: BranchCommand::Single(command), options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Token { command, options } => {
@@ -132,6 +190,13 @@ impl ClientCommand {
 
 fn is_closed_pipe(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::BrokenPipe
+}
+
+fn add_advice(error: anyhow::Error) -> anyhow::Error {
+    match error.downcast_ref().and_then(get_advice) {
+        Some(advice) => anyhow!("{error:#}\nhint: {advice}"),
+        None => error,
+    }
 }
 
 fn get_advice(error: &ApiError) -> Option<&'static str> {
@@ -162,6 +227,15 @@ fn get_advice(error: &ApiError) -> Option<&'static str> {
         }
         (_, "branch_not_found") => "`pagefork branch list TENANT [--deleted]` shows the branches",
         (_, "protected") => "run `pagefork branch update TENANT BRANCH --protected false` first",
+        (_, "position_not_retained") => {
+            "`pagefork branch history TENANT BRANCH` shows the positions"
+        }
+        (_, "quota_exceeded") => {
+            "wait, or have the administrator raise it with `pagefork tenant update`"
+        }
+        (_, "token_not_found") => {
+            "`pagefork audit` shows token IDs; `pagefork token rotate` revokes all"
+        }
         (_, "unavailable") => "try again; `pagefork cluster status` shows the nodes",
         _ => return None,
     })

@@ -18,11 +18,13 @@ const MAX_PENDING_BYTES: usize = 1024 * 1024;
 pub struct Output {
     pub writer: BufWriter<Stdout>,
     pub is_json: bool,
+    /// Whether `--yes` was passed.
+    pub is_confirmed: bool,
 }
 
 impl Output {
-    pub fn new(is_json: bool) -> Self {
-        Self { writer: BufWriter::with_capacity(64 * 1024, io::stdout()), is_json }
+    pub fn new(is_json: bool, is_confirmed: bool) -> Self {
+        Self { writer: BufWriter::with_capacity(64 * 1024, io::stdout()), is_json, is_confirmed }
     }
 
     pub fn print_json(&mut self, value: &impl Serialize) -> io::Result<()> {

@@ -7,6 +7,7 @@ use pagefork_sdk::{
 use serde_json::json;
 
 use super::{
+    confirmation::Consequence,
     duration::{create_update, parse_seconds},
     output::Output,
 };
@@ -17,6 +18,8 @@ Every command but `usage` requires the admin token.
 Examples:
   pagefork tenant create acme --retention 7d
   pagefork tenant create shop --engine postgres
+  pagefork tenant list
+  pagefork tenant show acme
   pagefork tenant update acme --default-ttl 1h
   pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
   pagefork tenant usage acme --json
@@ -197,6 +200,8 @@ impl TenantCommand {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
             }
             Self::Delete { tenant, purge } => {
+                let action = format!("Delete tenant {tenant} and all its branches");
+                output.confirm_action(&action, Consequence::of_deletion(purge))?;
                 client.delete_tenant(&tenant, purge).await?;
                 let message = format!("Deleted tenant {tenant}.");
                 output.print_message(&json!({ "name": tenant, "deleted": true }), &message)?;

@@ -3,15 +3,16 @@ use clap::Subcommand;
 use pagefork_sdk::{ApiClient, CreateTokenRequest, TokenAccess};
 use serde_json::json;
 
-use super::{duration::parse_seconds, output::Output};
+use super::{confirmation::Consequence, duration::parse_seconds, output::Output};
 
 pub const EXAMPLES: &str = "\
-Both commands require the tenant token or the admin token.
+`create` and `revoke` require the tenant token or the admin token; `rotate` requires the admin token.
 
 Examples:
   pagefork token create acme --access read --branch main --ttl 30d
   pagefork token create acme --access fork --branch main --json
-  pagefork token revoke acme 5f0c2a9e41d7b3688c1d04aa";
+  pagefork token revoke acme 5f0c2a9e41d7b3688c1d04aa
+  pagefork token rotate acme";
 
 #[derive(Subcommand)]
 pub enum TokenCommand {
@@ -35,6 +36,8 @@ pub enum TokenCommand {
         /// The `id` from `token create`, or the `token_id` from `tenant create`.
         id: String,
     },
+    /// Revoke every token of a tenant, and print a new tenant token. Use it after a leak.
+    Rotate { tenant: String },
 }
 
 fn parse_access(name: &str) -> serde_json::Result<TokenAccess> {
@@ -49,7 +52,16 @@ impl TokenCommand {
                 let token = client.create_token(&tenant, &request).await?;
                 output.print_object(&token, &["id", "access", "branch", "expires_at", "token"])?;
             }
+            Self::Rotate { tenant } => {
+                let action = format!("Revoke every token of tenant {tenant}");
+                output.confirm_action(&action, Consequence::Permanent)?;
+                output.print_object(
+                    &client.rotate_tokens(&tenant).await?,
+                    &["id", "access", "token"],
+                )?;
+            }
             Self::Revoke { tenant, id } => {
+                output.confirm_action(&format!("Revoke token {id}"), Consequence::Routine)?;
                 client.revoke_token(&tenant, &id).await?;
                 let message = format!("Revoked token {id}.");
                 output.print_message(&json!({ "id": id, "revoked": true }), &message)?;

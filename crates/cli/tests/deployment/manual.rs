@@ -110,14 +110,14 @@ async fn start_nodes_in_any_order_and_add_more_later() {
 
     assert!(later_query_node.stop_with_signal(Signal::TERM).await.success());
     wait_for_healthy_nodes(&client, 13).await;
-    let token = deployment.read_admin_token();
+    let token_path = deployment.get_path("admin-token");
     let mut status = Process::spawn_pagefork(&[
         "cluster",
         "status",
         "--url",
         client.get_url(),
-        "--token",
-        &token,
+        "--token-file",
+        &token_path,
     ]);
     assert!(status.wait_for_exit().await.success(), "{}", status.read_output());
     let count_words = |word| status.read_output().matches(word).count();

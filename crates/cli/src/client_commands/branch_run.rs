@@ -1,0 +1,187 @@
+//! `pagefork branch run`: runs a command on a fork that lives exactly as long.
+//!
+//! Invariants:
+//! - The command never receives the caller's token.
+//! - The fork has a TTL from its creation on, so it expires if this process is killed.
+
+use std::{
+    ffi::OsString,
+    io::{self, IsTerminal},
+    os::unix::process::ExitStatusExt,
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use pagefork_sdk::{
+    ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, TokenAccess,
+    UpdateBranchRequest,
+};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{
+    process::Command,
+    signal::unix::{self, SignalKind},
+    time::{self, Instant},
+};
+
+use super::{branch::PositionOptions, duration::parse_seconds};
+
+/// Outlasts a change of leader, or a burst above the tenant's quota.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+const RENEWALS_PER_TTL: u32 = 3;
+/// As a shell reports them.
+const NOT_EXECUTABLE_EXIT_CODE: u8 = 126;
+const NOT_FOUND_EXIT_CODE: u8 = 127;
+const SIGNAL_EXIT_CODE_BASE: i32 = 128;
+
+#[derive(clap::Args)]
+pub struct RunCommand {
+    tenant: String,
+    /// The branch to fork.
+    #[arg(long, value_name = "BRANCH", default_value = "main")]
+    parent: String,
+    #[command(flatten)]
+    position: PositionOptions,
+    /// How long the fork survives if this process is killed.
+    #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "5m")]
+    ttl: u64,
+    /// The program and its arguments. No shell interprets them.
+    #[arg(last = true, required = true)]
+    command: Vec<OsString>,
+}
+
+impl RunCommand {
+    pub async fn run(self, client: &ApiClient) -> Result<ExitCode> {
+        let request = CreateBranchRequest {
+            parent: Some(self.parent.clone()),
+            lsn: self.position.lsn,
+            timestamp: self.position.timestamp,
+            ttl_seconds: Some(self.ttl),
+            ..CreateBranchRequest::default()
+        };
+        let fork =
+            send_with_retries(client, async |it| it.create_branch(&self.tenant, &request).await)
+                .await?;
+        let result = tokio::select! {
+            result = self.run_child(client, &fork) => result,
+            never = self.renew_fork(client, &fork.name) => match never {},
+        };
+        let delete_fork =
+            async |it: &ApiClient| it.delete_branch(&self.tenant, &fork.name, false).await;
+        if let Err(error) = send_with_retries(client, delete_fork).await {
+            eprintln!(
+                "warning: cannot delete branch {}, which expires by itself: {error}",
+                fork.name
+            );
+        }
+        result
+    }
+
+    async fn run_child(&self, client: &ApiClient, fork: &Branch) -> Result<ExitCode> {
+        let branch = Some(fork.name.clone());
+        let request = CreateTokenRequest { access: TokenAccess::Write, branch, ttl_seconds: None };
+        let token =
+            send_with_retries(client, async |it| it.create_token(&self.tenant, &request).await)
+                .await?
+                .token;
+        let mut command = Command::new(&self.command[0]);
+        command.args(&self.command[1..]).envs([
+            ("DATABASE_URL", fork.url.as_str()),
+            ("DATABASE_URL_WITH_TOKEN", &add_token_to_url(&fork.url, &token)),
+            ("PAGEFORK_TOKEN", &token),
+            ("PAGEFORK_URL", client.get_url()),
+            ("PAGEFORK_TENANT", &self.tenant),
+            ("PAGEFORK_BRANCH", &fork.name),
+        ]);
+        command.envs(is_postgres_url(&fork.url).then_some(("PGPASSWORD", &token)));
+
+        let mut interrupts = unix::signal(SignalKind::interrupt())?;
+        let mut terminations = unix::signal(SignalKind::terminate())?;
+        let mut hangups = unix::signal(SignalKind::hangup())?;
+        let mut child = match command.spawn() {
+            Ok(child) => child,
+            Err(error) => {
+                eprintln!("error: cannot run {:?}: {error}", self.command[0]);
+                let is_missing = error.kind() == io::ErrorKind::NotFound;
+                return Ok(
+                    if is_missing { NOT_FOUND_EXIT_CODE } else { NOT_EXECUTABLE_EXIT_CODE }.into()
+                );
+            }
+        };
+        let pid =
+            child.id().and_then(|id| Pid::from_raw(id as i32)).context("the command has no ID")?;
+        // A terminal sends Ctrl-C to the command too, and many programs skip their cleanup on a second.
+        let forwards_interrupts = !io::stdin().is_terminal();
+        let status = loop {
+            let signal = tokio::select! {
+                status = child.wait() => break status?,
+                _ = interrupts.recv(), if forwards_interrupts => Signal::INT,
+                _ = terminations.recv() => Signal::TERM,
+                _ = hangups.recv() => Signal::HUP,
+            };
+            kill_process(pid, signal)?;
+        };
+        let signal_code = status.signal().map(|signal| SIGNAL_EXIT_CODE_BASE + signal);
+        Ok((status.code().or(signal_code).context("the command has no status")? as u8).into())
+    }
+
+    async fn renew_fork(&self, client: &ApiClient, name: &str) -> std::convert::Infallible {
+        let interval = Duration::from_secs(self.ttl) / RENEWALS_PER_TTL;
+        let request = UpdateBranchRequest { ttl_seconds: Some(Some(self.ttl)), protected: None };
+        loop {
+            time::sleep(interval).await;
+            let renew = async |it: &ApiClient| it.update_branch(&self.tenant, name, &request).await;
+            if let Err(error) = send_with_retries(client, renew).await {
+                eprintln!("warning: cannot renew the TTL of branch {name}: {error}");
+            }
+        }
+    }
+}
+
+/// Repeats a request that was refused for the moment or whose outcome is unknown. It applies once.
+async fn send_with_retries<T>(
+    client: &ApiClient,
+    send_request: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
+) -> Result<T, ApiError> {
+    let client = client.with_idempotency_key(&format!("{:x}", rand::random::<u128>()))?;
+    let (client, deadline) = (client.with_timeout(RETRY_TIMEOUT), Instant::now() + RETRY_TIMEOUT);
+    let is_transient = |error: &ApiError| {
+        matches!(error.get_status(), Some(429 | 503)) || matches!(error, ApiError::Transport(_))
+    };
+    loop {
+        match send_request(&client).await {
+            Err(error) if is_transient(&error) && Instant::now() < deadline => {
+                time::sleep(RETRY_DELAY).await
+            }
+            result => return result,
+        }
+    }
+}
+
+fn is_postgres_url(url: &str) -> bool {
+    url.starts_with("postgresql://")
+}
+
+/// A token has only characters that need no escaping, and a `url` escapes '@' in its user name.
+fn add_token_to_url(url: &str, token: &str) -> String {
+    if is_postgres_url(url) {
+        url.replacen('@', &format!(":{token}@"), 1)
+    } else {
+        format!("{url}?authToken={token}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn add_token_for_each_engine() {
+        assert_eq!(add_token_to_url("http://h/db/t/b/", "x.y"), "http://h/db/t/b/?authToken=x.y");
+        assert_eq!(
+            add_token_to_url("postgresql://t%2Fb@h:1/d", "x.y"),
+            "postgresql://t%2Fb:x.y@h:1/d"
+        );
+    }
+}
