@@ -5,6 +5,10 @@ use clap::{Arg, Command};
 /// Describes the arguments that many commands share, and gives a subcommand without examples of its
 /// own those of its parent that use it.
 pub fn complete_help(command: Command) -> Command {
+    command.mut_subcommands(complete_subcommand_help)
+}
+
+fn complete_subcommand_help(command: Command) -> Command {
     let parent_name = command.get_name().to_owned();
     let parent_help = command.get_after_help().map(ToString::to_string).unwrap_or_default();
     command.mut_args(describe_argument).mut_subcommands(|subcommand| {
@@ -12,7 +16,7 @@ pub fn complete_help(command: Command) -> Command {
         let examples: Vec<_> = (parent_help.lines())
             .filter(|line| line.starts_with("  ") && format!("{line} ").contains(&words))
             .collect();
-        complete_help(if subcommand.get_after_help().is_some() || examples.is_empty() {
+        complete_subcommand_help(if subcommand.get_after_help().is_some() || examples.is_empty() {
             subcommand
         } else {
             subcommand.after_help(format!("Examples:\n{}", examples.join("\n")))

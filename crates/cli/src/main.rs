@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::Result;
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
+use pagefork_auth::redact_tokens;
 use pagefork_bench::{BenchCommand, DemoCommand};
 use pagefork_fault_test::FaultTestCommand;
 
@@ -84,14 +85,26 @@ fn create_command() -> clap::Command {
     help::complete_help(Arguments::command())
 }
 
+fn parse_arguments() -> Arguments {
+    let result = create_command().try_get_matches();
+    result.and_then(|matches| Arguments::from_arg_matches(&matches)).unwrap_or_else(|error| {
+        let message = error.to_string();
+        let redacted_message = redact_tokens(&message);
+        if redacted_message == message {
+            error.exit()
+        }
+        eprintln!("{redacted_message}hint: pass a token in PAGEFORK_TOKEN, not as an argument");
+        std::process::exit(error.exit_code())
+    })
+}
+
 fn main() -> ExitCode {
     if std::env::args_os().nth(1).is_some_and(|name| name == pagefork_postgres::SPAWNER_SUBCOMMAND)
     {
         return u8::from(pagefork_postgres::run_sandbox_spawner().is_err()).into();
     }
-    let arguments = Arguments::from_arg_matches(&create_command().get_matches());
-    run_command(arguments.unwrap_or_else(|error| error.exit()).command).unwrap_or_else(|error| {
-        eprintln!("error: {}", pagefork_auth::redact_tokens(&format!("{error:#}")));
+    run_command(parse_arguments().command).unwrap_or_else(|error| {
+        eprintln!("error: {}", redact_tokens(&format!("{error:#}")));
         ExitCode::FAILURE
     })
 }

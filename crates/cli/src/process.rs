@@ -20,8 +20,11 @@ pub fn initialize_logging(default_level: &str) -> Result<()> {
     // openraft logs every failed request to a peer that is down as an error.
     let filter =
         env::var("PAGEFORK_LOG").unwrap_or_else(|_| format!("{default_level},openraft=off"));
+    let filter = EnvFilter::try_new(&filter).context("invalid PAGEFORK_LOG")?;
+    // Below this level, tungstenite logs the content of messages, tokens included.
+    let filter = filter.add_directive("tungstenite=info".parse()?);
     let builder = tracing_subscriber::fmt()
-        .with_env_filter(EnvFilter::try_new(&filter).context("invalid PAGEFORK_LOG")?)
+        .with_env_filter(filter)
         .with_writer(io::stderr)
         .log_internal_errors(false);
     match env::var("PAGEFORK_LOG_FORMAT").unwrap_or_default().as_str() {

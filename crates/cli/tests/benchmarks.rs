@@ -2,6 +2,7 @@
 
 use std::process::{Output, Stdio};
 
+use pagefork_test_support::capture_output;
 use pagefork_test_support::{TEST_TIMEOUT, TestCluster, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
@@ -59,8 +60,10 @@ async fn run_demo() {
 async fn run_branch_jobs_at_url_and_remove_tenants() {
     let cluster = TestCluster::start(BINARY_PATH).await;
     let description = cluster.get_description();
-    let target = format!("--url {} --token {}", description.url, description.admin_token);
-    let report = run_benchmark(&format!("{TINY_BRANCH_JOBS} --rate 20 {target}")).await;
+    let arguments = format!("{TINY_BRANCH_JOBS} --rate 20 --url {}", description.url);
+    let (mut command, _directory) = create_command(&arguments);
+    let output = capture_output(command.env("PAGEFORK_TOKEN", description.admin_token)).await;
+    let report = serde_json::from_str(&output.unwrap()).unwrap();
     assert_jobs_are_verified(&report);
     assert_eq!(report["jobs_per_core_second"], Value::Null);
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);

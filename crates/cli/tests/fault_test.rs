@@ -8,11 +8,15 @@ use tokio::process::Command;
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 
-async fn run_fault_test(directory: &Path, arguments: &str) -> Output {
+fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(BINARY_PATH);
     command.arg("fault-test").args(arguments.split_whitespace());
     command.current_dir(directory).env("TMPDIR", directory).kill_on_drop(true);
-    command.output().await.unwrap()
+    command
+}
+
+async fn run_fault_test(directory: &Path, arguments: &str) -> Output {
+    create_command(directory, arguments).output().await.unwrap()
 }
 
 /// Returns the report's statistics.
@@ -40,8 +44,9 @@ async fn check_saved_history_of_existing_cluster() {
     let cluster = TestCluster::start(BINARY_PATH).await;
     let (directory, description) = (tempfile::tempdir().unwrap(), cluster.get_description());
     let (directory, url, token) = (directory.path(), description.url, description.admin_token);
-    let arguments = format!("--url {url} --token {token} --duration 2 --tenants 2 --history saved");
-    let statistics = assert_no_violation(&run_fault_test(directory, &arguments).await);
+    let arguments = format!("--url {url} --duration 2 --tenants 2 --history saved");
+    let output = create_command(directory, &arguments).env("PAGEFORK_TOKEN", token).output().await;
+    let statistics = assert_no_violation(&output.unwrap());
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
     assert_eq!(assert_no_violation(&run_fault_test(directory, "--check saved").await), statistics);
 

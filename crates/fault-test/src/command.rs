@@ -98,7 +98,10 @@ impl FaultTestCommand {
         };
         let (urls, token) = match cluster.as_ref().map(LocalCluster::get_description) {
             Some(description) => (description.query_urls, description.admin_token),
-            None => (self.urls.clone(), self.token.clone().context("--url requires the admin token in PAGEFORK_TOKEN")?),
+            None => (
+                self.urls.clone(),
+                self.token.clone().context("--url requires the admin token in PAGEFORK_TOKEN")?,
+            ),
         };
         let admin_clients = urls.iter().map(|url| ApiClient::new(url, &token));
         let admin_clients = admin_clients.collect::<Result<Vec<_>, _>>()?;

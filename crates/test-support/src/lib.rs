@@ -1,5 +1,7 @@
 //! Helpers for tests on real processes.
 
+mod commands;
+
 use std::{
     fmt::Debug,
     ops::Deref,
@@ -7,6 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub use commands::{assert_contains, capture_output, create_client_command};
 pub use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole};
 use pagefork_sdk::ApiClient;
 
@@ -52,6 +55,13 @@ impl TestCluster {
     /// Returns a client of the query node at `query_node_index` in `query_urls`.
     pub fn create_client(&self, query_node_index: usize, token: &str) -> ApiClient {
         create_client(&self.get_description().query_urls[query_node_index], token)
+    }
+}
+
+/// For a test that needs no replication.
+pub fn use_single_nodes(config: &mut LocalClusterConfig) {
+    for role_config in [&mut config.controller, &mut config.log, &mut config.storage] {
+        role_config.node_count = Some(1);
     }
 }
 

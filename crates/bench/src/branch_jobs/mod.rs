@@ -21,7 +21,7 @@ mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -54,7 +54,9 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
         let backend = CopyBackend::new(options.cluster.create_directory()?, max_copied_bytes);
         return interrupt.run_until_set(measure_backend(&options, Arc::new(backend))).await;
     }
-    if let (Some(token), false) = (&options.token, options.url.is_empty()) {
+    if !options.url.is_empty() {
+        let token =
+            options.token.as_ref().context("--url requires the admin token in PAGEFORK_TOKEN")?;
         let backend =
             Arc::new(ClusterBackend::new(&options.url, token, options.retention_seconds, None)?);
         let result = interrupt.run_until_set(measure_backend(&options, backend.clone())).await;

@@ -1,4 +1,11 @@
 //! TLS for clients, key rotation, and the refusal of every token that lacks access.
 
-mod support;
+mod audit;
+mod fixture;
+mod markers;
+mod openapi;
+mod refusals;
+mod rotation;
+mod routes;
+mod secrets;
 mod tls;

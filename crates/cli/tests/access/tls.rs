@@ -2,7 +2,9 @@ use std::{fs, path::PathBuf, sync::Arc};
 
 use futures_util::{SinkExt, StreamExt};
 use pagefork_sdk::{ApiClient, ApiError, CreateTenantRequest, Value};
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
+use pagefork_test_support::{
+    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, use_single_nodes, wait_until,
+};
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
 use serde_json::json;
@@ -11,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::support::*;
+use crate::fixture::*;
 
 /// A new CA, and a certificate for 127.0.0.1 that it has issued.
 struct Certificates {

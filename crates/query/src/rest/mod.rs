@@ -17,14 +17,13 @@ mod tokens;
 mod usage;
 mod verification;
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use axum::{
     Router,
-    body::Bytes,
     http::{Method, StatusCode, Uri, header},
     middleware,
-    routing::get,
+    response::IntoResponse,
 };
 use pagefork_api::ErrorBody;
 use pagefork_auth::Authenticator;
@@ -70,8 +69,8 @@ pub(crate) struct RestState {
 )]
 struct ApiDocument;
 
-pub(crate) fn create_router(state: Arc<RestState>) -> Router {
-    let (router, mut document) = OpenApiRouter::with_openapi(ApiDocument::openapi())
+fn create_routes() -> OpenApiRouter<Arc<RestState>> {
+    OpenApiRouter::with_openapi(ApiDocument::openapi())
         .routes(routes!(tenants::create_tenant, tenants::list_tenants))
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
@@ -95,15 +94,27 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
         .routes(routes!(operations::check_health))
-        .split_for_parts();
-    add_common_definitions(&mut document);
-    let document = Bytes::from(document.to_pretty_json().expect("the document is valid JSON"));
-    router
+        .routes(routes!(get_document))
+}
+
+pub(crate) fn create_router(state: Arc<RestState>) -> Router {
+    Router::from(create_routes())
         .route_layer(middleware::from_fn_with_state(state.clone(), audit::audit_request))
-        .route("/openapi.json", get(([(header::CONTENT_TYPE, "application/json")], document)))
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .with_state(state)
+}
+
+/// Get this document
+#[utoipa::path(get, path = "/openapi.json", security(()),
+    responses((status = 200, description = "The document", content_type = "application/json")))]
+async fn get_document() -> impl IntoResponse {
+    static DOCUMENT: LazyLock<String> = LazyLock::new(|| {
+        let mut document = create_routes().into_openapi();
+        add_common_definitions(&mut document);
+        document.to_pretty_json().expect("the document is valid JSON")
+    });
+    ([(header::CONTENT_TYPE, "application/json")], DOCUMENT.as_str())
 }
 
 /// Adds what applies to every operation: authentication, errors and `Idempotency-Key`.

@@ -24,7 +24,7 @@ pub(super) async fn get_metrics(
 
 /// Check that this query node has reached the log partitions of its cell since it started
 #[utoipa::path(get, path = "/healthz", security(()),
-    responses((status = 200, description = "The node serves requests")))]
+    responses((status = 200, description = "The node serves requests", content_type = "application/json")))]
 pub(super) async fn check_health(
     State(state): State<Arc<RestState>>,
 ) -> RestResult<Json<serde_json::Value>> {

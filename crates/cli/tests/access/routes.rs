@@ -1,0 +1,116 @@
+//! One valid request for every operation of the OpenAPI document, and who may send it.
+
+use std::collections::BTreeSet;
+
+use pagefork_sdk::{ApiClient, RawResponse};
+use serde_json::Value;
+
+use self::Caller::*;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Caller {
+    Anyone,
+    /// Any valid token of the tenant. The response shows only what the token can see.
+    AnyToken,
+    /// The tenant token, or one whose scope includes the branch `target`.
+    Owner,
+    Admin,
+}
+
+pub struct Route {
+    pub method: &'static str,
+    pub template: &'static str,
+    pub caller: Caller,
+    pub body: &'static str,
+}
+
+/// In an order in which they all succeed, on the tenant `acme` with the branch `target`.
+const ROUTES: &[(&str, Caller, &str)] = &[
+    ("GET /healthz", Anyone, ""),
+    ("GET /openapi.json", Anyone, ""),
+    ("GET /metrics", Admin, ""),
+    ("GET /v1/cluster", Admin, ""),
+    ("GET /v1/cluster/verify", Admin, ""),
+    ("POST /v1/keys", Admin, r#"{"kind": "signing"}"#),
+    ("GET /v1/keys", Admin, ""),
+    ("DELETE /v1/keys/{id}", Admin, ""),
+    ("POST /v1/tenants", Admin, r#"{"name": "created"}"#),
+    ("GET /v1/tenants", Admin, ""),
+    ("GET /v1/tenants/{tenant}", Admin, ""),
+    ("PATCH /v1/tenants/{tenant}", Admin, r#"{"retention_seconds": 5000}"#),
+    ("DELETE /v1/tenants/{tenant}", Admin, ""),
+    ("POST /v1/tenants/{tenant}/undelete", Admin, ""),
+    ("GET /v1/tenants/{tenant}/usage", Owner, ""),
+    ("POST /v1/tenants/{tenant}/tokens", Owner, r#"{"access": "read", "branch": "target"}"#),
+    ("DELETE /v1/tenants/{tenant}/tokens/{id}", Owner, ""),
+    ("POST /v1/tenants/{tenant}/tokens/rotate", Admin, ""),
+    ("POST /v1/tenants/{tenant}/branches", Owner, r#"{"parent": "target", "ttl_seconds": 999}"#),
+    ("GET /v1/tenants/{tenant}/branches", AnyToken, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}/history", Owner, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}/pages/{page_number}", Owner, ""),
+    ("POST /v1/tenants/{tenant}/branches/{branch}/reset", Owner, r#"{"source": "main"}"#),
+    ("DELETE /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
+    ("POST /v1/tenants/{tenant}/branches/{branch}/undelete", Owner, ""),
+    ("PATCH /v1/tenants/{tenant}/branches/{branch}", Owner, r#"{"protected": true}"#),
+    ("GET /v1/audit", Admin, ""),
+];
+
+pub async fn fetch_document(client: &ApiClient) -> Value {
+    client
+        .send_raw(parse_method("GET"), "/openapi.json", &[], "")
+        .await
+        .unwrap()
+        .parse_json()
+        .unwrap()
+}
+
+fn parse_method(name: &str) -> pagefork_sdk::Method {
+    name.parse().unwrap()
+}
+
+/// Panics unless the routes are exactly the operations of `document`.
+pub fn list_routes(document: &Value) -> Vec<Route> {
+    let paths = document["paths"].as_object().unwrap();
+    let operations: BTreeSet<_> = (paths.iter())
+        .flat_map(|(path, item)| {
+            item.as_object()
+                .unwrap()
+                .keys()
+                .map(move |method| format!("{} {path}", method.to_uppercase()))
+        })
+        .collect();
+    let routes: BTreeSet<_> = ROUTES.iter().map(|route| route.0.to_owned()).collect();
+    let differences: Vec<_> = operations.symmetric_difference(&routes).collect();
+    assert!(differences.is_empty(), "ROUTES and /openapi.json differ in {differences:?}");
+    let create_route = |&(operation, caller, body): &(&'static str, _, _)| {
+        let (method, template) = operation.split_once(' ').unwrap();
+        Route { method, template, caller, body }
+    };
+    ROUTES.iter().map(create_route).collect()
+}
+
+impl Route {
+    pub fn format_path(&self, tenant: &str, token_id: &str) -> String {
+        // Key 2 is a cluster's first signing key.
+        [
+            ("{tenant}", tenant),
+            ("{branch}", "target"),
+            ("{page_number}", "1"),
+            ("keys/{id}", "keys/2"),
+            ("{id}", token_id),
+        ]
+        .iter()
+        .fold(self.template.to_owned(), |path, (parameter, value)| path.replace(parameter, value))
+    }
+
+    pub async fn send_request(
+        &self,
+        client: &ApiClient,
+        tenant: &str,
+        token_id: &str,
+    ) -> RawResponse {
+        let path = self.format_path(tenant, token_id);
+        client.send_raw(parse_method(self.method), &path, &[], self.body).await.unwrap()
+    }
+}
