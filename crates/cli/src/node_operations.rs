@@ -11,7 +11,9 @@ use pagefork_sdk::{ApiClient, ClusterStatus, Node};
 use serde_json::json;
 use tokio::time::{self, Instant};
 
-use crate::client_commands::{ClientOptions, duration::parse_seconds, output::Output};
+use crate::client_commands::{
+    ClientOptions, confirmation::Consequence, duration::parse_seconds, output::Output,
+};
 
 /// A status asks every log leader and storage node, so the pause grows with its duration.
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -140,6 +142,7 @@ impl RemoveCommand {
     pub async fn run(self) -> Result<ExitCode> {
         let result = self.options.run_command(async |client, output| {
             let node_ids = resolve_nodes(client, &self.nodes).await?;
+            output.confirm_action(&format!("Remove nodes {node_ids:?}"), Consequence::Routine)?;
             for &node_id in &node_ids {
                 client.remove_node(node_id).await?;
             }

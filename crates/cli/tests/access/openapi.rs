@@ -83,7 +83,7 @@ async fn answer_every_operation_as_documented() {
     let tenant = create_tenant(&cluster.client, "acme", "marker").await;
     let (document, anonymous) =
         (fetch_document(&cluster.client).await, cluster.create_client(0, ""));
-    for route in list_routes(&document) {
+    for route in list_routes(&cluster.client).await {
         let path_item = &document["paths"][route.template];
         let operation = &path_item[route.method.to_lowercase()];
         let name = format!("{} {}", route.method, route.template);

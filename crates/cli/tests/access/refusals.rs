@@ -77,7 +77,7 @@ fn describe_response(mut response: RawResponse) -> String {
 async fn refuse_every_route_without_access() {
     let Setup { cluster, owner_token, owner_token_id, tokens } = create_setup().await;
     let initial_state = describe_state(&cluster.client).await;
-    for route in list_routes(&fetch_document(&cluster.client).await) {
+    for route in list_routes(&cluster.client).await {
         for (description, token, caller) in &tokens {
             let name = format!("{} {} with {description} token", route.method, route.template);
             if route.caller == Caller::Owner && *caller == Caller::Owner {

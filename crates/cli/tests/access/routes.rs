@@ -22,6 +22,8 @@ pub struct Route {
     pub template: &'static str,
     pub caller: Caller,
     pub body: &'static str,
+    /// Of a query node that the test does not use.
+    node_id: String,
 }
 
 /// In an order in which they all succeed, on the tenant `acme` with the branch `target`.
@@ -31,6 +33,10 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /metrics", Admin, ""),
     ("GET /v1/cluster", Admin, ""),
     ("GET /v1/cluster/verify", Admin, ""),
+    ("GET /v1/cluster/metrics", Admin, ""),
+    ("POST /v1/cluster/nodes/{id}/drain", Admin, ""),
+    ("DELETE /v1/cluster/nodes/{id}/drain", Admin, ""),
+    ("DELETE /v1/cluster/nodes/{id}", Admin, ""),
     ("POST /v1/keys", Admin, r#"{"kind": "signing"}"#),
     ("GET /v1/keys", Admin, ""),
     ("DELETE /v1/keys/{id}", Admin, ""),
@@ -69,8 +75,13 @@ fn parse_method(name: &str) -> pagefork_sdk::Method {
     name.parse().unwrap()
 }
 
-/// Panics unless the routes are exactly the operations of `document`.
-pub fn list_routes(document: &Value) -> Vec<Route> {
+/// Panics unless the routes are exactly the operations of the OpenAPI document.
+pub async fn list_routes(admin: &ApiClient) -> Vec<Route> {
+    let (document, nodes) =
+        (fetch_document(admin).await, admin.get_cluster_status().await.unwrap().nodes);
+    let other_node =
+        nodes.iter().find(|node| node.url.as_ref().is_some_and(|url| url != admin.get_url()));
+    let node_id = other_node.unwrap().id;
     let paths = document["paths"].as_object().unwrap();
     let operations: BTreeSet<_> = (paths.iter())
         .flat_map(|(path, item)| {
@@ -85,7 +96,7 @@ pub fn list_routes(document: &Value) -> Vec<Route> {
     assert!(differences.is_empty(), "ROUTES and /openapi.json differ in {differences:?}");
     let create_route = |&(operation, caller, body): &(&'static str, _, _)| {
         let (method, template) = operation.split_once(' ').unwrap();
-        Route { method, template, caller, body }
+        Route { method, template, caller, body, node_id: node_id.to_string() }
     };
     ROUTES.iter().map(create_route).collect()
 }
@@ -98,6 +109,7 @@ impl Route {
             ("{branch}", "target"),
             ("{page_number}", "1"),
             ("keys/{id}", "keys/2"),
+            ("nodes/{id}", &format!("nodes/{}", self.node_id)),
             ("{id}", token_id),
         ]
         .iter()

@@ -12,8 +12,8 @@ use crate::{fixture::*, routes::*};
 /// Passes `token` wherever a user might by mistake, and returns the responses and error messages.
 async fn misplace_token(admin: &ApiClient, token: &str) -> Vec<String> {
     let mut texts = Vec::new();
-    for route in list_routes(&fetch_document(admin).await) {
-        if route.template.contains('{') && !route.template.contains("keys") {
+    for route in list_routes(admin).await {
+        if route.template.contains("{tenant}") {
             texts.push(format!("{:?}", route.send_request(admin, token, token).await));
         }
     }
@@ -52,6 +52,7 @@ async fn keep_secrets_out_of_logs_arguments_errors_metrics_and_urls() {
     command.args([
         "up",
         "--listen=127.0.0.1:0",
+        "--query-nodes=2",
         "--log-nodes=1",
         "--storage-nodes=1",
         "--controller-nodes=1",

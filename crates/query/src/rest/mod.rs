@@ -3,6 +3,7 @@
 
 mod audit;
 mod branches;
+mod cluster_metrics;
 mod error;
 mod history;
 mod idempotency;
@@ -93,6 +94,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(nodes::remove_node))
         .routes(routes!(verification::verify_cluster))
         .routes(routes!(operations::get_metrics))
+        .routes(routes!(cluster_metrics::get_cluster_metrics))
         .routes(routes!(operations::check_health))
         .routes(routes!(get_document))
 }

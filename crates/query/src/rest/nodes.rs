@@ -80,18 +80,25 @@ fn describe_partition(partition: &PartitionInfo, health: &ClusterHealth) -> Part
     }
 }
 
-fn describe_node(node: &NodeInfo, health: &ClusterHealth) -> Node {
-    let (role, has_cell) = match node.descriptor.role {
-        NodeRole::Controller => ("controller", false),
-        NodeRole::Log => ("log", false),
-        NodeRole::Storage => ("storage", true),
-        NodeRole::Query => ("query", true),
+/// Returns the public names of the node's role and state.
+pub(super) fn get_node_names(node: &NodeInfo) -> (&'static str, &'static str) {
+    let role = match node.descriptor.role {
+        NodeRole::Controller => "controller",
+        NodeRole::Log => "log",
+        NodeRole::Storage => "storage",
+        NodeRole::Query => "query",
     };
     let state = match node.state {
         NodeState::Healthy => "healthy",
         NodeState::Unreachable => "unreachable",
         NodeState::Lost => "lost",
     };
+    (role, state)
+}
+
+fn describe_node(node: &NodeInfo, health: &ClusterHealth) -> Node {
+    let (role, state) = get_node_names(node);
+    let has_cell = matches!(node.descriptor.role, NodeRole::Storage | NodeRole::Query);
     let node_health = health.assess_node(node);
     Node {
         id: node.id.0,

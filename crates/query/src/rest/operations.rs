@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use axum::{Json, extract::State, http::header, response::IntoResponse};
+use prometheus_client::registry::Registry;
 
 use super::{RestState, error::RestResult, request::RestRequest};
 
@@ -16,10 +17,14 @@ pub(super) async fn get_metrics(
     RestRequest { context, .. }: RestRequest,
 ) -> RestResult<impl IntoResponse> {
     context.require_admin(None)?;
+    Ok(encode_metrics(&context.state.registry))
+}
+
+pub(super) fn encode_metrics(registry: &Registry) -> impl IntoResponse + use<> {
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &context.state.registry)
+    prometheus_client::encoding::text::encode(&mut text, registry)
         .expect("writing to a String must not fail");
-    Ok(([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text))
+    ([(header::CONTENT_TYPE, METRICS_CONTENT_TYPE)], text)
 }
 
 /// Check that this query node has reached the log partitions of its cell since it started

@@ -22,7 +22,7 @@ use super::{RestState, audit::AuditNote, error::RestError, idempotency};
 
 const MAX_BODY_BYTES: usize = 64 * 1024;
 /// An operator needs these most while the node cannot confirm its keys, so they use the last known.
-const DIAGNOSTIC_PATHS: [&str; 2] = ["/metrics", "/v1/cluster"];
+const DIAGNOSTIC_PATHS: [&str; 3] = ["/metrics", "/v1/cluster", "/v1/cluster/metrics"];
 
 /// The query string or body of a route that takes none.
 #[derive(Deserialize)]

@@ -1,0 +1,53 @@
+name: Pagefork branch
+description: Create a database branch for a pull request, and delete it when the pull request closes.
+
+inputs:
+  url:
+    description: The base URL of a query node.
+    required: true
+  token:
+    description: A fork token or the tenant token. Use the same one to create and to delete.
+    required: true
+  tenant:
+    description: The tenant's name.
+    required: true
+  branch:
+    description: The branch's name. Any Git branch name is valid.
+    default: pr-${{ github.event.pull_request.number || github.run_id }}
+  parent:
+    description: The branch to fork.
+    default: main
+  ttl-seconds:
+    description: The branch expires this long after the last run that created or reused it.
+    default: "604800"
+  operation:
+    description: >-
+      `create` reuses an existing branch, `recreate` replaces it with a new fork, and `delete` deletes it.
+    default: ${{ github.event.action == 'closed' && 'delete' || 'create' }}
+
+outputs:
+  branch:
+    description: The branch's name.
+    value: ${{ steps.branch.outputs.branch }}
+  url:
+    description: The branch's URL, which holds no credential.
+    value: ${{ steps.branch.outputs.url }}
+  token:
+    description: A token for this branch alone. It is masked in the log.
+    value: ${{ steps.branch.outputs.token }}
+
+runs:
+  using: composite
+  steps:
+    - id: branch
+      shell: bash
+      # Inputs pass through the environment, because a branch name may contain shell syntax.
+      env:
+        PAGEFORK_URL: ${{ inputs.url }}
+        PAGEFORK_TOKEN: ${{ inputs.token }}
+        PAGEFORK_TENANT: ${{ inputs.tenant }}
+        PAGEFORK_BRANCH: ${{ inputs.branch }}
+        PAGEFORK_PARENT: ${{ inputs.parent }}
+        PAGEFORK_TTL_SECONDS: ${{ inputs.ttl-seconds }}
+        PAGEFORK_OPERATION: ${{ inputs.operation }}
+      run: bash "$GITHUB_ACTION_PATH/branch.sh"

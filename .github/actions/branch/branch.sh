@@ -1,0 +1,87 @@
+#!/usr/bin/env bash
+# The action's only step; action.yml describes the variables. Needs curl and jq.
+#
+# It touches only a branch with a TTL. The author of a pull request chooses its Git branch name, and
+# must not gain access to a permanent branch by naming it.
+set -euo pipefail
+
+: "${PAGEFORK_URL:?the input url is empty}" "${PAGEFORK_TENANT:?the input tenant is empty}"
+: "${PAGEFORK_TOKEN:?the input token is empty; pull requests from forks get no secrets}"
+: "${PAGEFORK_BRANCH:?the input branch is empty}"
+
+response_file=$(mktemp)
+trap 'rm -f "$response_file"' EXIT
+
+exit_with_error() {
+  # A workflow command ends at a line break, and decodes percent signs.
+  local message=${1//%/%25}
+  message=${message//$'\r'/%0D}
+  printf '::error::%s\n' "${message//$'\n'/%0A}"
+  exit 1
+}
+
+encode_segment() {
+  jq --null-input --raw-output --arg text "$1" '$text | @uri'
+}
+
+read_field() {
+  jq --raw-output ".$1 // empty" "$response_file"
+}
+
+# Takes a method, a path below the tenant, and a body. Returns 1 if the branch or parent is missing.
+send_request() {
+  local status url
+  url="${PAGEFORK_URL%/}/v1/tenants/$(encode_segment "$PAGEFORK_TENANT")/$2"
+  # The token passes through standard input, because other users can read a process's arguments.
+  status=$(curl --silent --show-error --path-as-is --max-time 30 --retry 5 --request "$1" \
+    --header @- --header "Idempotency-Key: $(od -An -N16 -tx8 /dev/urandom | tr -d ' ')" \
+    --data-raw "${3:-}" --output "$response_file" --write-out '%{http_code}' \
+    --url "$url" <<<"Authorization: Bearer ${PAGEFORK_TOKEN//[[:space:]]/}") ||
+    exit_with_error "cannot reach Pagefork; check the input url"
+  [[ $status == 2* ]] && return 0
+  [[ $(read_field code) == branch_not_found ]] && return 1
+  exit_with_error "$(read_field message) (HTTP $status)"
+}
+
+require_ttl() {
+  [[ -n $(read_field expires_at) ]] ||
+    exit_with_error "branch $PAGEFORK_BRANCH has no TTL, so this action did not create it"
+}
+
+delete_branch() {
+  local path
+  path="branches/$(encode_segment "$PAGEFORK_BRANCH")"
+  send_request GET "$path" || return 0
+  require_ttl
+  send_request DELETE "$path" || return 0
+}
+
+create_branch() {
+  local body url token
+  [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
+    exit_with_error "the input ttl-seconds must be a positive integer"
+  body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "$PAGEFORK_PARENT" \
+    --argjson ttl "$PAGEFORK_TTL_SECONDS" \
+    '{name: $name, parent: $parent, ttl_seconds: $ttl, if_not_exists: true}')
+  send_request POST branches "$body" || exit_with_error "$(read_field message)"
+  require_ttl
+  url=$(read_field url)
+
+  body=$(jq --null-input --arg branch "$PAGEFORK_BRANCH" '{access: "write", branch: $branch}')
+  send_request POST tokens "$body" || exit_with_error "$(read_field message)"
+  token=$(read_field token)
+  printf '::add-mask::%s\n' "$token"
+  # The server has accepted the name, so it holds no line break.
+  printf 'branch=%s\nurl=%s\ntoken=%s\n' "$PAGEFORK_BRANCH" "$url" "$token" >>"$GITHUB_OUTPUT"
+  printf 'The branch is at %s\n' "$url"
+}
+
+case $PAGEFORK_OPERATION in
+create) create_branch ;;
+delete) delete_branch ;;
+recreate)
+  delete_branch
+  create_branch
+  ;;
+*) exit_with_error "the input operation must be create, recreate or delete" ;;
+esac

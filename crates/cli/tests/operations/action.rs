@@ -1,0 +1,105 @@
+//! Runs the GitHub Action's step as a runner would: with the variables and command of action.yml.
+
+use std::{collections::HashMap, fs};
+
+use pagefork_sdk::{CreateBranchRequest, Method};
+use pagefork_test_support::{assert_contains, capture_output};
+
+use crate::fixture::*;
+
+/// Returns the step's outputs, or its log if it fails.
+async fn run_action(
+    fixture: &Fixture,
+    token: &str,
+    operation: &str,
+    branch: &str,
+) -> Result<HashMap<String, String>, String> {
+    let action_path = format!("{REPOSITORY_PATH}/.github/actions/branch");
+    let definition = fs::read_to_string(format!("{action_path}/action.yml")).unwrap();
+    let script = definition.lines().find_map(|line| line.trim().strip_prefix("run: ")).unwrap();
+    assert!(!script.contains("${{"), "an expression in a script lets an input inject commands");
+    let inputs = HashMap::from([
+        ("url", fixture.admin.get_url()),
+        ("token", token),
+        ("tenant", "acme"),
+        ("branch", branch),
+        ("parent", "main"),
+        ("ttl-seconds", "3600"),
+        ("operation", operation),
+    ]);
+    let variables = definition.lines().filter_map(|line| {
+        let (name, input) = line.trim().strip_suffix(" }}")?.split_once(": ${{ inputs.")?;
+        Some((name, inputs[input]))
+    });
+
+    let (directory, output_file) =
+        (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
+    let mut command = fixture.create_command("bash", "", &["-e", "-c", script]);
+    command
+        .envs(variables)
+        .env("GITHUB_ACTION_PATH", &action_path)
+        .env("GITHUB_OUTPUT", output_file.path());
+    let result = capture_output(command.current_dir(&directory)).await;
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0, "branch={branch:?} ran as a command");
+    let log = result?;
+    let outputs = fs::read_to_string(&output_file).unwrap();
+    let outputs: HashMap<String, String> =
+        (outputs.lines().map(|line| line.split_once('=').unwrap()))
+            .map(|(name, value)| (name.into(), value.into()))
+            .collect();
+    if let Some(token) = outputs.get("token") {
+        assert!(log.starts_with(&format!("::add-mask::{token}\n")), "{log}");
+    }
+    Ok(outputs)
+}
+
+#[tokio::test]
+async fn create_reuse_recreate_and_delete_branch() {
+    let fixture = &Fixture::start().await;
+    for name in ["pr-12", "renovate/@types/größe", r#"a$(>x)`>y`;>z"'\%2F#{1,2}"#, "--help", "@x"]
+    {
+        let run = async |operation| {
+            run_action(fixture, &fixture.fork_token, operation, name).await.unwrap()
+        };
+        let outputs = run("create").await;
+        assert_eq!(outputs["branch"], name);
+        let client = fixture.admin.with_token(&outputs["token"]).unwrap();
+        let path = format!("{}v2/pipeline", outputs["url"].strip_prefix(client.get_url()).unwrap());
+        let body = r#"{"requests": [{"type": "execute", "stmt": {"sql": "DELETE FROM users"}}]}"#;
+        client.send_raw(Method::POST, &path, &[], body).await.unwrap();
+        client.get_branch("acme", "main").await.unwrap_err();
+        run("create").await;
+        assert_eq!(fixture.count_users(name).await, 0);
+        run("recreate").await;
+        assert_eq!(fixture.count_users(name).await, 1);
+        run("delete").await;
+        run("delete").await;
+    }
+    fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+async fn refuse_permanent_branch_and_report_errors() {
+    let fixture = &Fixture::start().await;
+    fixture
+        .admin
+        .create_branch("acme", &CreateBranchRequest::new("staging", "main"))
+        .await
+        .unwrap();
+    let token = fixture.tenant_token.as_str();
+    for (token, operation, branch, expected_text) in [
+        (token, "create", "staging", "has no TTL"),
+        (token, "recreate", "staging", "has no TTL"),
+        (token, "delete", "staging", "has no TTL"),
+        (token, "delete", "..", "HTTP 400"),
+        (token, "create", "a\n::stop-commands::x", "HTTP 400"),
+        (token, "drop", "a", "operation must be"),
+        ("forged", "delete", "a", "HTTP 401"),
+        ("", "create", "a", "token is empty"),
+    ] {
+        let log = run_action(fixture, token, operation, branch).await.unwrap_err();
+        assert_contains(&log, expected_text);
+        assert_eq!(log.lines().count(), 1, "{log}");
+    }
+    assert_eq!(fixture.list_branch_names(false).await, ["main", "staging"]);
+}

@@ -1,0 +1,8 @@
+//! What a platform team uses around the database: CI integration, recovery, alerts and releases.
+
+mod action;
+mod alerts;
+mod branch_run;
+mod commands;
+mod examples;
+mod fixture;

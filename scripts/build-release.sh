@@ -1,0 +1,34 @@
+#!/usr/bin/env bash
+# Builds pagefork-VERSION-linux-ARCH.tar.gz and its SHA-256 file, and prints the archive's path.
+#
+# Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]      (default: target/dist)
+# PAGEFORK_BINARY names a binary to package instead of building one.
+set -euo pipefail
+
+repository=$(realpath "$(dirname "$0")/..")
+output_directory=$(realpath --canonicalize-missing "${1:-$repository/target/dist}")
+binary=${PAGEFORK_BINARY:-}
+if [[ -z $binary ]]; then
+  cargo build --release --locked --bin pagefork \
+    --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target"
+  binary=$repository/target/release/pagefork
+fi
+
+version=$("$binary" --version)
+name=pagefork-${version##* }-linux-$(uname -m)
+staging_directory=$(mktemp -d)
+trap 'rm -rf "$staging_directory"' EXIT
+root=$staging_directory/$name
+
+install -D --strip "$binary" "$root/bin/pagefork"
+mkdir -p "$root/completions" "$output_directory"
+"$binary" completions bash >"$root/completions/pagefork.bash"
+"$binary" completions zsh >"$root/completions/_pagefork"
+"$binary" completions fish >"$root/completions/pagefork.fish"
+tar -C "$repository" --create --exclude=node_modules --exclude=__pycache__ --exclude='.*_cache' \
+  --exclude=.venv README.md docs examples .github/actions | tar -C "$root" --extract
+
+tar -C "$staging_directory" --create --gzip --sort=name --owner=0 --group=0 --numeric-owner \
+  --file "$output_directory/$name.tar.gz" "$name"
+(cd "$output_directory" && sha256sum "$name.tar.gz" >"$name.tar.gz.sha256")
+echo "$output_directory/$name.tar.gz"
