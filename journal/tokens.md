@@ -44,10 +44,5 @@ Both rest on one rule: an ID keeps its name for life, so an ID that the catalog 
 first allowed restoring a tenant under a new name. With that, a stale mirror would have sent the administrator's writes
 for the new `acme` to the old one, now live under another name. The feature was removed.
 
-The mirror is in memory only. A query node that restarts while the controller is down serves tenant tokens but not the
-admin token.
-
-## Not built
-
-Rotation. Tokens carry `kid`, and the key is derived from it, so a second key needs no format change. Until then the admin
-token can be replaced only together with the join secret.
+The mirror was first in memory only, so a query node that restarted while the controller was down could not serve the admin
+token. It is now also a file, which is as safe as any other stale mirror. Rotation is in [key-rotation.md](key-rotation.md).
