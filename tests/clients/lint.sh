@@ -7,3 +7,10 @@ node_modules/.bin/biome ci --error-on-warnings
 .venv/bin/ruff check --no-cache
 .venv/bin/ruff format --check --no-cache
 .venv/bin/mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports psycopg_client.py django_project
+
+examples=../../examples
+node_modules/.bin/biome check --stdin-file-path=users.test.js --write <$examples/node/users.test.js |
+  diff $examples/node/users.test.js -
+.venv/bin/ruff check --no-cache --config ruff.toml $examples
+.venv/bin/ruff format --check --no-cache --config ruff.toml $examples
+.venv/bin/mypy --cache-dir /dev/null --strict --ignore-missing-imports $examples/pytest

@@ -59,6 +59,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("DELETE /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/undelete", Owner, ""),
     ("PATCH /v1/tenants/{tenant}/branches/{branch}", Owner, r#"{"protected": true}"#),
+    ("GET /v1/top", Admin, ""),
     ("GET /v1/audit", Admin, ""),
 ];
 

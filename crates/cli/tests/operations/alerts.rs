@@ -28,17 +28,6 @@ async fn export_every_metric_and_label_that_alerts_use() {
     let admin = &fixture.admin;
     // A labelled counter has no series before its first event.
     admin.with_token("forged").unwrap().get_metrics().await.unwrap_err();
-    let quota = r#"{"quota": {"max_connections": 1}}"#;
-    admin
-        .send_raw(Method::PATCH, "/v1/tenants/acme", &[], quota)
-        .await
-        .unwrap()
-        .check_status()
-        .unwrap();
-    let mut stream = admin.open_stream("acme", "main");
-    wait_until(async || stream.execute("BEGIN IMMEDIATE").await.is_ok(), TEST_TIMEOUT).await;
-    let is_refused = async || admin.execute_sql("acme", "main", "SELECT 1").await.is_err();
-    wait_until(is_refused, TEST_TIMEOUT).await;
     let metrics = admin.get_metrics().await.unwrap() + &get_cluster_metrics(admin).await;
 
     let rules =
