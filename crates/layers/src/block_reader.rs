@@ -1,23 +1,15 @@
 //! Reads and verifies blocks, through the node's cache.
 
-use std::sync::{Arc, atomic::Ordering};
+use std::sync::atomic::Ordering;
 
-use bytes::Bytes;
 use pagefork_platform::AlignedBuffer;
-use pagefork_types::{Error, Result, TimelineId, error};
-use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
-use rustc_hash::FxBuildHasher;
+use pagefork_types::{Error, Result, TenantId, TimelineId, error};
 
 use crate::{
+    block_cache::{BlockKind, CachedBlock},
     data_file::{BlockHandle, DataFiles, FileId, FileRange, Object, compute_block_checksum},
-    file_layer::{IndexEntry, LayerRoot},
 };
 
-/// Few, so that the index block of a page with very many writers fits in one.
-const CACHE_SHARD_COUNT: usize = 8;
-/// The key, the cache's own entry and the buffer's reference count.
-const CACHE_ENTRY_BYTES: usize = 192;
-const TYPICAL_BLOCK_BYTES: u64 = 2048;
 /// The earlier disk reads that a job keeps.
 const MAX_WINDOW_COUNT: usize = 16;
 /// Missing ranges that are at most this far apart are read together.
@@ -50,74 +42,12 @@ impl From<ReadError> for Error {
     }
 }
 
-#[derive(Clone)]
-pub(crate) enum CachedBlock {
-    Root(Arc<LayerRoot>),
-    Index(Arc<[IndexEntry]>),
-    Run(Bytes),
-}
-
-#[derive(Clone)]
-pub(crate) struct BlockWeighter;
-
-/// A file and an offset in it.
-type BlockKey = (FileId, u64);
-pub(crate) type WeightedCache = Cache<BlockKey, CachedBlock, BlockWeighter, FxBuildHasher>;
-
-impl Weighter<BlockKey, CachedBlock> for BlockWeighter {
-    fn weight(&self, _key: &BlockKey, block: &CachedBlock) -> u64 {
-        let size_bytes = match block {
-            CachedBlock::Root(root) => root.get_size_bytes(),
-            CachedBlock::Index(entries) => size_of_val(&**entries),
-            CachedBlock::Run(bytes) => bytes.len(),
-        };
-        // An allocator has four size classes per power of two, and a page with its header is just
-        // past one.
-        let class_step = (size_bytes.next_power_of_two() / 8).max(1);
-        (CACHE_ENTRY_BYTES + size_bytes.next_multiple_of(class_step)) as u64
-    }
-}
-
-/// Index and root blocks have a cache of their own, so that runs cannot evict them and a read from
-/// the disk usually costs only its data block. Runs get the space that they leave.
-pub(crate) struct BlockCache {
-    pub indexes: WeightedCache,
-    pub runs: WeightedCache,
-}
-
-impl BlockCache {
-    pub fn new(capacity_bytes: u64) -> Self {
-        Self { indexes: create_cache(capacity_bytes / 2), runs: create_cache(capacity_bytes / 2) }
-    }
-
-    pub fn get_size_bytes(&self) -> u64 {
-        self.indexes.weight() + self.runs.weight()
-    }
-
-    /// Must be called periodically. It leaves the indexes room to grow until the next call.
-    pub fn divide_capacity(&self, capacity_bytes: u64) {
-        let index_bytes = (2 * self.indexes.weight()).clamp(capacity_bytes / 4, capacity_bytes / 2);
-        self.indexes.set_capacity(index_bytes);
-        self.runs.set_capacity(capacity_bytes - index_bytes);
-    }
-}
-
-fn create_cache(capacity_bytes: u64) -> WeightedCache {
-    let options = OptionsBuilder::new()
-        .shards(CACHE_SHARD_COUNT)
-        .estimated_items_capacity((capacity_bytes / TYPICAL_BLOCK_BYTES).max(1) as usize)
-        .weight_capacity(capacity_bytes)
-        .build()
-        .expect("both capacities are set");
-    Cache::with_options(options, BlockWeighter, FxBuildHasher, Default::default())
-}
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadPurpose {
     /// A page read. It never blocks: it lists the ranges that it lacks, and its caller reads them.
-    Foreground,
+    Foreground { tenant_id: TenantId, is_bulk: bool },
     /// A random read by a job.
-    Lookup,
+    Lookup(TenantId),
     /// A sequential read by a job. It reads ahead, and bypasses the cache.
     Scan,
 }
@@ -163,18 +93,20 @@ impl BlockReader {
         files: &DataFiles,
         object: &Object,
         handle: BlockHandle,
-        cache: &WeightedCache,
+        kind: BlockKind,
         decode: impl FnOnce(&[u8]) -> Result<CachedBlock>,
     ) -> ReadResult<CachedBlock> {
-        if self.purpose == ReadPurpose::Scan {
-            return Ok(decode(self.read_block(files, object, handle)?)?);
-        }
+        let (tenant_id, is_bulk) = match self.purpose {
+            ReadPurpose::Foreground { tenant_id, is_bulk } => (tenant_id, is_bulk),
+            ReadPurpose::Lookup(tenant_id) => (tenant_id, true),
+            ReadPurpose::Scan => return Ok(decode(self.read_block(files, object, handle)?)?),
+        };
         let key = (object.location.file_id, object.location.offset.wrapping_add(handle.offset));
-        if let Some(block) = cache.get(&key) {
+        if let Some(block) = files.cache.get_block(key, kind) {
             return Ok(block);
         }
         let block = decode(self.read_block(files, object, handle)?)?;
-        cache.insert(key, block.clone());
+        files.cache.add_block(key, &block, tenant_id, is_bulk);
         Ok(block)
     }
 
@@ -202,7 +134,7 @@ impl BlockReader {
         );
         let window = match window_index {
             Some(index) => self.windows.remove(index),
-            None if self.purpose == ReadPurpose::Foreground => {
+            None if matches!(self.purpose, ReadPurpose::Foreground { .. }) => {
                 self.missing_ranges.push(range);
                 return Err(ReadError::CacheMiss);
             }

@@ -28,7 +28,7 @@ impl ChangeScan {
     /// Covers the records that are applied now. `ranges` are sorted by timeline ID and LSN, and disjoint.
     pub fn new(segment: &Segment, ranges: Vec<DigestRange>) -> Self {
         let mut state = segment.state.write();
-        state.freeze_active_layer(&segment.files);
+        state.freeze_active_layer();
         Self {
             files: segment.files.clone(),
             layers: state.stack.layers.clone(),

@@ -22,7 +22,11 @@ use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 
-use crate::{StoreOptions, block_reader::BlockCache, memory::MemoryAccount};
+use crate::{
+    StoreOptions,
+    block_cache::BlockCache,
+    memory::{MemoryAccount, TenantAccounts},
+};
 
 const FILE_SUFFIX: &str = ".layers";
 
@@ -103,7 +107,7 @@ pub(crate) struct DataFiles {
     pub counters: IoCounters,
     pub is_walk_naive: AtomicBool,
     /// In-memory layers and staged chunks.
-    pub unflushed_memory: MemoryAccount,
+    pub unflushed_memory: TenantAccounts,
     /// Lineage, retained sets and retention rules.
     pub metadata_memory: MemoryAccount,
     pub files: Mutex<BTreeMap<FileId, Arc<DataFile>>>,
@@ -123,11 +127,11 @@ impl DataFiles {
         Self {
             environment,
             directory,
-            cache: BlockCache::new(options.cache_bytes),
+            cache: BlockCache::new(&options),
             options,
             counters: IoCounters::default(),
             is_walk_naive: AtomicBool::new(false),
-            unflushed_memory: MemoryAccount::default(),
+            unflushed_memory: TenantAccounts::default(),
             metadata_memory: MemoryAccount::default(),
             files: Mutex::default(),
             handles: Cache::with_options(handle_options, weighter, hasher, lifecycle),

@@ -17,7 +17,8 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    block_reader::{BlockReader, CachedBlock, ReadResult},
+    block_cache::{BlockKind, CachedBlock},
+    block_reader::{BlockReader, ReadResult},
     data_file::{BlockHandle, DataFiles, Object},
     discard::{Discard, DiscardSet},
     lineage::{Ancestry, AncestryStep},
@@ -105,7 +106,7 @@ impl FileLayer {
             files,
             &self.object,
             self.object.location.root,
-            &files.cache.indexes,
+            BlockKind::Index,
             decode,
         )? {
             CachedBlock::Root(root) => Ok(root),
@@ -120,7 +121,7 @@ impl FileLayer {
         handle: BlockHandle,
     ) -> ReadResult<Arc<[IndexEntry]>> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Index(codec::decode(bytes)?));
-        match reader.load_block(files, &self.object, handle, &files.cache.indexes, decode)? {
+        match reader.load_block(files, &self.object, handle, BlockKind::Index, decode)? {
             CachedBlock::Index(entries) => Ok(entries),
             _ => Err(self.create_format_error().into()),
         }
@@ -149,7 +150,7 @@ impl FileLayer {
     ) -> ReadResult<()> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Run(Bytes::copy_from_slice(bytes)));
         let CachedBlock::Run(run) =
-            reader.load_block(files, &self.object, entry.block, &files.cache.runs, decode)?
+            reader.load_block(files, &self.object, entry.block, BlockKind::Run, decode)?
         else {
             return Err(self.create_format_error().into());
         };

@@ -2,7 +2,8 @@
 //!
 //! A [`Store`] holds segments. A [`Segment`] is a stack of layers with ascending LSN ranges: layer
 //! files below, in-memory layers on top. A [`Rewrite`] flushes, compacts and collects a batch of
-//! segments in bounded steps, which the caller paces.
+//! segments in bounded steps, which the caller paces. A [`DetachedMerge`] prepares a long
+//! merge for it, while other rewrites of the segment continue.
 //!
 //! Invariants:
 //! - A read sees one immutable stack together with the retained set under which it was collected, so
@@ -10,9 +11,11 @@
 //! - A durable LSN advances only after the data file and then the manifest are synced.
 //! - A data file is removed only when neither the manifest nor a reader refers to it.
 
+mod block_cache;
 mod block_reader;
 mod change_scan;
 mod data_file;
+mod detached_merge;
 mod discard;
 #[cfg(test)]
 mod fault;
@@ -44,6 +47,7 @@ mod version;
 pub use block_reader::ReadError;
 pub use change_scan::ChangeScan;
 pub use data_file::{FileId, FileRange};
+pub use detached_merge::{DetachedMerge, MergedLayers};
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use manifest::SegmentManifest;
 pub use options::StoreOptions;

@@ -9,7 +9,7 @@ use pagefork_types::{Lsn, PageNumber, Result};
 
 use crate::{
     block_reader::{BlockReader, ReadResult},
-    data_file::DataFiles,
+    data_file::{DataFiles, Location},
     discard::{DiscardSet, find_discard},
     file_layer::FileLayer,
     lineage::Ancestry,
@@ -33,6 +33,10 @@ impl Layer {
             Self::Memory(_) => None,
             Self::File(layer) => Some(layer),
         }
+    }
+
+    pub fn get_location(&self) -> Option<Location> {
+        self.as_file().map(|layer| layer.object.location)
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -78,7 +78,8 @@ impl SegmentManifest {
     /// Fails if a data file is missing or truncated.
     pub(crate) fn open_state(&self, files: &DataFiles) -> Result<SegmentState> {
         self.validate()?;
-        let (mut state, mut stack) = (SegmentState::new(files), LayerStack::default());
+        let (mut state, mut stack) =
+            (SegmentState::new(files, self.key.tenant_id), LayerStack::default());
         for &(location, summary, stage_id) in &self.layers {
             let layer = FileLayer { object: files.open_object(location)?, summary };
             match stage_id {

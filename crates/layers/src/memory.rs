@@ -1,16 +1,56 @@
 //! Accounting of memory that the block cache does not hold.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicU64, Ordering},
 };
 
+use pagefork_types::TenantId;
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+
+#[derive(Default)]
+struct AccountState {
+    bytes: AtomicU64,
+    /// Receives every charge too.
+    parent: Option<MemoryAccount>,
+}
+
 #[derive(Clone, Default)]
-pub(crate) struct MemoryAccount(Arc<AtomicU64>);
+pub(crate) struct MemoryAccount(Arc<AccountState>);
+
+/// One account for each tenant, and their sum.
+#[derive(Default)]
+pub(crate) struct TenantAccounts {
+    pub total: MemoryAccount,
+    tenants: Mutex<FxHashMap<TenantId, Weak<AccountState>>>,
+}
+
+impl TenantAccounts {
+    pub fn open_account(&self, tenant_id: TenantId) -> MemoryAccount {
+        let mut tenants = self.tenants.lock();
+        // Only before the map grows, so that the cost per call is constant.
+        if tenants.len() == tenants.capacity() {
+            tenants.retain(|_, account| account.strong_count() > 0);
+            let tenant_count = tenants.len();
+            tenants.reserve(tenant_count);
+        }
+        let entry = tenants.entry(tenant_id).or_default();
+        let state = entry.upgrade().unwrap_or_else(|| {
+            Arc::new(AccountState { bytes: 0.into(), parent: Some(self.total.clone()) })
+        });
+        *entry = Arc::downgrade(&state);
+        MemoryAccount(state)
+    }
+}
 
 impl MemoryAccount {
     pub fn get_bytes(&self) -> u64 {
-        self.0.load(Ordering::Relaxed)
+        self.0.bytes.load(Ordering::Relaxed)
+    }
+
+    fn list_counters(&self) -> impl Iterator<Item = &AtomicU64> {
+        std::iter::once(self).chain(&self.0.parent).map(|account| &account.0.bytes)
     }
 
     pub fn create_charge(&self, bytes: usize) -> MemoryCharge {
@@ -33,7 +73,9 @@ impl MemoryCharge {
 
     pub fn add_bytes(&mut self, bytes: usize) {
         self.bytes += bytes as u64;
-        self.account.0.fetch_add(bytes as u64, Ordering::Relaxed);
+        for counter in self.account.list_counters() {
+            counter.fetch_add(bytes as u64, Ordering::Relaxed);
+        }
     }
 
     pub fn set_bytes(&mut self, bytes: usize) {
@@ -43,6 +85,8 @@ impl MemoryCharge {
 
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
-        self.account.0.fetch_sub(self.bytes, Ordering::Relaxed);
+        for counter in self.account.list_counters() {
+            counter.fetch_sub(self.bytes, Ordering::Relaxed);
+        }
     }
 }

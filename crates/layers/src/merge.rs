@@ -94,7 +94,7 @@ impl Merge {
             scan: PageScan::new(files.clone(), &stack.layers[input.clone()])?,
             history: PageHistory::default(),
             writer: LayerWriter::new(file, &files.options, page_size),
-            lookup_reader: BlockReader::new(files, ReadPurpose::Lookup),
+            lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
             last_image: None,
             page_buffer: vec![0; page_size as usize],
             timeline_ids: FxHashSet::default(),

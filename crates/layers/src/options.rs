@@ -1,8 +1,11 @@
+use pagefork_scheduler::Isolation;
+
 /// Sizes and limits of a [`crate::Store`]. None of them affects the result of a read.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
     /// Shared by cached blocks, lineage and retained sets.
     pub cache_bytes: u64,
+    pub isolation: Isolation,
     pub max_open_files: usize,
     /// The unit of sequential disk transfer, and the approximate cost of one step of a job.
     pub step_bytes: usize,
@@ -25,6 +28,7 @@ impl Default for StoreOptions {
     fn default() -> Self {
         Self {
             cache_bytes: 256 << 20,
+            isolation: Isolation::Enabled,
             max_open_files: 256,
             step_bytes: 512 << 10,
             index_block_entries: 128,

@@ -40,7 +40,9 @@ impl<'a> PageRead<'a> {
         let ReadPages { timeline, lsn, .. } = request;
         validate_link(timeline)?;
         ensure!(*lsn >= timeline.fork_lsn, PositionNotRetained, "lsn={lsn} precedes {timeline:?}");
-        let reader = BlockReader::new(&segment.files, ReadPurpose::Foreground);
+        let (tenant_id, is_bulk) = (segment.key.tenant_id, request.is_bulk());
+        let reader =
+            BlockReader::new(&segment.files, ReadPurpose::Foreground { tenant_id, is_bulk });
         Ok(Self { segment, request, reader, lineage_stack: None, search: None })
     }
 

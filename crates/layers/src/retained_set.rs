@@ -8,8 +8,9 @@ use pagefork_types::{Lsn, Result, TimelineId, codec, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    RetentionRules,
     block_reader::{BlockReader, ReadResult},
-    data_file::{DataFiles, Object},
+    data_file::{DataFiles, FileWriter, Object},
     has_fault,
     lineage::Ancestry,
     memory::{MemoryAccount, MemoryCharge},
@@ -66,6 +67,13 @@ pub(crate) struct StoredRetainedSet {
 }
 
 impl StoredRetainedSet {
+    pub fn write_set(file: &mut FileWriter, rules: &RetentionRules) -> Self {
+        file.begin_object();
+        let root = file.append_block(&codec::encode(&*rules.retained_set));
+        let set = rules.retained_set.clone().into();
+        Self { object: file.finish_object(root), version: rules.get_version(), set }
+    }
+
     pub fn load_set(
         &self,
         files: &DataFiles,

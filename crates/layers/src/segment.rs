@@ -13,16 +13,16 @@ use pagefork_protocol::{
     retention::TimelineLink,
     storage::{SegmentChange, SegmentRecord, SegmentStatus},
 };
-use pagefork_types::{Lsn, PageBatch, Result, SegmentKey, StageId, TenantLayout, ensure};
-use parking_lot::RwLock;
+use pagefork_types::{Lsn, PageBatch, Result, SegmentKey, StageId, TenantId, TenantLayout, ensure};
+use parking_lot::{Mutex, RwLock};
 
 use crate::{
-    Scrub,
-    data_file::DataFiles,
+    RetentionRules, Scrub,
+    data_file::{DataFiles, Location},
     file_layer::{FileLayer, StageCommit},
     lineage::Lineage,
     lookup::Layer,
-    memory::MemoryCharge,
+    memory::{MemoryAccount, MemoryCharge},
     memory_layer::MemoryLayer,
     retained_set::StoredRetainedSet,
 };
@@ -34,6 +34,14 @@ pub(crate) struct LayerStack {
     pub layers: Vec<Layer>,
     /// Present once a collection has dropped anything.
     pub retained_set: Option<StoredRetainedSet>,
+}
+
+impl LayerStack {
+    /// A snapshot older than the retained set would admit reads of versions that are already gone.
+    pub fn is_collectable(&self, rules: Option<&RetentionRules>) -> bool {
+        let stored_version = self.retained_set.as_ref().map_or(0, |set| set.version);
+        rules.is_some_and(|rules| rules.get_version() >= stored_version)
+    }
 }
 
 pub(crate) struct StagedChunk {
@@ -56,22 +64,26 @@ pub(crate) struct SegmentState {
     pub active_layer: MemoryLayer,
     pub stack: Arc<LayerStack>,
     pub stages: BTreeMap<StageId, Stage>,
+    /// The unflushed bytes of all of the tenant's segments.
+    tenant_memory: MemoryAccount,
 }
 
 impl SegmentState {
-    pub fn new(files: &DataFiles) -> Self {
+    pub fn new(files: &DataFiles, tenant_id: TenantId) -> Self {
+        let tenant_memory = files.unflushed_memory.open_account(tenant_id);
         Self {
             applied_lsn: Lsn::ZERO,
             durable_lsn: Lsn::ZERO,
-            active_layer: MemoryLayer::new(&files.unflushed_memory),
+            active_layer: MemoryLayer::new(&tenant_memory),
             stack: Arc::default(),
             stages: BTreeMap::new(),
+            tenant_memory,
         }
     }
 
-    pub fn freeze_active_layer(&mut self, files: &DataFiles) {
+    pub fn freeze_active_layer(&mut self) {
         if !self.active_layer.is_empty() {
-            let empty_layer = MemoryLayer::new(&files.unflushed_memory);
+            let empty_layer = MemoryLayer::new(&self.tenant_memory);
             let layer = std::mem::replace(&mut self.active_layer, empty_layer);
             Arc::make_mut(&mut self.stack).layers.push(Layer::Memory(Arc::new(layer)));
         }
@@ -83,12 +95,12 @@ impl SegmentState {
     }
 
     /// Makes a stage visible. Its file layers join the stack as they are, so nothing is rewritten.
-    fn commit_stage(&mut self, files: &DataFiles, stage: Stage, commit: StageCommit) {
+    fn commit_stage(&mut self, stage: Stage, commit: StageCommit) {
         for chunk in stage.chunks {
             self.active_layer.add_pages(commit.timeline.id, commit.lsn, &chunk.pages);
         }
         for mut layer in stage.layers {
-            self.freeze_active_layer(files);
+            self.freeze_active_layer();
             (layer.summary.min_lsn, layer.summary.stage_commit) = (commit.lsn, Some(commit));
             Arc::make_mut(&mut self.stack).layers.push(Layer::File(layer));
         }
@@ -100,6 +112,8 @@ pub struct SegmentSummary {
     pub applied_lsn: Lsn,
     pub durable_lsn: Lsn,
     pub memory_bytes: u64,
+    /// The sum of `memory_bytes` over the tenant's segments, and what running jobs still hold.
+    pub tenant_memory_bytes: u64,
     pub file_bytes: u64,
     /// Staged pages in memory are not counted.
     pub version_count: u64,
@@ -133,6 +147,8 @@ pub struct Segment {
     pub(crate) files: Arc<DataFiles>,
     pub(crate) state: RwLock<SegmentState>,
     pub(crate) lineage: RwLock<Lineage>,
+    /// The newest input layer of each detached merge.
+    pub(crate) reserved_locations: Mutex<Vec<Location>>,
     is_locked: AtomicBool,
 }
 
@@ -171,7 +187,8 @@ impl Segment {
     ) -> Self {
         let lineage = Lineage::new(&files.metadata_memory);
         let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
-        Self { key, layout, files, state, lineage, is_locked: AtomicBool::new(false) }
+        let (reserved_locations, is_locked) = Default::default();
+        Self { key, layout, files, state, lineage, reserved_locations, is_locked }
     }
 
     pub fn try_lock(self: &Arc<Self>) -> Option<SegmentGuard> {
@@ -192,6 +209,7 @@ impl Segment {
         let mut summary = SegmentSummary {
             applied_lsn: state.applied_lsn,
             durable_lsn: state.durable_lsn,
+            tenant_memory_bytes: state.tenant_memory.get_bytes(),
             max_commit_count: state.active_layer.max_commit_count,
             file_bytes: state
                 .stack
@@ -225,6 +243,28 @@ impl Segment {
         let active_size =
             (!state.active_layer.is_empty()).then(|| state.active_layer.get_size_bytes());
         state.stack.layers.iter().map(Layer::get_size_bytes).chain(active_size).collect()
+    }
+
+    /// Returns the number of layers below the first in-memory layer.
+    pub fn count_leading_file_layers(&self) -> usize {
+        self.state.read().stack.layers.iter().map_while(Layer::as_file).count()
+    }
+
+    /// Returns the index of the first layer above those of every [`crate::DetachedMerge`]. Rewriting
+    /// a layer below it wastes that merge.
+    pub fn get_merge_floor(&self) -> usize {
+        let (state, locations) = (self.state.read(), self.reserved_locations.lock());
+        let is_reserved =
+            |layer: &Layer| layer.get_location().is_some_and(|last| locations.contains(&last));
+        state.stack.layers.iter().rposition(is_reserved).map_or(0, |index| index + 1)
+    }
+
+    /// Returns whether a [`crate::DetachedMerge`] exists whose input has been replaced.
+    pub fn has_stale_merge(&self) -> bool {
+        let (state, locations) = (self.state.read(), self.reserved_locations.lock());
+        let is_current =
+            |&last| state.stack.layers.iter().any(|layer| layer.get_location() == Some(last));
+        !locations.iter().all(is_current)
     }
 
     pub fn create_scrub(&self) -> Scrub {
@@ -275,15 +315,11 @@ impl Segment {
                 state.active_layer.add_discards(timeline.id, lsn, discards);
                 state.active_layer.add_pages(timeline.id, lsn, pages);
                 if let Some(stage) = stage_id.and_then(|stage_id| state.stages.remove(&stage_id)) {
-                    state.commit_stage(
-                        &self.files,
-                        stage,
-                        StageCommit { timeline: *timeline, lsn },
-                    );
+                    state.commit_stage(stage, StageCommit { timeline: *timeline, lsn });
                 }
             }
             SegmentChange::StageChunk { stage_id, pages } => {
-                let charge = self.files.unflushed_memory.create_charge(pages.as_bytes().len());
+                let charge = state.tenant_memory.create_charge(pages.as_bytes().len());
                 let chunk = Arc::new(StagedChunk { pages: pages.clone(), charge });
                 state.stages.entry(*stage_id).or_default().chunks.push(chunk);
             }

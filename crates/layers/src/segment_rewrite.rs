@@ -9,10 +9,10 @@ use std::{
     sync::Arc,
 };
 
-use pagefork_types::{Lsn, Result, StageId, codec};
+use pagefork_types::{Lsn, Result, StageId};
 
 use crate::{
-    FileId, RetentionRules, SegmentGuard, SegmentManifest,
+    FileId, MergedLayers, RetentionRules, SegmentGuard, SegmentManifest,
     block_reader::{BlockReader, ReadPurpose},
     data_file::{FileWriter, Object},
     discard::DiscardSet,
@@ -27,6 +27,8 @@ use crate::{
 
 pub struct RewriteRequest {
     pub segment: SegmentGuard,
+    /// Replaces its input before `merge_from` applies.
+    pub merged_layers: Option<MergedLayers>,
     /// Merges the layers from this index up into one. In-memory layers below it are only flushed.
     pub merge_from: Option<usize>,
     /// A source of ancestry, and if `is_collecting`, of what to keep.
@@ -46,7 +48,10 @@ enum Task {
 pub(crate) struct SegmentRewrite {
     pub request: RewriteRequest,
     lsn: Lsn,
+    /// With the request's `merged_layers` in place.
     stack: Arc<LayerStack>,
+    /// The length of the segment's own stack at `lsn`.
+    captured_layer_count: usize,
     stages: BTreeMap<StageId, Stage>,
     tasks: VecDeque<Task>,
     /// The state of the first task, if it is a merge that has begun.
@@ -65,16 +70,18 @@ impl SegmentRewrite {
     pub fn new(mut request: RewriteRequest, sparse_files: &BTreeSet<FileId>) -> Result<Self> {
         let segment = &request.segment;
         let mut state = segment.state.write();
-        state.freeze_active_layer(&segment.files);
+        state.freeze_active_layer();
         let (lsn, stack, stages) = (state.applied_lsn, state.stack.clone(), state.stages.clone());
         drop(state);
 
-        segment.load_lineage(&stack, &mut BlockReader::new(&segment.files, ReadPurpose::Lookup))?;
+        let captured_layer_count = stack.layers.len();
+        let merged_stack =
+            request.merged_layers.as_ref().and_then(|merged| merged.replace_input(&stack));
+        let stack = merged_stack.map_or(stack, Arc::new);
 
-        // An older snapshot would admit reads of versions that are already gone.
-        let stored_version = stack.retained_set.as_ref().map_or(0, |set| set.version);
-        request.is_collecting &=
-            request.rules.as_ref().is_some_and(|rules| rules.get_version() >= stored_version);
+        let purpose = ReadPurpose::Lookup(segment.key.tenant_id);
+        segment.load_lineage(&stack, &mut BlockReader::new(&segment.files, purpose))?;
+        request.is_collecting &= stack.is_collectable(request.rules.as_deref());
 
         let mut tasks = VecDeque::new();
         let merge_from = request.merge_from.unwrap_or(usize::MAX);
@@ -105,6 +112,7 @@ impl SegmentRewrite {
             request,
             lsn,
             stack,
+            captured_layer_count,
             stages,
             tasks,
             merge: None,
@@ -152,15 +160,9 @@ impl SegmentRewrite {
                 self.new_stage_layers.extend(layer.map(|layer| (stage_id, layer)));
             }
             Task::WriteRetainedSet => {
-                if let Some(rules) = rules.as_ref().filter(|_| self.has_dropped_garbage) {
-                    file.begin_object();
-                    let root = file.append_block(&codec::encode(&*rules.retained_set));
-                    self.new_retained_set = Some(StoredRetainedSet {
-                        object: file.finish_object(root),
-                        version: rules.get_version(),
-                        set: rules.retained_set.clone().into(),
-                    });
-                }
+                let rules = rules.as_ref().filter(|_| self.has_dropped_garbage);
+                self.new_retained_set =
+                    rules.map(|rules| StoredRetainedSet::write_set(file, rules));
             }
             Task::Relocate(object) => {
                 if self.copied_bytes == 0 {
@@ -230,7 +232,7 @@ impl SegmentRewrite {
     pub fn install_result(&self) {
         let segment = &self.request.segment;
         let mut state = segment.state.write();
-        let later_layers = state.stack.layers[self.stack.layers.len()..].iter().cloned();
+        let later_layers = state.stack.layers[self.captured_layer_count..].iter().cloned();
         let mut stack = LayerStack {
             layers: self.new_layers.iter().cloned().map(Layer::File).chain(later_layers).collect(),
             retained_set: self.get_retained_set().cloned(),

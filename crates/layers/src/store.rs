@@ -115,7 +115,7 @@ impl Store {
         }
         layout.validate()?;
         let create_segment = || {
-            let state = SegmentState::new(&self.files);
+            let state = SegmentState::new(&self.files, key.tenant_id);
             Arc::new(Segment::new(self.files.clone(), key, layout, state))
         };
         Ok(self.segments.write().entry(key).or_insert_with(create_segment).clone())
@@ -203,6 +203,11 @@ impl Store {
         self.files.is_walk_naive.store(is_enabled, Ordering::Relaxed);
     }
 
+    /// Lets each tenant evict a further small share of the cached indexes. Call it about once a second.
+    pub fn renew_cache_allowances(&self) {
+        self.files.cache.renew_allowances();
+    }
+
     pub fn drop_cache(&self) {
         self.files.cache.indexes.clear();
         self.files.cache.runs.clear();
@@ -210,7 +215,12 @@ impl Store {
 
     /// Returns the bytes of all in-memory layers and staged chunks.
     pub fn get_unflushed_bytes(&self) -> u64 {
-        self.files.unflushed_memory.get_bytes()
+        self.files.unflushed_memory.total.get_bytes()
+    }
+
+    /// Returns the total length of the data files.
+    pub fn get_disk_bytes(&self) -> u64 {
+        self.files.files.lock().values().map(|file| file.length.load(Ordering::Relaxed)).sum()
     }
 
     /// Returns the size of the data files.

@@ -1,7 +1,7 @@
 //! Requests to a storage node.
 
 use pagefork_types::{
-    Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantLayout,
+    Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantId, TenantLayout,
 };
 use serde::{Deserialize, Serialize};
 
@@ -85,8 +85,15 @@ pub struct SegmentStatusResponse {
     pub incarnation: Incarnation,
     /// In request order. All zeros for a segment that the node lacks.
     pub statuses: Vec<SegmentStatus>,
+    pub disk_space: DiskSpaceStatus,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpaceStatus {
     /// The disk has little more space than the records in memory need.
-    pub is_space_low: bool,
+    pub is_low: bool,
+    /// The tenants that would fill the disk if they kept growing.
+    pub refused_tenant_ids: Vec<TenantId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -110,6 +117,7 @@ pub struct RepairSegment {
 define_request!(302, RepairSegment => ());
 
 pub const MAX_PAGES_PER_READ: usize = 256;
+pub const MAX_PAGES_PER_SMALL_READ: usize = 16;
 
 /// Reads pages of one segment as of `lsn` on `timeline`.
 ///
@@ -128,3 +136,10 @@ pub struct ReadPages {
     pub page_numbers: Vec<PageNumber>,
 }
 define_request!(303, ReadPages => PageBatch);
+
+impl ReadPages {
+    /// A bulk read has a connection of its own, and shares a storage node's time with background work.
+    pub fn is_bulk(&self) -> bool {
+        self.page_numbers.len() > MAX_PAGES_PER_SMALL_READ
+    }
+}

@@ -49,6 +49,10 @@ pub struct StorageStatistics {
     pub compaction_count: u64,
     pub collection_count: u64,
     pub sweep_count: u64,
+    /// The merges and garbage scans of large segments that are queued or running.
+    pub pending_job_count: u64,
+    /// The times that bulk work was slowed down because small reads were slow.
+    pub congestion_count: u64,
     /// Segments copied from a peer.
     pub repair_count: u64,
     /// Segments with a corrupt block that await repair.
@@ -68,6 +72,8 @@ impl Node {
             compaction_count: counters.compaction_count.load(Ordering::Relaxed),
             collection_count: counters.collection_count.load(Ordering::Relaxed),
             sweep_count: counters.sweep_count.load(Ordering::Relaxed),
+            pending_job_count: self.compaction_queue.count_jobs(),
+            congestion_count: self.scheduler.get_congestion_count(),
             repair_count: counters.repair_count.load(Ordering::Relaxed),
             damaged_segment_count: self.repairs.damaged_segments.lock().len() as u64,
         }

@@ -1,53 +1,180 @@
-//! Merges that are too large to be part of a flush.
+//! Merges that are too large to be part of a flush, and the collection of large segments.
+//!
+//! Each tenant has its own queue and at most a few running jobs, so a long job delays only the jobs of
+//! its tenant. A job locks its segment only to install its result, so it delays no flush.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
-use pagefork_types::{Result, SegmentKey};
+use pagefork_layers::{DetachedMerge, Segment};
+use pagefork_scheduler::{FairSemaphore, Isolation, PermitRequest, Priority, SemaphoreConfig};
+use pagefork_types::{Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time};
 
 use crate::{
-    node::Node,
+    node::{LOCK_POLL_INTERVAL, Node},
     policy::choose_compaction,
     rewrite::{RewriteKind, RewritePlan},
 };
 
-#[derive(Default)]
-pub(crate) struct CompactionQueue {
-    segments: Mutex<BTreeSet<SegmentKey>>,
-    signal: Notify,
+/// The second job merges the layers that flushes add during a long first one.
+const MAX_JOBS_PER_TENANT: usize = 2;
+/// Bounds the memory and temporary disk space of all merges.
+const MERGE_SLOT_COUNT: u64 = 4;
+/// For the merges of light tenants, so that those do not wait for long ones.
+const RESERVED_MERGE_SLOT_COUNT: u64 = 4;
+const MAX_LIGHT_MERGE_BYTES: u64 = 256 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum SegmentJob {
+    Compaction,
+    /// Estimates the garbage, and removes it if there is enough.
+    Collection,
 }
 
-impl Node {
-    /// Queues the segment if it has layers to merge.
-    pub fn queue_compaction(&self, key: SegmentKey) {
-        if self.plan_compaction(key).is_some() {
-            self.compaction_queue.segments.lock().insert(key);
-            self.compaction_queue.signal.notify_one();
+#[derive(Default)]
+struct TenantJobs {
+    /// In arrival order.
+    jobs: VecDeque<(SegmentKey, SegmentJob)>,
+    job_set: BTreeSet<(SegmentKey, SegmentJob)>,
+    worker_count: usize,
+}
+
+pub(crate) struct CompactionQueue {
+    /// The tenants that have a queued or running job.
+    tenants: Mutex<BTreeMap<TenantId, TenantJobs>>,
+    /// One entry for each worker that must be started.
+    new_workers: Mutex<Vec<TenantId>>,
+    signal: Notify,
+    merge_slots: FairSemaphore,
+}
+
+impl CompactionQueue {
+    pub fn new(isolation: Isolation) -> Self {
+        let merge_slots = FairSemaphore::new(SemaphoreConfig {
+            reserved_permit_count: RESERVED_MERGE_SLOT_COUNT,
+            max_light_cost: MAX_LIGHT_MERGE_BYTES,
+            ..SemaphoreConfig::new(isolation, MERGE_SLOT_COUNT, usize::MAX)
+        });
+        let (tenants, new_workers, signal) = Default::default();
+        Self { tenants, new_workers, signal, merge_slots }
+    }
+
+    pub fn add_job(&self, key: SegmentKey, job: SegmentJob) {
+        let mut tenants = self.tenants.lock();
+        let tenant = tenants.entry(key.tenant_id).or_default();
+        if !tenant.job_set.insert((key, job)) {
+            return;
+        }
+        tenant.jobs.push_back((key, job));
+        if tenant.worker_count < MAX_JOBS_PER_TENANT {
+            tenant.worker_count += 1;
+            self.new_workers.lock().push(key.tenant_id);
+            self.signal.notify_one();
         }
     }
 
-    fn plan_compaction(&self, key: SegmentKey) -> Option<RewritePlan> {
-        let sizes = self.store.get_segment(key)?.list_layer_sizes();
-        let index = choose_compaction(&sizes, &self.config).filter(|_| !self.is_damaged(key))?;
-        Some(RewritePlan { key, merge_from: Some(index), size_bytes: sizes[index..].iter().sum() })
+    /// After `None`, the calling worker must end.
+    fn take_job(&self, tenant_id: TenantId) -> Option<(SegmentKey, SegmentJob)> {
+        let mut tenants = self.tenants.lock();
+        let tenant = tenants.get_mut(&tenant_id).expect("a tenant with a worker has an entry");
+        if let Some(job) = tenant.jobs.pop_front() {
+            tenant.job_set.remove(&job);
+            return Some(job);
+        }
+        tenant.worker_count -= 1;
+        if tenant.worker_count == 0 {
+            tenants.remove(&tenant_id);
+        }
+        None
+    }
+
+    /// Returns the number of queued and running jobs.
+    pub fn count_jobs(&self) -> u64 {
+        let tenants = self.tenants.lock();
+        tenants.values().map(|tenant| (tenant.jobs.len() + tenant.worker_count) as u64).sum()
+    }
+}
+
+impl Node {
+    /// Queues the segment if it has file layers to merge.
+    pub fn queue_compaction(&self, segment: &Segment) {
+        if self.plan_merge(segment, segment.count_leading_file_layers()).is_some() {
+            self.compaction_queue.add_job(segment.key, SegmentJob::Compaction);
+        }
+    }
+
+    /// Chooses among the first `layer_count` layers, above those that are being merged.
+    pub fn plan_merge(&self, segment: &Segment, layer_count: usize) -> Option<RewritePlan> {
+        let (key, floor, mut sizes) =
+            (segment.key, segment.get_merge_floor(), segment.list_layer_sizes());
+        sizes.truncate(layer_count);
+        let index = floor + choose_compaction(sizes.get(floor..)?, &self.config)?;
+        let size_bytes = sizes[index..].iter().sum();
+        (!self.is_damaged(key)).then_some(RewritePlan { key, merge_from: Some(index), size_bytes })
     }
 
     pub async fn run_compactions(self: Arc<Self>) {
         loop {
             self.compaction_queue.signal.notified().await;
-            let keys = std::mem::take(&mut *self.compaction_queue.segments.lock());
-            let plans = keys.into_iter().filter_map(|key| self.plan_compaction(key)).collect();
-            for batch in self.split_into_batches(plans) {
-                self.refresh_retention(batch.iter().map(|plan| plan.key.tenant_id)).await;
-                // The layers may have changed while the earlier batches ran.
-                let plans =
-                    batch.iter().filter_map(|plan| self.plan_compaction(plan.key)).collect();
-                if self.run_plans(RewriteKind::Compaction, plans, BTreeSet::new()).await.is_err() {
-                    time::sleep(self.config.retry_interval).await;
-                }
+            for tenant_id in std::mem::take(&mut *self.compaction_queue.new_workers.lock()) {
+                tokio::spawn(self.clone().run_tenant_jobs(tenant_id));
             }
         }
+    }
+
+    async fn run_tenant_jobs(self: Arc<Self>, tenant_id: TenantId) {
+        while let Some((key, job)) = self.compaction_queue.take_job(tenant_id) {
+            if let Some(segment) = self.store.get_segment(key)
+                && Box::pin(self.run_segment_job(segment, job)).await.is_err()
+            {
+                time::sleep(self.config.retry_interval).await;
+            }
+        }
+    }
+
+    async fn run_segment_job(&self, segment: Arc<Segment>, job: SegmentJob) -> Result<()> {
+        let (key, tenant_id) = (segment.key, segment.key.tenant_id);
+        // The output of a compaction that does not fit would take the space of every tenant.
+        let plan_compaction = || {
+            let plan = self.plan_merge(&segment, segment.count_leading_file_layers());
+            plan.filter(|plan| plan.size_bytes < self.get_free_disk_bytes())
+        };
+        let (kind, plan) = match job {
+            SegmentJob::Compaction => (RewriteKind::Compaction, plan_compaction()),
+            SegmentJob::Collection => {
+                (RewriteKind::Collection, self.plan_collection(&segment).await)
+            }
+        };
+        let Some(plan) = plan else { return Ok(()) };
+        let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
+        let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
+        self.refresh_retention([tenant_id].into_iter()).await;
+        // The layers may have changed meanwhile.
+        let plan = if job == SegmentJob::Compaction { plan_compaction() } else { Some(plan) };
+        let Some((plan, index)) = plan.and_then(|plan| Some((plan, plan.merge_from?))) else {
+            return Ok(());
+        };
+        let (rules, is_collecting) = self.choose_rules(kind, &plan);
+        let is_free = index >= segment.get_merge_floor();
+        let create_merge =
+            || DetachedMerge::new(self.store.clone(), segment, index, rules, is_collecting);
+        let Some(merge) = is_free.then(create_merge).flatten() else { return Ok(()) };
+
+        let merge = self.run_job(&self.compaction_pacer, Some(tenant_id), merge).await;
+        drop(slot);
+        let merge = merge.inspect_err(|error| self.report_rewrite_error(kind, Some(key), error))?;
+        let Some(merged_layers) = merge.into_result() else { return Ok(()) };
+        let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
+        let size_bytes = guard.get_summary().memory_bytes;
+        let plan = RewritePlan { key, merge_from: None, size_bytes };
+        let mut request = self.create_rewrite_request(RewriteKind::Flush, guard, &plan);
+        request.merged_layers = Some(merged_layers);
+        let tenant_id = Some(tenant_id).filter(|_| self.is_large_rewrite(&plan));
+        self.run_rewrite(kind, tenant_id, vec![request], Arc::default()).await
     }
 
     pub async fn compact_everything(&self) -> Result<()> {
@@ -62,6 +189,12 @@ impl Node {
             })
             .collect();
         self.run_plans(RewriteKind::Collection, plans, BTreeSet::new()).await?;
+        // A merge whose input was just replaced keeps those files until its next step.
+        for segment in self.store.list_segments() {
+            while segment.has_stale_merge() {
+                time::sleep(LOCK_POLL_INTERVAL).await;
+            }
+        }
         self.relocate_objects(0.0).await
     }
 }

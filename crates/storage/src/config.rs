@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 /// Sizes, intervals and switches of a storage node. None of them affects the result of a read.
 #[derive(Clone, Debug)]
 pub struct StorageConfig {
-    /// Its `cache_bytes` is replaced by the value that [`Self::cache_bytes`] selects.
+    /// Its `cache_bytes` is replaced by the value that [`Self::cache_bytes`] selects, and its
+    /// `isolation` by the node's.
     pub store: StoreOptions,
     /// `None` selects half of the node's memory budget.
     pub cache_bytes: Option<u64>,
@@ -27,7 +28,8 @@ pub struct StorageConfig {
 
     /// A merge of similar layers needs at least this many.
     pub min_merge_layers: usize,
-    /// A segment with more layers is merged even if their sizes are dissimilar.
+    /// A segment with more layers is merged even if their sizes are dissimilar, and its flushes are
+    /// delayed.
     pub max_layers: usize,
     /// Shared by compaction, garbage collection and relocation. Counts reads and writes.
     pub compaction_bytes_per_second: u64,
@@ -42,7 +44,14 @@ pub struct StorageConfig {
     /// A flush or sweep continues with older snapshots if the log takes longer to answer.
     pub retention_timeout: Duration,
 
-    /// The page reads that use the disk at once, and the depth of the kernel's queue.
+    /// The steps of bulk work that run at once. `None` selects one for each thread of the runtime, from
+    /// 2 to 8.
+    pub bulk_slot_count: Option<u64>,
+    /// Bulk work slows down when the disk reads of light tenants take longer than this.
+    pub slow_read_duration: Duration,
+    /// It never slows down below this rate, which is half that of a small cloud volume.
+    pub min_bulk_bytes_per_second: u64,
+    /// The disk reads of small page reads at one time, and the depth of the kernel's queue.
     pub disk_queue_depth: usize,
     /// How long a read waits for its `wait_lsn`.
     pub read_wait_timeout: Duration,
@@ -76,6 +85,9 @@ impl Default for StorageConfig {
             idle_duration: Duration::from_secs(60),
             max_dead_ratio: 0.08,
             retention_timeout: Duration::from_secs(2),
+            bulk_slot_count: None,
+            slow_read_duration: Duration::from_millis(3),
+            min_bulk_bytes_per_second: 64 << 20,
             disk_queue_depth: 64,
             read_wait_timeout: Duration::from_secs(1),
             retry_interval: Duration::from_secs(1),
@@ -117,6 +129,10 @@ pub struct StorageFlags {
     /// Pause before each pass of the scrubber [default: 3600000]
     #[arg(long, value_name = "MS", value_parser = clap::value_parser!(u64).range(1..))]
     pub scrub_interval_ms: Option<u64>,
+    /// The rate that scans, flushes and compaction keep even while they slow small reads down. Lower it
+    /// for a disk that transfers less than 100 MiB/s [default: 64]
+    #[arg(long, value_name = "MIB", value_parser = clap::value_parser!(u32).range(1..))]
+    pub min_bulk_mib_per_second: Option<u32>,
     #[command(flatten)]
     pub baselines: Baselines,
 }
@@ -131,6 +147,8 @@ impl From<StorageFlags> for StorageConfig {
                 .map_or(default.sweep_interval, Duration::from_millis),
             scrub_interval: (flags.scrub_interval_ms)
                 .map_or(default.scrub_interval, Duration::from_millis),
+            min_bulk_bytes_per_second: (flags.min_bulk_mib_per_second)
+                .map_or(default.min_bulk_bytes_per_second, |mebibytes| u64::from(mebibytes) << 20),
             baselines: flags.baselines,
             ..default
         }

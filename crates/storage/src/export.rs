@@ -90,11 +90,13 @@ impl Node {
         let export =
             export.ok_or_else(|| error!(Unavailable, "export_id={export_id} has ended"))?;
         let key = export.manifest.key;
-        let read_part = move || export.read_part(object_index, offset);
-        let part = self.environment.run_blocking(read_part).await;
-        let part = part.inspect_err(|error| self.report_error(key, error))?;
-        self.repairs.pacer.pay_for_bytes(part.len() as u64).await;
-        Ok(part)
+        let read_part = move || {
+            let part = export.read_part(object_index, offset)?;
+            let cost_bytes = part.len() as u64;
+            Ok((part, cost_bytes))
+        };
+        let part = self.run_step(&self.repairs.pacer, Some(key.tenant_id), read_part).await;
+        part.inspect_err(|error| self.report_error(key, error))
     }
 }
 

@@ -9,21 +9,23 @@ use std::{
 };
 
 use pagefork_layers::{SegmentGuard, SegmentSummary};
-use pagefork_types::{Result, SegmentKey};
+use pagefork_types::{Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
 use tokio::{
-    sync::{Notify, Semaphore},
+    sync::Notify,
     time::{self, Instant},
 };
 
 use crate::{
     node::Node,
-    policy::choose_compaction,
+    policy::compute_flush_delay,
     rewrite::{RewriteKind, RewritePlan},
 };
 
-/// Large and small flushes each have this many slots, so that a bulk load delays no small tenant.
-const CONCURRENT_FLUSHES: usize = 2;
+/// For the large flushes of each tenant, and for the batches of small segments.
+const MAX_FLUSHES_PER_OWNER: usize = 2;
+/// For the large flushes of all tenants.
+const MAX_LARGE_FLUSHES: usize = 16;
 /// The queue is examined at least this many times per `flush_age`.
 const CHECKS_PER_FLUSH_AGE: u32 = 64;
 /// Requests that arrive within this time share one examination, and so one file.
@@ -38,10 +40,25 @@ struct QueuedFlush {
 #[derive(Default)]
 pub(crate) struct FlushQueue {
     segments: Mutex<BTreeMap<SegmentKey, QueuedFlush>>,
+    /// The tenant of each running flush; `None` for a batch of small segments.
+    running_owners: Mutex<Vec<Option<TenantId>>>,
     signal: Notify,
 }
 
 impl FlushQueue {
+    fn has_free_slot(&self, owner: Option<TenantId>) -> bool {
+        let owners = self.running_owners.lock();
+        owners.iter().filter(|&&other| other == owner).count() < MAX_FLUSHES_PER_OWNER
+            && (owner.is_none() || owners.iter().flatten().count() < MAX_LARGE_FLUSHES)
+    }
+
+    fn release_slot(&self, owner: Option<TenantId>) {
+        let mut owners = self.running_owners.lock();
+        let index = owners.iter().position(|&other| other == owner);
+        owners.swap_remove(index.expect("the flush is running"));
+        self.signal.notify_one();
+    }
+
     fn add_segment(&self, key: SegmentKey, is_requested: bool) {
         let create_entry = || QueuedFlush { first_write_time: Instant::now(), is_requested };
         self.segments.lock().entry(key).or_insert_with(create_entry).is_requested |= is_requested;
@@ -72,24 +89,21 @@ impl Node {
     }
 
     pub async fn run_flushes(self: Arc<Self>) {
-        let [small_slots, large_slots] =
-            [(); 2].map(|()| Arc::new(Semaphore::new(CONCURRENT_FLUSHES)));
         let check_interval = self.config.flush_age / CHECKS_PER_FLUSH_AGE;
         loop {
             let _ = time::timeout(check_interval, self.flush_queue.signal.notified()).await;
-            if small_slots.available_permits() + large_slots.available_permits() > 0 {
-                for plans in self.split_into_batches(self.plan_flushes()) {
-                    let is_large = self.is_large_rewrite(&plans[0]);
-                    let slots = if is_large { &large_slots } else { &small_slots };
-                    let Ok(slot) = slots.clone().try_acquire_owned() else { continue };
-                    let (node, batch) = (self.clone(), self.lock_batch(plans));
-                    if !batch.is_empty() {
-                        tokio::spawn(async move {
-                            node.flush_batch(batch).await;
-                            drop(slot);
-                            node.flush_queue.signal.notify_one();
-                        });
-                    }
+            for plans in self.split_into_batches(self.plan_flushes()) {
+                let owner = self.is_large_rewrite(&plans[0]).then_some(plans[0].key.tenant_id);
+                if !self.flush_queue.has_free_slot(owner) {
+                    continue;
+                }
+                let (node, batch) = (self.clone(), self.lock_batch(plans));
+                if !batch.is_empty() {
+                    self.flush_queue.running_owners.lock().push(owner);
+                    tokio::spawn(async move {
+                        node.flush_batch(batch).await;
+                        node.flush_queue.release_slot(owner);
+                    });
                 }
             }
             time::sleep(MIN_CHECK_INTERVAL).await;
@@ -131,22 +145,21 @@ impl Node {
                 || self.is_full(summary)
                 || now - queued.first_write_time >= min_age
         });
+        if self.config.store.isolation.is_enabled() {
+            candidates.retain(|(queued, _, segment)| {
+                let delay = compute_flush_delay(segment.count_leading_file_layers(), &self.config);
+                now - queued.first_write_time >= delay
+            });
+        }
         candidates.sort_by_key(|(queued, ..)| queued.first_write_time);
 
         let plans = candidates.iter().map(|(_, summary, segment)| {
-            let (key, sizes) = (segment.key, segment.list_layer_sizes());
-            let merge = choose_compaction(&sizes, &self.config).map(|index| RewritePlan {
-                key,
-                merge_from: Some(index),
-                size_bytes: summary.memory_bytes.max(sizes[index..].iter().sum()),
-            });
-            let small_merge =
-                merge.filter(|plan| !self.is_large_rewrite(plan) && !self.is_damaged(key));
-            small_merge.unwrap_or(RewritePlan {
-                key,
-                merge_from: None,
-                size_bytes: summary.memory_bytes,
-            })
+            let (key, memory_bytes) = (segment.key, summary.memory_bytes);
+            let merge = self.plan_merge(segment, usize::MAX);
+            merge
+                .map(|plan| RewritePlan { size_bytes: plan.size_bytes.max(memory_bytes), ..plan })
+                .filter(|plan| !self.is_large_rewrite(plan))
+                .unwrap_or(RewritePlan { key, merge_from: None, size_bytes: memory_bytes })
         });
         plans.collect()
     }

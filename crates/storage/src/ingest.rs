@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use pagefork_layers::IngestOutcome;
+use pagefork_layers::{IngestOutcome, SegmentSummary};
 use pagefork_protocol::storage::{
     GetSegmentStatus, IngestRecords, IngestResponse, SegmentChange, SegmentRecord,
     SegmentStatusResponse,
@@ -12,14 +12,22 @@ use rustc_hash::FxHashSet;
 
 use crate::node::Node;
 
-const MAX_DISK_RESERVE_BYTES: u64 = 256 << 20;
+/// Other tasks get the thread after this many bytes of records.
+const SLICE_BYTES: usize = 256 << 10;
 
 impl Node {
-    pub fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
+    pub async fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
         let incarnation = self.get_incarnation();
         self.removal_candidates.keep_segments(request.records.iter().map(|record| record.segment));
         let (mut rejected, mut rejected_keys) = (Vec::new(), FxHashSet::default());
+        let mut slice_bytes = 0;
         for record in &request.records {
+            slice_bytes += record.get_size_bytes();
+            // Before a large record, so that the reads that the earlier ones woke go first.
+            if slice_bytes > SLICE_BYTES {
+                tokio::task::yield_now().await;
+                slice_bytes = 0;
+            }
             let key = record.segment;
             if rejected_keys.contains(&key) {
                 continue;
@@ -47,8 +55,7 @@ impl Node {
             None => self.store.get_or_create_segment(key, record.layout)?,
         };
         let summary = segment.get_summary();
-        if record.lsn > summary.applied_lsn && summary.memory_bytes >= self.get_segment_allowance()
-        {
+        if record.lsn > summary.applied_lsn && self.is_memory_exhausted(&summary) {
             self.counters.throttled_record_count.fetch_add(1, Ordering::Relaxed);
             self.request_flush(key);
             return Ok(false);
@@ -67,10 +74,12 @@ impl Node {
         Ok(outcome != IngestOutcome::Gap)
     }
 
-    /// Returns the unflushed bytes at which a segment's records are rejected: the memory that is still
-    /// free. As memory fills, the largest segments therefore stop first.
-    fn get_segment_allowance(&self) -> u64 {
-        self.max_unflushed_bytes.saturating_sub(self.store.get_unflushed_bytes())
+    /// A tenant is rejected once it holds as much memory as is still free, so that the largest tenants
+    /// stop first, over however many segments they write.
+    fn is_memory_exhausted(&self, summary: &SegmentSummary) -> bool {
+        let free_bytes = self.max_unflushed_bytes.saturating_sub(self.store.get_unflushed_bytes());
+        let is_isolating = self.config.store.isolation.is_enabled();
+        free_bytes <= if is_isolating { summary.tenant_memory_bytes } else { 0 }
     }
 
     pub fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {
@@ -85,13 +94,6 @@ impl Node {
             status
         };
         let statuses = request.segments.iter().map(get_status).collect();
-        SegmentStatusResponse { incarnation, statuses, is_space_low: self.is_space_low() }
-    }
-
-    /// The reserve is for the records that are on their way, and for the rewrites that free space.
-    fn is_space_low(&self) -> bool {
-        let reserve_bytes = (self.max_unflushed_bytes / 4).min(MAX_DISK_RESERVE_BYTES);
-        self.available_disk_bytes.load(Ordering::Relaxed)
-            < self.store.get_unflushed_bytes() + reserve_bytes
+        SegmentStatusResponse { incarnation, statuses, disk_space: self.get_disk_space_status() }
     }
 }

@@ -2,13 +2,17 @@
 //! schedules that store's flushes, compactions, garbage collection and repairs.
 //!
 //! Invariants:
-//! - Ingest and cached reads run on the connection's task. No read blocks a thread on a data block.
-//! - The number of tasks and timers does not depend on the number of segments or branches.
+//! - Small cached reads run on the connection's task. No read blocks a thread on a data block.
+//! - All other work runs in steps of bounded cost, and tenants take turns.
+//! - The number of tasks and timers does not depend on the number of segments, branches or idle
+//!   tenants.
 //! - Flushes and reads of known timelines do not depend on the log being available.
 
 pub mod admin;
 mod compaction;
 mod config;
+mod congestion;
+mod disk_space;
 mod export;
 mod flush;
 mod ingest;
@@ -17,13 +21,13 @@ mod node;
 mod pacer;
 mod policy;
 mod read;
-mod read_queue;
 mod repair;
 mod replaced;
 mod retention;
 mod rewrite;
 mod sweep;
 mod verification;
+mod work_scheduler;
 
 pub use config::{Baselines, StorageConfig, StorageFlags};
 pub use node::{StorageNode, start_storage_node};

@@ -2,7 +2,6 @@
 
 use std::{
     hash::BuildHasher,
-    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicBool, AtomicU64, Ordering},
@@ -16,6 +15,7 @@ use pagefork_platform::{AsyncReader, Environment};
 use pagefork_protocol::storage::Incarnation;
 use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey};
+use parking_lot::Mutex;
 use rustc_hash::FxBuildHasher;
 use tokio::{
     sync::Notify,
@@ -29,21 +29,22 @@ use crate::{
         StorageStatistics,
     },
     compaction::CompactionQueue,
+    disk_space::DiskSpace,
     export::{EndExport, Exports},
     flush::FlushQueue,
     pacer::Pacer,
-    read_queue::ReadQueue,
     repair::Repairs,
     replaced::RemovalCandidates,
     retention::RetentionCache,
+    sweep::SweptSegments,
+    work_scheduler::WorkScheduler,
 };
 
 const DIRECTORY_NAME: &str = "layers";
 /// Segments share this many signals, so that waiting needs no state per segment.
 const PROGRESS_SIGNAL_COUNT: usize = 1024;
 
-const DISK_SPACE_POLL_INTERVAL: Duration = Duration::from_millis(250);
-const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
+pub(crate) const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Default)]
 pub(crate) struct Counters {
@@ -64,15 +65,17 @@ pub(crate) struct Node {
     pub config: StorageConfig,
     pub max_unflushed_bytes: u64,
     pub store: Arc<Store>,
-    /// As of the last measurement.
-    pub available_disk_bytes: AtomicU64,
+    pub disk_space: DiskSpace,
     pub counters: Counters,
-    pub read_queue: ReadQueue,
+    pub scheduler: WorkScheduler,
     pub disk_reader: Box<dyn AsyncReader>,
     pub flush_queue: FlushQueue,
     pub flush_pacer: Pacer,
     pub compaction_queue: CompactionQueue,
     pub compaction_pacer: Pacer,
+    pub swept_segments: SweptSegments,
+    /// When a failure to write was last logged.
+    pub write_error_time: Mutex<Option<Instant>>,
     pub retention: RetentionCache,
     pub repairs: Repairs,
     pub exports: Exports,
@@ -103,8 +106,15 @@ pub async fn start_storage_node(
     mut config: StorageConfig,
     router: &mut Router,
 ) -> Result<StorageNode> {
-    let NodeContext { environment, cluster, address, data_directory, memory_budget_bytes, .. } =
-        context;
+    let NodeContext {
+        environment,
+        cluster,
+        address,
+        data_directory,
+        memory_budget_bytes,
+        isolation,
+    } = context;
+    config.store.isolation = isolation;
     config.store.cache_bytes = config.cache_bytes.unwrap_or(memory_budget_bytes / 2);
     let has_replicas = cluster.get_map().storage_replica_count > 1;
     let (store_environment, options) = (environment.clone(), config.store.clone());
@@ -113,13 +123,15 @@ pub async fn start_storage_node(
     let node = Arc::new(Node {
         store: Arc::new(environment.run_blocking(open_store).await?),
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
-        available_disk_bytes: u64::MAX.into(),
+        disk_space: DiskSpace::default(),
         counters: Counters::default(),
-        read_queue: ReadQueue::new(config.disk_queue_depth),
+        scheduler: WorkScheduler::new(&config),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
         flush_queue: FlushQueue::default(),
         flush_pacer: Pacer::new(config.flush_bytes_per_second),
-        compaction_queue: CompactionQueue::default(),
+        compaction_queue: CompactionQueue::new(config.store.isolation),
+        swept_segments: SweptSegments::default(),
+        write_error_time: Mutex::default(),
         compaction_pacer: Pacer::new(config.compaction_bytes_per_second),
         retention: RetentionCache::default(),
         repairs: Repairs::new(&environment, &config),
@@ -146,7 +158,7 @@ pub async fn start_storage_node(
 }
 
 fn add_routes(node: &Arc<Node>, router: &mut Router) {
-    router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request)));
+    router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request).await));
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
     router.add_route(node.clone(), async |node, request| node.start_repair(request));
     router.add_route(node.clone(), Node::read_pages);
@@ -235,22 +247,10 @@ impl Node {
         self.environment.run_blocking(move || store.release_resources()).await;
     }
 
-    async fn monitor_disk_space(self: Arc<Self>, directory: PathBuf) {
-        loop {
-            let (file_system, directory) =
-                (self.environment.file_system.clone(), directory.clone());
-            let measure = move || file_system.get_available_bytes(&directory);
-            // A disk that fails here also fails the flushes, which report it.
-            if let Ok(available_bytes) = self.environment.run_blocking(measure).await {
-                self.available_disk_bytes.store(available_bytes, Ordering::Relaxed);
-            }
-            time::sleep(DISK_SPACE_POLL_INTERVAL).await;
-        }
-    }
-
     async fn run_cleanup(self: Arc<Self>) {
         loop {
             self.exports.remove_expired();
+            self.store.renew_cache_allowances();
             self.release_resources().await;
             self.start_damage_repairs();
             time::sleep(self.config.retry_interval).await;

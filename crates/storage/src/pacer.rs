@@ -3,48 +3,70 @@
 use std::time::Duration;
 
 use pagefork_layers::Job;
-use pagefork_platform::Environment;
-use pagefork_types::Result;
+use pagefork_scheduler::TokenBucket;
+use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{self, Instant};
 
-/// Unused time accumulates up to this much, so that small steps need no timer.
-const BURST_DURATION: Duration = Duration::from_millis(5);
+use crate::node::Node;
 
-pub(crate) struct Pacer {
-    bytes_per_second: u64,
-    /// The time at which the work so far is paid for.
-    paid_until: Mutex<Instant>,
-}
+/// Unused time accumulates up to this much, so that small steps need no timer.
+pub(crate) const BURST_DURATION: Duration = Duration::from_millis(5);
+
+/// The fixed limit on one kind of background work.
+pub(crate) struct Pacer(Mutex<TokenBucket>);
 
 impl Pacer {
     pub fn new(bytes_per_second: u64) -> Self {
-        assert!(bytes_per_second > 0, "bytes_per_second must not be 0");
-        Self { bytes_per_second, paid_until: Mutex::new(Instant::now()) }
+        Self(Mutex::new(TokenBucket::new(bytes_per_second, BURST_DURATION, Instant::now())))
     }
 
     /// Accounts for `bytes` of finished work, and waits if that exceeds the rate.
     pub async fn pay_for_bytes(&self, bytes: u64) {
-        let duration = Duration::from_secs_f64(bytes as f64 / self.bytes_per_second as f64);
-        let now = Instant::now();
-        let paid_until = {
-            let mut paid_until = self.paid_until.lock();
-            *paid_until = now.max(*paid_until) + duration;
-            *paid_until
-        };
-        if paid_until > now + BURST_DURATION {
-            time::sleep_until(paid_until - BURST_DURATION).await;
+        let delay = self.0.lock().charge(bytes, Instant::now());
+        if !delay.is_zero() {
+            time::sleep(delay).await;
         }
     }
+}
 
-    /// Returns the finished job.
-    pub async fn run_job<J: Job>(&self, environment: &Environment, mut job: J) -> Result<J> {
+impl Node {
+    /// Runs the blocking `step`, which returns its cost in bytes too, in the turn of `tenant_id`.
+    /// Without a tenant, it waits for no turn.
+    pub async fn run_step<T: Send + 'static>(
+        &self,
+        pacer: &Pacer,
+        tenant_id: Option<TenantId>,
+        step: impl FnOnce() -> Result<(T, u64)> + Send + 'static,
+    ) -> Result<T> {
+        let step_bytes = self.config.store.step_bytes as u64;
+        let slot = match tenant_id {
+            Some(id) => Some(self.scheduler.begin_background_step(id, step_bytes).await),
+            None => None,
+        };
+        let (result, cost_bytes) = self.environment.run_blocking(step).await?;
+        if let Some(slot) = slot {
+            slot.finish_step(cost_bytes);
+        }
+        pacer.pay_for_bytes(cost_bytes).await;
+        Ok(result)
+    }
+
+    /// Returns the finished job. Each step is as in [`Self::run_step`].
+    pub async fn run_job<J: Job>(
+        &self,
+        pacer: &Pacer,
+        tenant_id: Option<TenantId>,
+        mut job: J,
+    ) -> Result<J> {
         loop {
-            let progress;
-            let run_step = move || job.run_step().map(|progress| (job, progress));
-            (job, progress) = environment.run_blocking(run_step).await?;
-            self.pay_for_bytes(progress.cost_bytes).await;
-            if progress.is_finished {
+            let is_finished;
+            let step = move || {
+                let progress = job.run_step()?;
+                Ok(((job, progress.is_finished), progress.cost_bytes))
+            };
+            (job, is_finished) = self.run_step(pacer, tenant_id, step).await?;
+            if is_finished {
                 return Ok(job);
             }
         }

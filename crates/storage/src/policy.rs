@@ -1,9 +1,26 @@
-//! Chooses the layers to merge. A merge always extends to the newest layer, which keeps the chain
-//! lengths recorded in every layer exact.
+//! Chooses the layers to merge. A merge always extends to the newest file layer, which keeps the chain
+//! lengths recorded in the layers close to exact.
+
+use std::time::Duration;
 
 use pagefork_layers::GarbageEstimate;
 
 use crate::StorageConfig;
+
+const MIN_FLUSH_DELAY: Duration = Duration::from_millis(50);
+/// The longest delay stays below the time after which the log leaves a stalled replica behind.
+const MAX_FLUSH_DELAY_DOUBLINGS: usize = 5;
+
+/// Returns the least time between two flushes of a segment with `layer_count` layers.
+///
+/// The log slows a tenant whose records do not become durable. Compaction debt therefore slows its
+/// own tenant's writes, until they match the share of compaction that the tenant gets.
+pub(crate) fn compute_flush_delay(layer_count: usize, config: &StorageConfig) -> Duration {
+    let excess_count = layer_count.checked_sub(config.max_layers + 1);
+    excess_count.map_or(Duration::ZERO, |count| {
+        MIN_FLUSH_DELAY * (1 << count.min(MAX_FLUSH_DELAY_DOUBLINGS))
+    })
+}
 
 /// Returns the index from which to merge layers of these sizes, oldest first.
 ///

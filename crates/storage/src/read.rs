@@ -9,9 +9,11 @@ use pagefork_protocol::{
     retention::GetAncestry,
     storage::{MAX_PAGES_PER_READ, ReadPages},
 };
-use pagefork_types::{Error, ErrorCode, Lsn, PageBatch, Result, TimelineId, ensure, error};
+use pagefork_types::{
+    Error, ErrorCode, Lsn, PageBatch, Result, TenantId, TimelineId, ensure, error,
+};
 
-use crate::node::Node;
+use crate::{congestion::OPERATION_COST_BYTES, node::Node};
 
 /// A collection can remove fetched links before the read uses them, if they are garbage. The next
 /// fetch then fails, so a few are enough.
@@ -49,28 +51,73 @@ impl Node {
     }
 
     async fn run_read(&self, segment: &Segment, request: &ReadPages) -> Result<PageBatch> {
-        let (mut read, mut permit, mut fetch_count) = (PageRead::new(segment, request)?, None, 0);
+        let (mut read, mut fetch_count) = (PageRead::new(segment, request)?, 0);
         loop {
-            match read.continue_read() {
-                Err(ReadError::CacheMiss) => {
-                    if permit.is_none() {
-                        permit = Some(self.read_queue.acquire_permit(segment.key.tenant_id).await?);
-                    }
-                    for ranges in read.take_missing_ranges().chunks(MAX_CONCURRENT_RANGES) {
-                        let buffers =
-                            join_all(ranges.iter().map(|&range| self.read_range(range))).await;
-                        for (&range, buffer) in ranges.iter().zip(buffers) {
-                            read.add_content(range, buffer?);
-                        }
-                    }
-                }
+            let result = if request.is_bulk() {
+                Box::pin(self.continue_bulk_read(segment, request, &mut read)).await
+            } else {
+                self.continue_small_read(segment.key.tenant_id, &mut read).await
+            };
+            match result {
                 Err(ReadError::UnknownAncestor(id)) if fetch_count < MAX_ANCESTRY_FETCHES => {
-                    (permit, fetch_count) = (None, fetch_count + 1);
+                    fetch_count += 1;
                     Box::pin(self.fetch_ancestry(segment, id)).await?;
                 }
                 result => return Ok(result?),
             }
         }
+    }
+
+    async fn continue_small_read(
+        &self,
+        tenant_id: TenantId,
+        read: &mut PageRead<'_>,
+    ) -> Result<PageBatch, ReadError> {
+        loop {
+            match read.continue_read() {
+                Err(ReadError::CacheMiss) => {}
+                result => return result,
+            }
+            for ranges in read.take_missing_ranges().chunks(MAX_CONCURRENT_RANGES) {
+                let reads = self.read_ranges(read, ranges);
+                self.scheduler.run_disk_reads(tenant_id, ranges.len() as u64, reads).await??;
+            }
+        }
+    }
+
+    async fn continue_bulk_read(
+        &self,
+        segment: &Segment,
+        request: &ReadPages,
+        read: &mut PageRead<'_>,
+    ) -> Result<PageBatch, ReadError> {
+        let page_bytes = request.page_numbers.len() as u64 * u64::from(segment.layout.page_size);
+        let mut disk_cost_bytes = 0;
+        let slot = self.scheduler.begin_bulk_read(segment.key.tenant_id, page_bytes).await?;
+        loop {
+            // Lets the runtime poll the network, and leaves the connection's task.
+            tokio::task::yield_now().await;
+            match read.continue_read() {
+                Err(ReadError::CacheMiss) => {}
+                result => {
+                    slot.finish_step(page_bytes.max(disk_cost_bytes));
+                    return result;
+                }
+            }
+            for ranges in read.take_missing_ranges().chunks(MAX_CONCURRENT_RANGES) {
+                self.read_ranges(read, ranges).await?;
+                let costs = ranges.iter().map(|range| range.length.max(OPERATION_COST_BYTES));
+                disk_cost_bytes += costs.sum::<u64>();
+            }
+        }
+    }
+
+    async fn read_ranges(&self, read: &mut PageRead<'_>, ranges: &[FileRange]) -> Result<()> {
+        let buffers = join_all(ranges.iter().map(|&range| self.read_range(range))).await;
+        for (&range, buffer) in ranges.iter().zip(buffers) {
+            read.add_content(range, buffer?);
+        }
+        Ok(())
     }
 
     async fn read_range(&self, range: FileRange) -> Result<AlignedBuffer> {

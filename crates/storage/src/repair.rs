@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use pagefork_layers::{SegmentImport, SegmentManifest};
+use pagefork_layers::{Job, SegmentImport, SegmentManifest};
 use pagefork_platform::Environment;
 use pagefork_protocol::{retention::ListReplicas, storage::RepairSegment};
 use pagefork_rpc::RpcClient;
@@ -64,6 +64,10 @@ impl Node {
         self.repairs.damaged_segments.lock().contains(&key)
     }
 
+    pub async fn run_repair_job<J: Job>(&self, key: SegmentKey, job: J) -> Result<J> {
+        self.run_job(&self.repairs.pacer, Some(key.tenant_id), job).await
+    }
+
     fn get_applied_lsn(&self, key: SegmentKey) -> Lsn {
         self.store.get_segment(key).map_or(Lsn::ZERO, |segment| segment.get_applied_lsn())
     }
@@ -115,7 +119,7 @@ impl Node {
         let _slot = self.repairs.slots.acquire().await;
         let Some(segment) = self.store.get_segment(key) else { return Ok(()) };
         // The error may have been transient, or in a layer that has since been replaced.
-        if self.repairs.pacer.run_job(&self.environment, segment.create_scrub()).await.is_ok() {
+        if self.run_repair_job(key, segment.create_scrub()).await.is_ok() {
             return Ok(());
         }
         let (partition_id, request) =
@@ -159,7 +163,7 @@ impl Node {
 
         let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
         let (import, scrub) = self.environment.run_blocking(finish_file).await?;
-        self.repairs.pacer.run_job(&self.environment, scrub).await?;
+        self.run_repair_job(key, scrub).await?;
 
         self.store.get_or_create_segment(key, layout)?;
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
@@ -180,13 +184,14 @@ impl Node {
         export_id: u64,
         manifest: SegmentManifest,
     ) -> Result<SegmentImport> {
+        let tenant_id = Some(manifest.key.tenant_id);
         let mut import = SegmentImport::new(self.store.clone(), manifest);
         while let Some((object_index, offset)) = import.get_next_position() {
             let request = ReadExport { export_id, object_index, offset };
             let part = self.repairs.rpc.call(address, &request, REQUEST_TIMEOUT).await?;
-            self.repairs.pacer.pay_for_bytes(part.len() as u64).await;
-            let append_part = move || import.append_part(&part).map(|()| import);
-            import = self.environment.run_blocking(append_part).await?;
+            let append_part =
+                move || import.append_part(&part).map(|()| (import, part.len() as u64));
+            import = self.run_step(&self.repairs.pacer, tenant_id, append_part).await?;
         }
         Ok(import)
     }
@@ -201,7 +206,7 @@ impl Node {
             for key in keys {
                 let scrub = self.store.get_segment(key).map(|segment| segment.create_scrub());
                 if let Some(scrub) = scrub
-                    && let Err(error) = pacer.run_job(&self.environment, scrub).await
+                    && let Err(error) = self.run_job(&pacer, Some(key.tenant_id), scrub).await
                 {
                     self.report_error(key, &error);
                 }

@@ -3,12 +3,14 @@
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
+    time::Duration,
 };
 
-use pagefork_layers::{FileId, Rewrite, RewriteRequest, SegmentGuard};
-use pagefork_types::{Result, SegmentKey};
+use pagefork_layers::{FileId, RetentionRules, Rewrite, RewriteRequest, SegmentGuard};
+use pagefork_types::{Error, Result, SegmentKey, TenantId};
+use tokio::time::Instant;
 
-use crate::node::Node;
+use crate::{node::Node, work_scheduler::SHARED_TENANT_ID};
 
 /// A shared file holds up to this many times `small_rewrite_bytes`.
 const BATCH_SIZE_FACTOR: u64 = 8;
@@ -16,6 +18,7 @@ const BATCH_SIZE_FACTOR: u64 = 8;
 const SEGMENT_COST_BYTES: u64 = 4096;
 /// The approximate stored size of one timeline in a retained set.
 const RETAINED_TIMELINE_BYTES: u64 = 12;
+const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RewriteKind {
@@ -76,33 +79,64 @@ impl Node {
         result
     }
 
-    /// Rewrites locked segments under the cached retention snapshots. Logs every error.
+    /// Returns the cached retention snapshot, and whether to collect under it.
+    pub fn choose_rules(
+        &self,
+        kind: RewriteKind,
+        plan: &RewritePlan,
+    ) -> (Option<Arc<RetentionRules>>, bool) {
+        let rules = self.retention.get_rules(plan.key.tenant_id);
+        // Dropping a version obliges the rewrite to store the retained set, which can be larger.
+        let timeline_count = rules.as_ref().map_or(0, |rules| rules.get_timeline_count() as u64);
+        let is_profitable = kind == RewriteKind::Collection
+            || timeline_count * RETAINED_TIMELINE_BYTES <= plan.size_bytes + SEGMENT_COST_BYTES;
+        (rules, is_profitable && self.is_collection_enabled())
+    }
+
+    pub fn create_rewrite_request(
+        &self,
+        kind: RewriteKind,
+        segment: SegmentGuard,
+        plan: &RewritePlan,
+    ) -> RewriteRequest {
+        let ((rules, is_collecting), merge_from) = (self.choose_rules(kind, plan), plan.merge_from);
+        RewriteRequest { segment, merged_layers: None, merge_from, rules, is_collecting }
+    }
+
+    /// Rewrites locked segments from [`Self::split_into_batches`].
     pub async fn rewrite_batch(
         &self,
         kind: RewriteKind,
         batch: Vec<(SegmentGuard, RewritePlan)>,
         sparse_files: Arc<BTreeSet<FileId>>,
     ) -> Result<()> {
-        let create_request = |(segment, plan): (SegmentGuard, RewritePlan)| {
-            let rules = self.retention.get_rules(plan.key.tenant_id);
-            // Dropping a version obliges the rewrite to store the retained set, which can be larger.
-            let timeline_count =
-                rules.as_ref().map_or(0, |rules| rules.get_timeline_count() as u64);
-            let is_profitable = kind == RewriteKind::Collection
-                || timeline_count * RETAINED_TIMELINE_BYTES <= plan.size_bytes + SEGMENT_COST_BYTES;
-            let is_collecting = is_profitable && self.is_collection_enabled();
-            RewriteRequest { segment, merge_from: plan.merge_from, rules, is_collecting }
+        let tenant_id = match &batch[..] {
+            [(_, plan)] if self.is_large_rewrite(plan) => Some(plan.key.tenant_id),
+            // The writes of all small tenants depend on it, so it waits for no turn.
+            _ if kind == RewriteKind::Flush => None,
+            _ => Some(SHARED_TENANT_ID),
         };
+        let create_request = |(segment, plan)| self.create_rewrite_request(kind, segment, &plan);
         let requests = batch.into_iter().map(create_request).collect();
+        self.run_rewrite(kind, tenant_id, requests, sparse_files).await
+    }
+
+    /// Reports every error, and returns the first.
+    pub async fn run_rewrite(
+        &self,
+        kind: RewriteKind,
+        tenant_id: Option<TenantId>,
+        requests: Vec<RewriteRequest>,
+        sparse_files: Arc<BTreeSet<FileId>>,
+    ) -> Result<()> {
         let (pacer, counter) = match kind {
             RewriteKind::Flush => (&self.flush_pacer, &self.counters.flush_count),
             RewriteKind::Compaction => (&self.compaction_pacer, &self.counters.compaction_count),
             RewriteKind::Collection => (&self.compaction_pacer, &self.counters.collection_count),
         };
         let rewrite = Rewrite::new(self.store.clone(), requests, sparse_files);
-        let rewrite = pacer.run_job(&self.environment, rewrite).await;
-        let outcomes = rewrite
-            .inspect_err(|error| tracing::error!(%error, ?kind, "cannot write layers"))
+        let outcomes = (self.run_job(pacer, tenant_id, rewrite).await)
+            .inspect_err(|error| self.report_rewrite_error(kind, None, error))
             .map(Rewrite::into_outcomes);
         self.release_resources().await;
 
@@ -112,15 +146,24 @@ impl Node {
                 Ok(()) => {
                     counter.fetch_add(1, Ordering::Relaxed);
                     self.signal_progress(key);
-                    self.queue_compaction(key);
+                    self.store.get_segment(key).inspect(|segment| self.queue_compaction(segment));
                 }
-                Err(error) => {
-                    tracing::error!(%error, ?kind, %key, "cannot rewrite a segment");
-                    self.report_error(key, error);
-                }
+                Err(error) => self.report_rewrite_error(kind, Some(key), error),
             }
             result = result.and(outcome);
         }
         result
+    }
+
+    /// A full or failing disk fails every retry, so this logs at most once per `ERROR_LOG_INTERVAL`.
+    /// Damage is logged for each segment.
+    pub fn report_rewrite_error(&self, kind: RewriteKind, key: Option<SegmentKey>, error: &Error) {
+        key.inspect(|&key| self.report_error(key, error));
+        let mut log_time = self.write_error_time.lock();
+        if log_time.is_none_or(|time| time.elapsed() >= ERROR_LOG_INTERVAL) {
+            *log_time = Some(Instant::now());
+            let key = key.map(tracing::field::display);
+            tracing::error!(%error, ?kind, key, "cannot rewrite layers; retrying");
+        }
     }
 }

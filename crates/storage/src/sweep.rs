@@ -2,19 +2,22 @@
 //!
 //! It removes purged tenants and replaced replicas, collects the segments that hold enough garbage,
 //! and empties shared files that are mostly dead. A segment costs no disk I/O while neither it nor its
-//! tenant's retention snapshot changes.
+//! tenant's retention snapshot changes. Large segments go to their tenant's queue, so that the sweep
+//! waits for no long job.
 
 use std::{
     collections::BTreeSet,
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_layers::{GarbageScan, Segment};
+use pagefork_layers::{GarbageScan, RetentionRules, Segment};
 use pagefork_types::{Lsn, Result, SegmentKey};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 
 use crate::{
+    compaction::SegmentJob,
     node::Node,
     policy::choose_collection,
     rewrite::{RewriteKind, RewritePlan},
@@ -28,83 +31,87 @@ const IDLE_GARBAGE_DIVISOR: f64 = 10.0;
 struct SweptSegment {
     durable_lsn: Lsn,
     write_time: Instant,
-    /// The snapshot version, and whether the segment was idle, when it last needed no collection.
-    checked_state: Option<(u64, bool)>,
+    /// The state in which it last needed no collection.
+    checked_state: Option<CheckedState>,
 }
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct CheckedState {
+    durable_lsn: Lsn,
+    snapshot_version: u64,
+    is_idle: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SweptSegments(Mutex<FxHashMap<SegmentKey, SweptSegment>>);
 
 impl Node {
     pub async fn run_sweeps(self: Arc<Self>) {
-        let mut swept_segments = FxHashMap::default();
         loop {
             time::sleep(self.config.sweep_interval).await;
             for segments in self.store.list_segments().chunks(SEGMENTS_PER_GROUP) {
-                let result = self.sweep_segments(segments, &mut swept_segments).await;
+                let result = self.sweep_segments(segments).await;
                 if let Err(error) = result.and(self.remove_replaced_segments(segments).await) {
                     tracing::warn!(%error, "the sweep skipped some segments");
                 }
             }
             if let Err(error) = self.relocate_objects(self.config.max_dead_ratio).await {
-                tracing::warn!(%error, "cannot empty sparse data files");
+                tracing::debug!(%error, "cannot empty sparse data files");
             }
-            swept_segments.retain(|&key, _| self.store.get_segment(key).is_some());
+            self.swept_segments.0.lock().retain(|&key, _| self.store.get_segment(key).is_some());
             self.counters.sweep_count.fetch_add(1, Ordering::Relaxed);
         }
     }
 
-    async fn sweep_segments(
-        &self,
-        segments: &[Arc<Segment>],
-        swept_segments: &mut FxHashMap<SegmentKey, SweptSegment>,
-    ) -> Result<()> {
-        segments.iter().for_each(|segment| self.queue_compaction(segment.key));
+    async fn sweep_segments(&self, segments: &[Arc<Segment>]) -> Result<()> {
+        segments.iter().for_each(|segment| self.queue_compaction(segment));
         if !self.is_collection_enabled() {
             return Ok(());
         }
         self.refresh_retention(segments.iter().map(|segment| segment.key.tenant_id)).await;
-        let (mut small_plans, mut result) = (Vec::new(), Ok(()));
+        let mut small_plans = Vec::new();
         for segment in self.remove_purged_segments(segments.to_vec()).await? {
-            let durable_lsn = segment.get_summary().durable_lsn;
-            let new_entry =
-                || SweptSegment { durable_lsn, write_time: Instant::now(), checked_state: None };
-            let swept = swept_segments.entry(segment.key).or_insert_with(new_entry);
-            if swept.durable_lsn != durable_lsn {
-                *swept = new_entry();
-            }
-            match self.plan_collection(&segment, swept).await {
-                // It runs at once, before a compaction makes its layer index stale.
-                Some(plan) if self.is_large_rewrite(&plan) => {
-                    result = result.and(self.collect_segments(vec![plan]).await);
-                }
-                plan => small_plans.extend(plan),
+            if segment.get_summary().file_bytes < self.config.small_rewrite_bytes {
+                small_plans.extend(self.plan_collection(&segment).await);
+            } else if self.find_unchecked_state(&segment).is_some() {
+                self.compaction_queue.add_job(segment.key, SegmentJob::Collection);
             }
         }
-        result.and(self.collect_segments(small_plans).await)
+        self.run_plans(RewriteKind::Collection, small_plans, BTreeSet::new()).await
     }
 
-    async fn collect_segments(&self, plans: Vec<RewritePlan>) -> Result<()> {
-        self.run_plans(RewriteKind::Collection, plans, BTreeSet::new()).await
-    }
-
-    async fn plan_collection(
+    /// Returns `None` if the segment needed no collection in its current state, or cannot have one.
+    fn find_unchecked_state(
         &self,
         segment: &Segment,
-        swept: &mut SweptSegment,
-    ) -> Option<RewritePlan> {
-        let key = segment.key;
+    ) -> Option<(Arc<RetentionRules>, CheckedState)> {
+        let (key, durable_lsn) = (segment.key, segment.get_summary().durable_lsn);
+        let new_entry =
+            || SweptSegment { durable_lsn, write_time: Instant::now(), checked_state: None };
+        let mut swept_segments = self.swept_segments.0.lock();
+        let swept = swept_segments.entry(key).or_insert_with(new_entry);
+        if swept.durable_lsn != durable_lsn {
+            *swept = new_entry();
+        }
         let rules = self.retention.get_rules(key.tenant_id)?;
         let is_idle = swept.write_time.elapsed() >= self.config.idle_duration;
-        let state = Some((rules.get_version(), is_idle));
-        if swept.checked_state == state || self.is_damaged(key) {
-            return None;
-        }
-        let scan =
-            self.compaction_pacer.run_job(&self.environment, GarbageScan::new(segment, rules));
-        let scan = scan.await.inspect_err(|error| self.report_error(key, error)).ok()?;
-        let divisor = if is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
+        let state = CheckedState { durable_lsn, snapshot_version: rules.get_version(), is_idle };
+        (swept.checked_state != Some(state) && !self.is_damaged(key)).then_some((rules, state))
+    }
+
+    /// Scans the segment's indexes, unless it is being merged.
+    pub async fn plan_collection(&self, segment: &Segment) -> Option<RewritePlan> {
+        let key = segment.key;
+        let (rules, state) =
+            self.find_unchecked_state(segment).filter(|_| segment.get_merge_floor() == 0)?;
+        let scan = GarbageScan::new(segment, rules);
+        let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
+        let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
+        let divisor = if state.is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
         let estimates = scan.get_estimates();
         let Some(index) = choose_collection(estimates, self.config.max_garbage_ratio / divisor)
         else {
-            swept.checked_state = state;
+            self.swept_segments.0.lock().get_mut(&key)?.checked_state = Some(state);
             return None;
         };
         let size_bytes = estimates[index..].iter().map(|layer| layer.size_bytes).sum();
@@ -139,7 +146,11 @@ impl Node {
         let store = self.store.clone();
         let (sparse_files, segments) =
             self.environment.run_blocking(move || store.plan_relocation(max_dead_ratio)).await;
+        // Moving the input of a running merge would waste that merge.
+        let is_free =
+            |key| self.store.get_segment(key).is_some_and(|segment| segment.get_merge_floor() == 0);
         let plans = (segments.into_iter())
+            .filter(|&(key, _)| is_free(key))
             .map(|(key, size_bytes)| RewritePlan { key, merge_from: None, size_bytes })
             .collect();
         let result = self.run_plans(RewriteKind::Compaction, plans, sparse_files).await;

@@ -19,7 +19,7 @@ impl Node {
         let key = request.segment;
         // `compute_digests` reports a missing segment, after it has waited for it.
         let Some(segment) = self.store.get_segment(key) else { return Ok(()) };
-        let result = self.repairs.pacer.run_job(&self.environment, segment.create_scrub()).await;
+        let result = self.run_repair_job(key, segment.create_scrub()).await;
         result.map(drop).inspect_err(|error| self.report_error(key, error))
     }
 
@@ -39,8 +39,7 @@ impl Node {
         let segment = segment
             .ok_or_else(|| error!(Unavailable, "the replica has not reached lsn={wait_lsn}"))?;
         let scan = ChangeScan::new(&segment, ranges.clone());
-        let list_pages =
-            self.repairs.pacer.run_job(&self.environment, scan).await?.into_page_lister();
+        let list_pages = self.run_repair_job(key, scan).await?.into_page_lister();
 
         let mut digests = Vec::with_capacity(ranges.len());
         for (index, range) in ranges.into_iter().enumerate() {

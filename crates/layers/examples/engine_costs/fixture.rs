@@ -88,6 +88,7 @@ impl Fixture {
         let requests = tenants.map(|(model, rules)| {
             let segment = self.store.get_segment(model.get_segment_key(SegmentIndex(0))).unwrap();
             RewriteRequest {
+                merged_layers: None,
                 segment: segment.try_lock().unwrap(),
                 merge_from,
                 rules,

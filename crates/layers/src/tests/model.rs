@@ -16,7 +16,8 @@ use rand::{
 
 use super::replica::{Replica, run_job};
 use crate::{
-    GarbageScan, Job, Rewrite, RewriteRequest, SegmentExport, SegmentImport, StoreOptions,
+    DetachedMerge, GarbageScan, Job, MergedLayers, Rewrite, RewriteRequest, SegmentExport,
+    SegmentImport, StoreOptions,
     block_reader::{BlockReader, ReadPurpose},
     fault::{ENABLED_FAULT, Fault},
     tenant_model::{ModelCommit, Position, TenantModel},
@@ -32,6 +33,9 @@ struct ModelTest {
     /// The recent snapshots, any of which a rewrite may use.
     snapshots: Vec<RetentionSnapshot>,
     rewrites: Vec<Rewrite>,
+    merges: Vec<(SegmentKey, DetachedMerge)>,
+    /// The results of `merges` that no rewrite has taken.
+    merged_layers: BTreeMap<SegmentKey, MergedLayers>,
     durable_lsns: BTreeMap<SegmentKey, Lsn>,
     has_disk_faults: bool,
     /// Makes most operations apply to the newest timeline, which grows a chain.
@@ -51,12 +55,25 @@ impl ModelTest {
             max_chain_runs: random.random_range(1..6),
             min_manifest_log_bytes: 2000,
             file_per_segment: random.random_bool(0.2),
+            ..StoreOptions::default()
         };
         let replica = Replica::new(seed, options);
         replica.store.set_naive_ancestor_walk(random.random_bool(0.2));
         let model = TenantModel::new(TenantId(7), LAYOUT);
         let (snapshots, rewrites, durable_lsns, has_disk_faults) = Default::default();
-        Self { random, model, replica, snapshots, rewrites, durable_lsns, has_disk_faults, is_deep }
+        let (merges, merged_layers) = Default::default();
+        Self {
+            random,
+            model,
+            replica,
+            snapshots,
+            rewrites,
+            merges,
+            merged_layers,
+            durable_lsns,
+            has_disk_faults,
+            is_deep,
+        }
     }
 
     fn choose_live_timeline(&mut self) -> TimelineId {
@@ -164,12 +181,27 @@ impl ModelTest {
             let layer_index = self.random.random_range(0..=segment.list_layer_sizes().len());
             let merge_from = self.random.random_bool(0.5).then_some(layer_index);
             let is_collecting = self.random.random_bool(0.9);
+            if self.merges.len() < 3 && self.random.random_bool(0.3) {
+                let (store, key) = (self.replica.store.clone(), segment.key);
+                let merge =
+                    DetachedMerge::new(store, segment, layer_index / 2, rules, is_collecting);
+                self.merges.extend(merge.map(|merge| (key, merge)));
+                continue;
+            }
+            // A node avoids the layers of a detached merge, except in a race.
+            let floor = if self.random.random_bool(0.9) { segment.get_merge_floor() } else { 0 };
+            let merge_from = merge_from.map(|index| index.max(floor));
             let guard = segment.try_lock().filter(|_| self.random.random_bool(0.7));
-            requests.extend(guard.map(|segment| RewriteRequest {
-                segment,
-                merge_from,
-                rules,
-                is_collecting,
+            requests.extend(guard.map(|segment| {
+                RewriteRequest {
+                    merged_layers: (self.random.random_bool(0.5))
+                        .then(|| self.merged_layers.remove(&segment.key))
+                        .flatten(),
+                    segment,
+                    merge_from,
+                    rules,
+                    is_collecting,
+                }
             }));
         }
         let (sparse_files, _) = self.replica.store.plan_relocation(self.random.random());
@@ -198,6 +230,21 @@ impl ModelTest {
         if self.has_disk_faults { Ok(()) } else { result }
     }
 
+    fn advance_merge(&mut self) -> Result<()> {
+        let Some(index) = (0..self.merges.len()).choose(&mut self.random) else { return Ok(()) };
+        if self.merges[index].1.run_step()?.is_finished {
+            let (key, merge) = self.merges.swap_remove(index);
+            self.merged_layers.extend(merge.into_result().map(|result| (key, result)));
+        }
+        Ok(())
+    }
+
+    fn cancel_jobs(&mut self) {
+        self.rewrites.clear();
+        self.merges.clear();
+        self.merged_layers.clear();
+    }
+
     /// Fails a few writes or syncs, or crashes the process in one of them.
     fn inject_disk_faults(&mut self) -> Result<()> {
         let (disk, is_crash) = (&self.replica.disk, self.random.random_bool(0.4));
@@ -221,7 +268,7 @@ impl ModelTest {
         if self.random.random_bool(0.7) {
             self.replica.disk.lose_power();
         }
-        self.rewrites.clear();
+        self.cancel_jobs();
         self.replica.restart_store(false)?;
         for (&key, &durable_lsn) in &self.durable_lsns {
             let segment = self.replica.store.get_segment(key);
@@ -255,7 +302,8 @@ impl ModelTest {
                 }
             }
             500..540 if self.rewrites.len() < 2 => self.start_rewrite(),
-            500..800 => self.advance_rewrite()?,
+            500..740 => self.advance_rewrite()?,
+            740..800 => self.advance_merge()?,
             800..890 => {
                 let position = self.choose_retained_position();
                 self.replica.check_position(&self.model, position)?;
@@ -276,7 +324,7 @@ impl ModelTest {
 
     /// Checks both directions: every needed version reads exactly, and nothing else remains.
     fn check_full_collection(&mut self) -> Result<()> {
-        self.rewrites.clear();
+        self.cancel_jobs();
         let Self { replica, model, .. } = &*self;
         replica.collect_all(model)?;
         replica.check_retained_positions(model)?;

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use crate::{
     IngestOutcome, Job, PageRead, ReadError, RetentionRules, Rewrite, RewriteRequest, Store,
     StoreOptions,
-    block_reader::CachedBlock,
+    block_cache::CachedBlock,
     tenant_model::{Position, TenantModel},
 };
 
@@ -91,6 +91,7 @@ impl Replica {
         let rules = snapshot.map(|snapshot| self.create_rules(snapshot));
         let requests = self.store.list_segments().into_iter().map(|segment| RewriteRequest {
             segment: segment.try_lock().unwrap(),
+            merged_layers: None,
             merge_from,
             rules: rules.clone(),
             is_collecting: true,

@@ -7,7 +7,7 @@ use pagefork_types::{
 
 use super::replica::{Replica, run_job};
 use crate::{
-    Job, PageRead, StoreOptions,
+    DetachedMerge, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
     tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 
@@ -42,6 +42,39 @@ fn check_in_every_state(model: &TenantModel, replica: &mut Replica) {
     replica.check_retained_positions(model).unwrap();
     let version_count = replica.store.get_statistics().version_count;
     assert_eq!(version_count, model.list_needed_versions().len() as u64);
+}
+
+#[test]
+fn keep_the_newer_retained_set_when_a_detached_merge_ends() {
+    let (mut model, mut replica) = create_tenant(20);
+    replica.flush_all(&model).unwrap();
+    model.edit_pages(ROOT_ID, 0..20);
+    replica.flush_all(&model).unwrap();
+    drop_history(&mut model, ROOT_ID);
+    let (store, rules) = (replica.store.clone(), replica.create_rules(model.create_snapshot()));
+    let segment = store.list_segments().remove(0);
+    let merge = DetachedMerge::new(store.clone(), segment.clone(), 0, Some(rules), true).unwrap();
+
+    let collected_position = model.edit_pages(ROOT_ID, 0..20);
+    model.edit_pages(ROOT_ID, 0..20);
+    drop_history(&mut model, ROOT_ID);
+    replica.catch_up(&model);
+    let rewrite_segment = |merged_layers, rules| {
+        let (segment, merge_from) = (segment.try_lock().unwrap(), None);
+        let request =
+            RewriteRequest { segment, merged_layers, merge_from, rules, is_collecting: true };
+        run_job(Rewrite::new(store.clone(), vec![request], Default::default())).unwrap();
+    };
+    rewrite_segment(None, Some(replica.create_rules(model.create_snapshot())));
+    assert_eq!((segment.get_merge_floor(), segment.list_layer_sizes().len()), (2, 3));
+    rewrite_segment(run_job(merge).unwrap().into_result(), None);
+    assert_eq!((segment.get_merge_floor(), segment.list_layer_sizes().len()), (0, 2));
+
+    replica.disk.lose_power();
+    replica.restart_store(false).unwrap();
+    replica.check_retained_positions(&model).unwrap();
+    let error = replica.read_pages(&model, &model.create_reads(collected_position)[0]).unwrap_err();
+    assert_eq!(error.code, ErrorCode::PositionNotRetained);
 }
 
 #[test]

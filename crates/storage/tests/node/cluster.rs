@@ -33,6 +33,8 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::{RngExt, SeedableRng};
 use tokio::{sync::watch, time};
 
+use crate::capped_disk::cap_disk;
+
 pub const LAYOUT: TenantLayout = TenantLayout { page_size: 1024, pages_per_segment: 256 };
 pub const MEMORY_BUDGET_BYTES: u64 = 1 << 20;
 pub const STORAGE_NODE_IDS: [NodeId; 2] = [NodeId(0), NodeId(1)];
@@ -55,6 +57,8 @@ pub struct TestCluster {
     pub hosts: [Host; 3],
     pub log: SharedLog,
     pub config: StorageConfig,
+    /// Applies from the next restart.
+    pub disk_bytes_per_second: Option<u64>,
     rpc: RpcClient,
 }
 
@@ -139,7 +143,8 @@ impl TestCluster {
         configure(&mut config);
         let rpc = RpcClient::new(simulation.add_host("client").start_process().network);
         let hosts = HOST_NAMES.map(|name| simulation.add_host(name));
-        let cluster = Self { hosts, log: SharedLog::default(), config, rpc };
+        let cluster =
+            Self { hosts, log: SharedLog::default(), config, disk_bytes_per_second: None, rpc };
         let listener = cluster.hosts[2].start_process().network.listen(&get_address(2)).await;
         cluster.hosts[2].spawn_task(create_log_router(&cluster.log).serve(listener.unwrap()));
         cluster.restart_node(0).await;
@@ -155,7 +160,9 @@ impl TestCluster {
     pub async fn restart_node(&self, index: usize) {
         self.hosts[index].get_disk().lose_power();
         let (environment, config) = (self.hosts[index].start_process(), self.config.clone());
+        let disk_bytes_per_second = self.disk_bytes_per_second;
         let start_node = async move {
+            let environment = disk_bytes_per_second.into_iter().fold(environment, cap_disk);
             let (address, map) = (get_address(index), watch::channel(Arc::new(create_map())).1);
             let listener = environment.network.listen(&address).await.unwrap();
             let cluster =
@@ -167,7 +174,7 @@ impl TestCluster {
                 address,
                 data_directory,
                 memory_budget_bytes,
-                isolation: Default::default(),
+                isolation: config.store.isolation,
             };
             let mut router = Router::default();
             start_storage_node(context, config, &mut router).await.unwrap();

@@ -1,7 +1,9 @@
 //! Real storage nodes in a simulation, fed by a log that answers from tenant models.
 
+mod capped_disk;
 mod cluster;
 mod collection;
 mod durability;
+mod isolation;
 mod reads;
 mod repair;

@@ -1,0 +1,166 @@
+//! A long merge of file layers that does not hold the segment's lock, so that flushes continue.
+//!
+//! It writes and syncs its output without changing the segment. A later [`crate::Rewrite`] puts the
+//! output in the place of the input, if the segment still has that input.
+//!
+//! Invariant: the merge consults no layer above its input, and an older retention snapshot retains
+//! every position that a newer one does. The result is therefore exact under the newer of its own
+//! retained set and the one that the segment has stored meanwhile.
+
+use std::{ops::Range, sync::Arc};
+
+use pagefork_types::Result;
+
+use crate::{
+    Job, Progress, RetentionRules, Segment, Store,
+    block_reader::{BlockReader, ReadPurpose},
+    data_file::{FileWriter, Location},
+    file_layer::FileLayer,
+    lookup::Layer,
+    merge::Merge,
+    retained_set::StoredRetainedSet,
+    segment::LayerStack,
+};
+
+/// Raises [`Segment::get_merge_floor`] above these layers while it exists.
+struct ReservedLayers {
+    segment: Arc<Segment>,
+    /// Oldest first, and not empty.
+    locations: Vec<Location>,
+}
+
+impl ReservedLayers {
+    fn get_last_location(&self) -> Location {
+        self.locations[self.locations.len() - 1]
+    }
+
+    fn find_range(&self, stack: &LayerStack) -> Option<Range<usize>> {
+        let locations = || self.locations.iter().copied().map(Some);
+        let is_input = |layers: &[Layer]| layers.iter().map(Layer::get_location).eq(locations());
+        let start = stack.layers.windows(self.locations.len()).position(is_input)?;
+        Some(start..start + self.locations.len())
+    }
+}
+
+impl Drop for ReservedLayers {
+    fn drop(&mut self) {
+        let mut locations = self.segment.reserved_locations.lock();
+        let index = locations.iter().position(|&location| location == self.get_last_location());
+        locations.swap_remove(index.expect("the location was added by DetachedMerge::new"));
+    }
+}
+
+/// The durable output of a [`DetachedMerge`], for [`crate::RewriteRequest::merged_layers`].
+pub struct MergedLayers {
+    input: ReservedLayers,
+    /// `None` if everything was garbage.
+    output: Option<FileLayer>,
+    retained_set: Option<StoredRetainedSet>,
+}
+
+impl MergedLayers {
+    /// Returns `None` if `stack` no longer has the input.
+    pub(crate) fn replace_input(&self, stack: &LayerStack) -> Option<LayerStack> {
+        let (range, mut stack) = (self.input.find_range(stack)?, stack.clone());
+        stack.layers.splice(range, self.output.clone().map(Layer::File));
+        let get_version = |set: &Option<StoredRetainedSet>| set.as_ref().map(|set| set.version);
+        if get_version(&self.retained_set) > get_version(&stack.retained_set) {
+            stack.retained_set = self.retained_set.clone();
+        }
+        Some(stack)
+    }
+}
+
+pub struct DetachedMerge {
+    store: Arc<Store>,
+    stack: Arc<LayerStack>,
+    range: Range<usize>,
+    rules: Option<Arc<RetentionRules>>,
+    is_collecting: bool,
+    /// `None` before the first step.
+    writer: Option<(FileWriter, Merge)>,
+    result: MergedLayers,
+    is_complete: bool,
+}
+
+impl DetachedMerge {
+    /// Covers the layers from `merge_from` up to the first in-memory layer. Returns `None` if there
+    /// are none. `rules` and `is_collecting` are as in [`crate::RewriteRequest`].
+    pub fn new(
+        store: Arc<Store>,
+        segment: Arc<Segment>,
+        merge_from: usize,
+        rules: Option<Arc<RetentionRules>>,
+        is_collecting: bool,
+    ) -> Option<Self> {
+        let stack = segment.state.read().stack.clone();
+        let locations: Vec<_> =
+            stack.layers.iter().map_while(Layer::get_location).skip(merge_from).collect();
+        segment.reserved_locations.lock().push(*locations.last()?);
+        Some(Self {
+            range: merge_from..merge_from + locations.len(),
+            is_collecting: is_collecting && stack.is_collectable(rules.as_deref()),
+            store,
+            stack,
+            rules,
+            writer: None,
+            result: MergedLayers {
+                input: ReservedLayers { segment, locations },
+                output: None,
+                retained_set: None,
+            },
+            is_complete: false,
+        })
+    }
+
+    /// Returns `None` if the job ended early, because the segment or its input was replaced.
+    pub fn into_result(self) -> Option<MergedLayers> {
+        self.is_complete.then_some(self.result)
+    }
+}
+
+impl Job for DetachedMerge {
+    fn run_step(&mut self) -> Result<Progress> {
+        let input = &self.result.input;
+        let (segment, files) = (&input.segment, &input.segment.files);
+        let current_segment = self.store.get_segment(segment.key);
+        if current_segment
+            .and_then(|segment| input.find_range(&segment.state.read().stack))
+            .is_none()
+        {
+            return Ok(Progress { cost_bytes: 0, is_finished: true });
+        }
+        let (file, merge) = match &mut self.writer {
+            Some(writer) => writer,
+            None => {
+                let purpose = ReadPurpose::Lookup(segment.key.tenant_id);
+                segment.load_lineage(&self.stack, &mut BlockReader::new(files, purpose))?;
+                let mut file = FileWriter::new(files.clone());
+                let merge = Merge::new(
+                    segment.clone(),
+                    self.stack.clone(),
+                    self.range.clone(),
+                    self.rules.clone(),
+                    self.is_collecting,
+                    &mut file,
+                )?;
+                self.writer.insert((file, merge))
+            }
+        };
+        let start_cost = merge.get_cost_bytes() + file.get_length();
+        while merge.merge_next_page(file)? {
+            file.check_status()?;
+            let cost_bytes = merge.get_cost_bytes() + file.get_length() - start_cost;
+            if cost_bytes >= files.options.step_bytes as u64 {
+                return Ok(Progress { cost_bytes, is_finished: false });
+            }
+        }
+        self.result.output = merge.finish_layer(file);
+        let rules = self.rules.as_ref().filter(|_| merge.has_dropped_garbage);
+        self.result.retained_set = rules.map(|rules| StoredRetainedSet::write_set(file, rules));
+        let cost_bytes = merge.get_cost_bytes() + file.get_length() - start_cost;
+        file.sync_file()?;
+        self.is_complete = true;
+        Ok(Progress { cost_bytes, is_finished: true })
+    }
+}

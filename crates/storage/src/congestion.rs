@@ -1,0 +1,214 @@
+//! Limits the rate of bulk work to what leaves the disk reads of light tenants fast.
+//!
+//! A node does not know its disk's limits, and a cloud volume that is throttled delays every request
+//! alike. So the rate has no limit until light tenants' reads are slow. It then drops below the
+//! throughput at that time, and recovers along a cubic curve: quickly at first, slowly around that
+//! throughput, and without bound later.
+//!
+//! Invariant: the rate is never below `min_bulk_bytes_per_second`, so bulk work does not starve.
+
+use std::time::Duration;
+
+use pagefork_scheduler::TokenBucket;
+use pagefork_types::TenantId;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+use crate::{StorageConfig, pacer::BURST_DURATION};
+
+/// The cost of one disk operation, as the bytes that a typical volume transfers in the same time.
+pub(crate) const OPERATION_COST_BYTES: u64 = 32 << 10;
+
+const INTERVAL: Duration = Duration::from_millis(100);
+/// A tenant is light while its cost, which halves in each interval, is at most this.
+const MAX_LIGHT_COST_BYTES: u64 = 16 * OPERATION_COST_BYTES;
+/// The disk is congested once this many reads of an interval, and this fraction of all, were slow.
+const MIN_SLOW_READ_COUNT: u32 = 2;
+const SLOW_READ_DIVISOR: u32 = 50;
+/// The weight of the last interval in the average throughput.
+const THROUGHPUT_WEIGHT: f64 = 0.5;
+const RATE_REDUCTION: f64 = 0.25;
+/// Bulk work pauses for this long at a reduction, so that the disk's queue empties.
+const DRAIN_DURATION: Duration = Duration::from_millis(30);
+/// The time after which the rate is back at the throughput that caused the congestion.
+const RECOVERY_DURATION: Duration = Duration::from_secs(4);
+/// After this long without congestion, the rate has no limit.
+const LIMIT_DURATION: Duration = Duration::from_secs(30);
+
+struct RateLimit {
+    congestion_time: Instant,
+    congested_bytes_per_second: f64,
+    bucket: TokenBucket,
+}
+
+pub(crate) struct CongestionControl {
+    slow_read_duration: Duration,
+    min_bytes_per_second: u64,
+    interval_start: Instant,
+    tenant_costs: FxHashMap<TenantId, u64>,
+    /// Of light tenants, in this interval.
+    read_count: u32,
+    slow_read_count: u32,
+    previous_read_count: u32,
+    bulk_bytes: u64,
+    average_bytes_per_second: f64,
+    limit: Option<RateLimit>,
+    pub congestion_count: u64,
+}
+
+impl CongestionControl {
+    pub fn new(config: &StorageConfig, now: Instant) -> Self {
+        Self {
+            slow_read_duration: config.slow_read_duration,
+            min_bytes_per_second: config.min_bulk_bytes_per_second,
+            interval_start: now,
+            tenant_costs: FxHashMap::default(),
+            read_count: 0,
+            slow_read_count: 0,
+            previous_read_count: 0,
+            bulk_bytes: 0,
+            average_bytes_per_second: 0.0,
+            limit: None,
+            congestion_count: 0,
+        }
+    }
+
+    pub fn is_limiting(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    /// Records concurrent disk reads of a small page read, which began at `start`.
+    pub fn record_reads(&mut self, tenant_id: TenantId, count: u64, start: Instant, now: Instant) {
+        self.advance_interval(now);
+        if self.add_cost(tenant_id, count * OPERATION_COST_BYTES) > MAX_LIGHT_COST_BYTES {
+            return;
+        }
+        self.read_count += 1;
+        // A read that began just after the last reduction says nothing about the current rate.
+        let is_current = |limit: &RateLimit| start >= limit.congestion_time + INTERVAL;
+        if now - start > self.slow_read_duration && self.limit.as_ref().is_none_or(is_current) {
+            self.slow_read_count += 1;
+            let read_count = self.read_count.max(self.previous_read_count);
+            if self.slow_read_count >= MIN_SLOW_READ_COUNT.max(read_count / SLOW_READ_DIVISOR) {
+                self.reduce_rate(now);
+            }
+        }
+    }
+
+    fn reduce_rate(&mut self, now: Instant) {
+        let min_rate = self.min_bytes_per_second;
+        let congested_bytes_per_second = (self.average_bytes_per_second)
+            .max(self.bulk_bytes as f64 / INTERVAL.as_secs_f64())
+            .min(self.compute_rate(now))
+            .max(min_rate as f64);
+        let create_bucket = || TokenBucket::new(min_rate, BURST_DURATION, now);
+        let mut bucket = self.limit.take().map_or_else(create_bucket, |limit| limit.bucket);
+        let rate = min_rate.max((congested_bytes_per_second * (1.0 - RATE_REDUCTION)) as u64);
+        bucket.set_rate(rate, now);
+        if rate > min_rate {
+            bucket.charge((rate as f64 * DRAIN_DURATION.as_secs_f64()) as u64, now);
+        }
+        self.limit = Some(RateLimit { congestion_time: now, congested_bytes_per_second, bucket });
+        self.congestion_count += 1;
+        self.slow_read_count = 0;
+    }
+
+    /// Records finished bulk work. Returns the time until it is paid for.
+    pub fn charge_bulk_work(&mut self, tenant_id: TenantId, bytes: u64, now: Instant) -> Duration {
+        self.advance_interval(now);
+        self.add_cost(tenant_id, bytes);
+        self.bulk_bytes += bytes;
+        self.limit.as_mut().map_or(Duration::ZERO, |limit| limit.bucket.charge(bytes, now))
+    }
+
+    fn add_cost(&mut self, tenant_id: TenantId, bytes: u64) -> u64 {
+        let cost_bytes = self.tenant_costs.entry(tenant_id).or_default();
+        *cost_bytes += bytes;
+        *cost_bytes
+    }
+
+    fn advance_interval(&mut self, now: Instant) {
+        let duration = now.saturating_duration_since(self.interval_start);
+        if duration < INTERVAL {
+            return;
+        }
+        let bytes_per_second = self.bulk_bytes as f64 / duration.as_secs_f64();
+        self.average_bytes_per_second +=
+            THROUGHPUT_WEIGHT * (bytes_per_second - self.average_bytes_per_second);
+        self.limit.take_if(|limit| now - limit.congestion_time >= LIMIT_DURATION);
+        let rate = self.compute_rate(now);
+        if let Some(limit) = &mut self.limit {
+            limit.bucket.set_rate(rate as u64, now);
+        }
+        let interval_count = duration.div_duration_f64(INTERVAL) as u32;
+        self.tenant_costs.retain(|_, cost_bytes| {
+            *cost_bytes = cost_bytes.unbounded_shr(interval_count);
+            *cost_bytes >= OPERATION_COST_BYTES
+        });
+        self.previous_read_count = std::mem::take(&mut self.read_count);
+        (self.interval_start, self.slow_read_count, self.bulk_bytes) = (now, 0, 0);
+    }
+
+    /// Returns the limit in bytes per second.
+    fn compute_rate(&self, now: Instant) -> f64 {
+        let Some(limit) = &self.limit else { return f64::INFINITY };
+        let progress = (now - limit.congestion_time).div_duration_f64(RECOVERY_DURATION) - 1.0;
+        let rate = limit.congested_bytes_per_second * (1.0 + RATE_REDUCTION * progress.powi(3));
+        rate.max(self.min_bytes_per_second as f64)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const STEP_BYTES: u64 = 512 << 10;
+    const STEP_COUNT: usize = 4;
+    const TICK: Duration = Duration::from_millis(1);
+    const RUN_SECONDS: u32 = 120;
+
+    /// Runs bulk steps without pause, and one read per tick, on a disk that serves them in order
+    /// once its burst is used. Returns the fraction of the disk that is used, and of slow reads.
+    fn run_on_capped_disk(disk_bytes_per_second: u64, reader_count: u64) -> (f64, f64) {
+        let (config, start) = (StorageConfig::default(), Instant::now());
+        let mut control = CongestionControl::new(&config, start);
+        let mut disk = TokenBucket::new(disk_bytes_per_second, Duration::from_millis(20), start);
+        // The time of each step's next event, and whether that is its completion.
+        let mut steps = [(start, false); STEP_COUNT];
+        let (mut bulk_bytes, mut slow_read_count, tick_count) = (0, 0, RUN_SECONDS * 1000);
+        for tick in 0..tick_count {
+            let now = start + TICK * tick;
+            for (time, is_running) in &mut steps {
+                if *time <= now && std::mem::take(is_running) {
+                    *time = now + control.charge_bulk_work(TenantId(0), STEP_BYTES, now);
+                    bulk_bytes += STEP_BYTES;
+                }
+                if *time <= now {
+                    (*time, *is_running) = (now + disk.charge(STEP_BYTES, now), true);
+                }
+            }
+            let (tenant_id, delay) =
+                (TenantId(u64::from(tick) % reader_count), disk.get_delay(now));
+            control.record_reads(tenant_id, 1, now - delay, now);
+            slow_read_count += u32::from(delay > config.slow_read_duration);
+        }
+        let disk_bytes = disk_bytes_per_second * u64::from(RUN_SECONDS);
+        (bulk_bytes as f64 / disk_bytes as f64, f64::from(slow_read_count) / f64::from(tick_count))
+    }
+
+    #[test]
+    fn stay_just_below_the_cap_of_a_disk() {
+        for disk_bytes_per_second in [100 << 20, 250 << 20] {
+            let (utilization, slow_ratio) = run_on_capped_disk(disk_bytes_per_second, 1000);
+            assert!(utilization > 0.75 && slow_ratio < 0.01, "{utilization} and {slow_ratio}");
+        }
+    }
+
+    #[test]
+    fn keep_the_minimum_rate_and_ignore_the_reads_of_heavy_tenants() {
+        let (utilization, _) = run_on_capped_disk(32 << 20, 1000);
+        assert!(utilization > 0.99, "utilization={utilization}");
+        let (utilization, slow_ratio) = run_on_capped_disk(100 << 20, 1);
+        assert!(utilization > 0.99 && slow_ratio > 0.9, "{utilization} and {slow_ratio}");
+    }
+}

@@ -1,0 +1,141 @@
+//! Divides the node's disk and CPU between tenants.
+//!
+//! Small reads are the foreground: a cached one takes no permit, and the others share the disk's
+//! queue. Everything else is bulk work, which runs in steps of bounded cost on a few slots: bulk
+//! reads, large flushes, compaction, collection, scrubbing and repair.
+//!
+//! Invariant: a permit covers one step, and is never held while waiting for the network, for the log
+//! or for a segment's lock.
+
+use pagefork_scheduler::{
+    FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig,
+};
+use pagefork_types::{Result, TenantId};
+use parking_lot::Mutex;
+use tokio::time::{self, Instant};
+
+use crate::{StorageConfig, congestion::CongestionControl};
+
+/// Is charged for a batch of small segments of many tenants.
+pub(crate) const SHARED_TENANT_ID: TenantId = TenantId(u64::MAX);
+
+const MAX_WAITING_SMALL_READS: usize = 16_384;
+const MAX_WAITING_BULK_READS: usize = 1024;
+/// A tenant that is at most this many disk reads ahead of its share needs no free permit.
+const MAX_LIGHT_READ_COUNT: u64 = 8;
+/// While the disk is congested, a disk read takes this many permits, which shortens the disk's queue.
+const CONGESTED_PERMIT_COUNT: u64 = 8;
+const RESERVED_BULK_SLOT_COUNT: u64 = 2;
+/// A tenant that is at most this far ahead of its share may take a reserved slot.
+const MAX_LIGHT_BULK_BYTES: u64 = 256 << 10;
+
+pub(crate) struct WorkScheduler {
+    isolation: Isolation,
+    disk_permits: FairSemaphore,
+    bulk_slots: FairSemaphore,
+    /// Bounds the bulk reads that wait for a slot. Background steps are bounded by their jobs.
+    bulk_read_admissions: FairSemaphore,
+    congestion: Mutex<CongestionControl>,
+}
+
+/// One step of bulk work.
+pub(crate) struct BulkSlot<'a> {
+    scheduler: &'a WorkScheduler,
+    tenant_id: TenantId,
+    prepaid_bytes: u64,
+    permit: Permit,
+}
+
+impl WorkScheduler {
+    pub fn new(config: &StorageConfig) -> Self {
+        let (isolation, queue_depth) = (config.store.isolation, config.disk_queue_depth as u64);
+        let worker_count = tokio::runtime::Handle::current().metrics().num_workers() as u64;
+        let slot_count = match isolation {
+            Isolation::Enabled => config.bulk_slot_count.unwrap_or(worker_count.clamp(2, 8)),
+            Isolation::Disabled => queue_depth,
+        };
+        Self {
+            isolation,
+            disk_permits: FairSemaphore::new(SemaphoreConfig {
+                reserved_permit_count: 4 * queue_depth,
+                max_light_cost: MAX_LIGHT_READ_COUNT,
+                ..SemaphoreConfig::new(isolation, queue_depth, MAX_WAITING_SMALL_READS)
+            }),
+            bulk_slots: FairSemaphore::new(SemaphoreConfig {
+                reserved_permit_count: RESERVED_BULK_SLOT_COUNT,
+                max_light_cost: MAX_LIGHT_BULK_BYTES,
+                ..SemaphoreConfig::new(isolation, slot_count, usize::MAX)
+            }),
+            bulk_read_admissions: FairSemaphore::new(SemaphoreConfig {
+                reserved_permit_count: RESERVED_BULK_SLOT_COUNT,
+                max_light_cost: MAX_LIGHT_BULK_BYTES,
+                ..SemaphoreConfig::new(isolation, 4 * slot_count, MAX_WAITING_BULK_READS)
+            }),
+            congestion: Mutex::new(CongestionControl::new(config, Instant::now())),
+        }
+    }
+
+    pub fn get_congestion_count(&self) -> u64 {
+        self.congestion.lock().congestion_count
+    }
+
+    /// Runs `reads`, which makes `read_count` concurrent disk reads for a small page read. Fails with
+    /// `Unavailable` if the tenant has too many waiting.
+    pub async fn run_disk_reads<T>(
+        &self,
+        tenant_id: TenantId,
+        read_count: u64,
+        reads: impl Future<Output = T>,
+    ) -> Result<T> {
+        let weight = if self.congestion.lock().is_limiting() { CONGESTED_PERMIT_COUNT } else { 1 };
+        let request = PermitRequest::new(tenant_id, Priority::High, read_count);
+        let request = PermitRequest { permit_count: read_count * weight, ..request };
+        let _permit = self.disk_permits.acquire_permit(request).await?;
+        let start = Instant::now();
+        let result = reads.await;
+        if self.isolation.is_enabled() {
+            self.congestion.lock().record_reads(tenant_id, read_count, start, Instant::now());
+        }
+        Ok(result)
+    }
+
+    /// Fails with `Unavailable` if the tenant has too many bulk reads waiting.
+    pub async fn begin_bulk_read(&self, tenant_id: TenantId, bytes: u64) -> Result<BulkSlot<'_>> {
+        let request = PermitRequest::new(tenant_id, Priority::High, bytes);
+        let _admission = self.bulk_read_admissions.acquire_permit(request).await?;
+        Ok(self.acquire_slot(request).await)
+    }
+
+    /// `bytes` is the expected cost. The tenant's own bulk reads go first, but cannot starve it.
+    pub async fn begin_background_step(&self, tenant_id: TenantId, bytes: u64) -> BulkSlot<'_> {
+        self.acquire_slot(PermitRequest::new(tenant_id, Priority::Low, bytes)).await
+    }
+
+    async fn acquire_slot(&self, request: PermitRequest) -> BulkSlot<'_> {
+        let permit = self.bulk_slots.acquire_permit(request).await;
+        let permit = permit.expect("the queue of bulk_slots has no limit");
+        BulkSlot {
+            scheduler: self,
+            tenant_id: request.tenant_id,
+            prepaid_bytes: request.cost,
+            permit,
+        }
+    }
+}
+
+impl BulkSlot<'_> {
+    /// The slot stays occupied until the rate limit has paid for `cost_bytes`. A step therefore waits
+    /// only for a slot, in the fair order, and never for the debt of other tenants.
+    pub fn finish_step(self, cost_bytes: u64) {
+        let Self { scheduler, tenant_id, prepaid_bytes, mut permit } = self;
+        permit.add_cost(cost_bytes.saturating_sub(prepaid_bytes));
+        let now = Instant::now();
+        let delay = scheduler.congestion.lock().charge_bulk_work(tenant_id, cost_bytes, now);
+        if !delay.is_zero() {
+            tokio::spawn(async move {
+                time::sleep_until(now + delay).await;
+                drop(permit);
+            });
+        }
+    }
+}
