@@ -1,7 +1,13 @@
 //! Reads pages from whichever replica of a segment answers first.
+//!
+//! Bulk reads have their own connections, hedge credits and demotions, so that a scan neither delays
+//! small reads with its frames nor uses up their hedges.
 
 use std::{
-    sync::atomic::{AtomicU32, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
     time::Duration,
 };
 
@@ -28,6 +34,9 @@ const HEDGE_COST: u32 = 20;
 const MAX_HEDGE_CREDITS: u32 = 200 * HEDGE_COST;
 /// A read that is unanswered for this long is hedged without credits.
 const UNPAID_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// The same for a bulk read, while its node keeps answering others. It is waiting for its turn, and a
+/// hedge would only add to the overload.
+const QUEUED_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The delay before another round, once every replica has been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A replica that failed, or lost to a hedged read, is tried last for this long.
@@ -41,24 +50,48 @@ pub(crate) fn get_zero_page(layout: TenantLayout) -> Bytes {
 }
 
 pub(crate) struct StorageReader {
-    cluster: Cluster,
-    metrics: ClientMetrics,
-    hedge_credits: AtomicU32,
-    demoted_until: RwLock<FxHashMap<NodeId, Instant>>,
+    small_reads: ReadChannel,
+    bulk_reads: ReadChannel,
 }
 
 impl StorageReader {
     pub fn new(cluster: Cluster, metrics: ClientMetrics) -> Self {
-        Self {
+        let metrics = Arc::new(metrics);
+        let bulk_rpc = cluster.get_rpc_client().create_separate_client();
+        let bulk_cluster = Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map());
+        let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| ReadChannel {
             cluster,
-            metrics,
+            metrics: metrics.clone(),
             hedge_credits: MAX_HEDGE_CREDITS.into(),
             demoted_until: RwLock::default(),
-        }
+            response_times: RwLock::default(),
+        });
+        Self { small_reads, bulk_reads }
     }
 
     /// Returns the verified pages in request order. Reorders `replicas`.
     pub async fn read_pages(
+        &self,
+        request: &ReadPages,
+        layout: TenantLayout,
+        replicas: &mut [NodeId],
+    ) -> Result<Vec<Bytes>> {
+        let channel = if request.is_bulk() { &self.bulk_reads } else { &self.small_reads };
+        channel.read_pages(request, layout, replicas).await
+    }
+}
+
+struct ReadChannel {
+    cluster: Cluster,
+    metrics: Arc<ClientMetrics>,
+    hedge_credits: AtomicU32,
+    demoted_until: RwLock<FxHashMap<NodeId, Instant>>,
+    /// When each node last answered a bulk read.
+    response_times: RwLock<FxHashMap<NodeId, Instant>>,
+}
+
+impl ReadChannel {
+    async fn read_pages(
         &self,
         request: &ReadPages,
         layout: TenantLayout,
@@ -111,14 +144,14 @@ impl StorageReader {
                 );
             }
             let is_last_replica = index + 1 == replicas.len();
-            let mut may_hedge = false;
-            let mut wake_time =
-                Instant::now() + if is_last_replica { RETRY_DELAY } else { hedge_delay };
+            let (mut may_hedge, send_time) = (false, Instant::now());
+            let mut wake_time = send_time + if is_last_replica { RETRY_DELAY } else { hedge_delay };
             loop {
                 let (node_id, response) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
                     () = time::sleep_until(wake_time) => {
+                        may_hedge &= !self.is_queued(node_id, send_time);
                         if may_hedge || attempts.is_empty() || self.update_hedge_credits(|credits| credits.checked_sub(HEDGE_COST)) {
                             break;
                         }
@@ -128,6 +161,9 @@ impl StorageReader {
                 };
                 match response.and_then(|batch| decode_pages(request, layout, &batch)) {
                     Ok(pages) => {
+                        if request.is_bulk() {
+                            self.response_times.write().insert(node_id, Instant::now());
+                        }
                         let slower_node_ids =
                             pending_node_ids.iter().take_while(|&&other_id| other_id != node_id);
                         slower_node_ids.for_each(|&slower_id| self.demote_node(slower_id));
@@ -153,6 +189,12 @@ impl StorageReader {
             Unavailable,
             "cannot read segment {} within {READ_TIMEOUT:?}: {cause}", request.segment
         ))
+    }
+
+    fn is_queued(&self, node_id: NodeId, send_time: Instant) -> bool {
+        let response_time = self.response_times.read().get(&node_id).copied();
+        response_time.is_some_and(|time| time.elapsed() < UNPAID_HEDGE_DELAY)
+            && send_time.elapsed() < QUEUED_HEDGE_DELAY
     }
 
     /// Returns whether `update` produced a new value.

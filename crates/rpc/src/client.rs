@@ -65,6 +65,11 @@ impl RpcClient {
         Self { network, connections: Arc::default() }
     }
 
+    /// Returns a client of the same network that opens connections of its own.
+    pub fn create_separate_client(&self) -> Self {
+        Self::new(self.network.clone())
+    }
+
     /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
     pub async fn call<R: Request>(
         &self,
