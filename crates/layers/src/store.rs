@@ -223,11 +223,6 @@ impl Store {
         self.files.files.lock().values().map(|file| file.length.load(Ordering::Relaxed)).sum()
     }
 
-    /// Returns the size of the data files.
-    pub fn get_disk_bytes(&self) -> u64 {
-        self.files.files.lock().values().map(|file| file.length.load(Ordering::Relaxed)).sum()
-    }
-
     /// Visits every segment.
     pub fn get_statistics(&self) -> StoreStatistics {
         let counters = &self.files.counters;

@@ -31,6 +31,12 @@ impl Default for DiskSpace {
     }
 }
 
+impl DiskSpace {
+    pub fn get_available_bytes(&self) -> u64 {
+        self.0.lock().0
+    }
+}
+
 fn measure_tenants(store: &Store) -> TenantSizes {
     let mut sizes = TenantSizes::new();
     for segment in store.list_segments() {
@@ -45,7 +51,7 @@ impl Node {
     /// the rewrites that free space.
     pub fn get_free_disk_bytes(&self) -> u64 {
         let reserve_bytes = (self.max_unflushed_bytes / 4).min(MAX_RESERVE_BYTES);
-        let available_bytes = self.disk_space.0.lock().0;
+        let available_bytes = self.disk_space.get_available_bytes();
         available_bytes.saturating_sub(self.store.get_unflushed_bytes() + reserve_bytes)
     }
 

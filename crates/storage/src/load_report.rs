@@ -11,7 +11,9 @@ impl Node {
         let node = self.clone();
         self.cluster.set_load_source(move || NodeLoad::Storage {
             used_bytes: node.store.get_disk_bytes() + node.store.get_unflushed_bytes(),
-            available_bytes: (node.available_disk_bytes.load(Ordering::Relaxed))
+            available_bytes: node
+                .disk_space
+                .get_available_bytes()
                 .saturating_sub(node.store.get_unflushed_bytes()),
             page_read_count: node.counters.page_read_count.load(Ordering::Relaxed),
         });

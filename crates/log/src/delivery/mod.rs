@@ -16,6 +16,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
+use pagefork_protocol::storage::DiskSpaceStatus;
 use pagefork_protocol::storage::SegmentRecord;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
@@ -36,7 +37,7 @@ pub(crate) struct Delivery {
     isolation: Isolation,
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
     /// The storage nodes that last reported low disk space.
-    low_space_node_ids: RwLock<FxHashSet<NodeId>>,
+    low_space_nodes: RwLock<FxHashMap<NodeId, DiskSpaceStatus>>,
     queue_added: Notify,
     /// Set when a storage node restarts or becomes reachable again.
     full_check_requested: Notify,

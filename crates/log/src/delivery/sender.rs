@@ -150,7 +150,7 @@ impl Sender {
         let response =
             self.call_node(&GetSegmentStatus { segments: keys.to_vec(), request_flush }).await?;
         self.observe_incarnation(response.incarnation);
-        self.delivery.record_disk_space(self.node_id, response.disk_space.is_low);
+        self.delivery.record_disk_space(self.node_id, response.disk_space);
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
         for (&key, status) in keys.iter().zip(response.statuses) {

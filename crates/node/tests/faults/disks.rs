@@ -130,6 +130,32 @@ fn report_no_refusal_of_a_commit_that_was_applied_before_the_disks_filled() {
 }
 
 #[test]
+fn refuse_only_the_tenant_that_would_fill_the_storage_disks() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut loader = TestTenant::create(&cluster, 1).await;
+        let mut neighbor = TestTenant::create(&cluster, 2).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(64 * MIB));
+        let mut start = 0;
+        let error = loop {
+            if let Err(error) = loader.write_pages(start..start + 4 * PAGES_PER_COMMIT, 1).await {
+                break error;
+            }
+            start += 4 * PAGES_PER_COMMIT;
+            time::sleep(2 * COMMIT_INTERVAL).await;
+        };
+        assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+        assert!(u64::from(start) * 4096 > 40 * MIB, "refused at page_number={start}");
+        for version in 0..30 {
+            neighbor.write_pages(0..1, version).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+        }
+        loader.verify_pages().await;
+        neighbor.verify_pages().await;
+    });
+}
+
+#[test]
 fn keep_writing_while_one_log_disk_and_one_storage_disk_are_full() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
