@@ -80,9 +80,9 @@ One seed in 10,000 failed on availability because nothing scrubbed a Raft replic
 until the replica became leader with another member cut off and read the entry. It then stopped as corrupt, and the group had no
 majority until the other member returned. "Scrubbing" in [replication.md](replication.md) describes the fix.
 
-One failure is open, in about 1 of 1,000 seeds. A segment whose layers have all been collected keeps the retained set of its last
-collection, and nothing rewrites that when its branches are deleted. It had 1,074 bytes where the check allows 1,024. No page remained.
-The first guess, uncounted discards, was wrong.
+In about 1 of 1,000 seeds, a segment whose layers had all been collected kept the retained set of its last collection, with 1,074
+bytes where the check allows 1,024. The first guess, uncounted discards, was wrong. The sweep now replaces a set that is twice the
+size of the current one.
 
 ## A review of three relaxed checks
 

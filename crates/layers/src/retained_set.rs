@@ -74,6 +74,13 @@ impl StoredRetainedSet {
         Self { object: file.finish_object(root), version: rules.get_version(), set }
     }
 
+    /// Returns whether the set mostly lists positions that `rules` no longer retains.
+    pub fn is_outdated(&self, rules: &RetentionRules) -> bool {
+        const MIN_SAVED_BYTES: u64 = 256;
+        rules.get_version() > self.version
+            && self.object.location.length > 2 * rules.encoded_bytes + MIN_SAVED_BYTES
+    }
+
     pub fn load_set(
         &self,
         files: &DataFiles,

@@ -13,7 +13,7 @@
 use std::{ops::Range, sync::Arc};
 
 use pagefork_protocol::retention::{RetainedTimeline, RetentionSnapshot, TimelineLink};
-use pagefork_types::{Lsn, Result, TimelineId, ensure, error};
+use pagefork_types::{Lsn, Result, TimelineId, codec, ensure, error};
 
 use crate::{
     Store, has_fault, lineage::validate_link, memory::MemoryCharge, retained_set::RetainedSet,
@@ -23,6 +23,8 @@ use crate::{
 pub struct RetentionRules {
     version: u64,
     pub(crate) retained_set: Arc<RetainedSet>,
+    /// The stored size of `retained_set`.
+    pub(crate) encoded_bytes: u64,
     timelines: Vec<RetainedTimeline>,
     /// For each timeline, the start of its entries in `marks`, and then the end of the last one's.
     mark_offsets: Vec<u32>,
@@ -82,6 +84,7 @@ impl RetentionRules {
             size_of_val(&*timelines) + size_of_val(&*mark_offsets) + size_of_val(&*marks);
         Ok(Self {
             version,
+            encoded_bytes: codec::encode(&retained_set).len() as u64,
             retained_set: retained_set.share(account),
             timelines,
             mark_offsets,

@@ -245,6 +245,11 @@ impl Segment {
         state.stack.layers.iter().map(Layer::get_size_bytes).chain(active_size).collect()
     }
 
+    /// Returns whether any rewrite that collects under `rules` would store a much smaller retained set.
+    pub fn has_outdated_retained_set(&self, rules: &RetentionRules) -> bool {
+        self.state.read().stack.retained_set.as_ref().is_some_and(|set| set.is_outdated(rules))
+    }
+
     /// Returns the number of layers below the first in-memory layer.
     pub fn count_leading_file_layers(&self) -> usize {
         self.state.read().stack.layers.iter().map_while(Layer::as_file).count()

@@ -160,7 +160,10 @@ impl SegmentRewrite {
                 self.new_stage_layers.extend(layer.map(|layer| (stage_id, layer)));
             }
             Task::WriteRetainedSet => {
-                let rules = rules.as_ref().filter(|_| self.has_dropped_garbage);
+                let stored_set = self.stack.retained_set.as_ref().filter(|_| *is_collecting);
+                let rules = rules.as_ref().filter(|rules| {
+                    self.has_dropped_garbage || stored_set.is_some_and(|set| set.is_outdated(rules))
+                });
                 self.new_retained_set =
                     rules.map(|rules| StoredRetainedSet::write_set(file, rules));
             }

@@ -150,6 +150,9 @@ impl Node {
             }
         };
         let Some(plan) = plan else { return Ok(()) };
+        if plan.merge_from.is_none() {
+            return self.run_plans(kind, vec![plan], BTreeSet::new()).await;
+        }
         let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
         let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
         self.refresh_retention([tenant_id].into_iter()).await;

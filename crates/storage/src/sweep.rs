@@ -104,13 +104,17 @@ impl Node {
         let key = segment.key;
         let (rules, state) =
             self.find_unchecked_state(segment).filter(|_| segment.get_merge_floor() == 0)?;
-        let scan = GarbageScan::new(segment, rules);
+        let scan = GarbageScan::new(segment, rules.clone());
         let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
         let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
         let divisor = if state.is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
         let estimates = scan.get_estimates();
         let Some(index) = choose_collection(estimates, self.config.max_garbage_ratio / divisor)
         else {
+            if segment.has_outdated_retained_set(&rules) {
+                let size_bytes = segment.get_summary().memory_bytes;
+                return Some(RewritePlan { key, merge_from: None, size_bytes });
+            }
             self.swept_segments.0.lock().get_mut(&key)?.checked_state = Some(state);
             return None;
         };

@@ -19,6 +19,26 @@ async fn wait_for_sweeps(cluster: &TestCluster, count: u64) {
 }
 
 #[test]
+fn shrink_the_retained_set_after_its_branches_are_deleted() {
+    for page_count in [20, 200] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |_| ()).await;
+            cluster.overwrite_pages(1, 0..page_count);
+            let position = cluster.overwrite_pages(1, 0..page_count);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(position.1));
+            let ids = [(); 1000].map(|()| cluster.get_tenant(1).fork_timeline(position));
+            cluster.deliver_records(0, 1).await;
+            wait_for_sweeps(&cluster, 3).await;
+            let measure_bytes = async || cluster.list_statuses(0, 1).await[0].physical_bytes;
+            let max_bytes = measure_bytes().await - 2 * ids.len() as u64;
+            ids.into_iter().for_each(|id| cluster.get_tenant(1).set_retained_from(id, None));
+            wait_until("the set shrinks", async || measure_bytes().await < max_bytes).await;
+            cluster.check_retained_positions(0, 1).await;
+        });
+    }
+}
+
+#[test]
 fn shrink_idle_segments_and_remove_purged_tenants() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, |_| ()).await;
