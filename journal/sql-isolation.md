@@ -32,7 +32,7 @@ driver. "Fair" has two runs. "First in, first out" is one run of the same code w
 | The same | With `LIKE` | 2.9 to 4.0 | 13 to 14 | 1,527 | 1,527 |
 | 500 pipelines of 300 short statements | Short | 1.4 to 1.8 | 5.8 to 6.9 | 1.8 | 110 |
 | The same | With `LIKE` | 1.5 to 1.8 | 5.7 to 7.0 | 110 | 144 |
-| 64 quadratic `LIKE` calls (one fair run) | With `LIKE` | 1.1 | 7.1 | 9.6 | 30 |
+| 64 quadratic `LIKE` calls | With `LIKE` | 1.1 to 1.5 | 7.1 to 9.7 | 9.6 | 30 |
 
 The short query's 3 s begin while the node still accepts the load's connections and reads their headers.
 That work precedes authentication and is not scheduled, which probably explains its p99; I did not
@@ -46,7 +46,7 @@ The authorizer does not see functions in constraints, defaults, indexes and gene
 `EXPLAIN` on each new statement, or scanning each new schema, would cost every branch job. Two bits of the
 engine tag cost nothing, but are never cleared.
 
-One call of a quadratic function still cannot be stopped: in the run above, the `LIKE` calls kept four
+One call of a quadratic function still cannot be stopped: in the run above, the `LIKE` calls kept three or four
 cores busy at low priority after their clients had left. Replacing `LIKE` disables SQLite's index
 optimization for it, and replacing only the others leaves the same attack.
 
