@@ -2,7 +2,7 @@
 
 use futures_util::future::join_all;
 use pagefork_sdk::{ApiClient, Method};
-use pagefork_test_support::TEST_TIMEOUT;
+use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -20,6 +20,64 @@ async fn create_other_tenant(fixture: &Fixture, quota: Value) -> [ApiClient; 2] 
     let request = json!({"name": "other", "quota": quota});
     let tenant = post_json(&fixture.cluster.client, "/v1/tenants", request).await;
     [0, 1].map(|index| fixture.cluster.create_client(index, tenant["token"].as_str().unwrap()))
+}
+
+#[tokio::test]
+async fn slow_and_then_refuse_a_tenant_over_its_cpu_quota() {
+    let fixture = Fixture::start().await;
+    let [client, _] = create_other_tenant(&fixture, json!({"sql_cpu_millis_per_second": 50})).await;
+    let mut queries = JoinSet::new();
+    for client in vec![client.clone(); 50] {
+        queries.spawn(async move {
+            HttpStream::new(OTHER_PATH)
+                .post_pipeline(&client, &[create_execute(ENDLESS_QUERY)])
+                .await
+        });
+    }
+    let post_query = async || {
+        HttpStream::new(OTHER_PATH).post_pipeline(&client, &[create_execute("SELECT 1")]).await
+    };
+    let is_refused = async || {
+        let response = post_query().await;
+        if response.status != 200 {
+            assert_error(&response, 429, "quota_exceeded", "sql_cpu_millis_per_second=50");
+        }
+        response.status != 200
+    };
+    wait_until(is_refused, TEST_TIMEOUT).await;
+    assert_eq!(fixture.query_rows("SELECT 1").await, json!([["1"]]));
+    queries.shutdown().await;
+    wait_until(async || post_query().await.status == 200, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn limit_connections_across_query_nodes() {
+    let fixture = Fixture::start().await;
+    let clients = create_other_tenant(&fixture, json!({"max_connections": 2})).await;
+    let begin = [create_execute("BEGIN")];
+    let mut stream = HttpStream::new(OTHER_PATH);
+    stream.run_pipeline(&clients[0], &begin).await;
+    let request = json!({"access": "read"});
+    let token = post_json(&fixture.cluster.client, "/v1/tenants/other/tokens", request).await;
+    let connect_socket = async |client| {
+        let mut socket = Socket::connect(client, OTHER_PATH, &["hrana3"]).await.unwrap();
+        (socket.authenticate_with(token["token"].as_str().unwrap()).await, socket)
+    };
+    let (response, socket) = connect_socket(&clients[1]).await;
+    assert_eq!(response["type"], "hello_ok");
+
+    for client in &clients {
+        let response = HttpStream::new(OTHER_PATH).post_pipeline(client, &begin).await;
+        assert_error(&response, 429, "quota_exceeded", "max_connections=2");
+        assert_eq!(connect_socket(client).await.0["error"]["code"], "quota_exceeded");
+        // An open transaction needs no second connection, through either node.
+        assert_eq!(stream.query_rows(client, "SELECT 1").await, json!([["1"]]));
+    }
+    assert_eq!(fixture.query_rows("SELECT 1").await, json!([["1"]]));
+    drop(socket);
+    let is_admitted =
+        async || HttpStream::new(OTHER_PATH).post_pipeline(&clients[0], &[]).await.status == 200;
+    wait_until(is_admitted, TEST_TIMEOUT).await;
 }
 
 #[tokio::test]
