@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pagefork_protocol::quota::Rate;
 use pagefork_types::{Error, ErrorCode, Timestamp};
 use parking_lot::Mutex;
 
@@ -47,9 +48,11 @@ impl FaultRecord {
         self.outage_interval.overlaps(Interval { start: Timestamp(0), end: time })
     }
 
-    /// Returns whether `error` reports an outage that the injected faults explain.
+    /// Returns whether `error` reports an outage that the injected faults explain, or a tight quota.
     pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
-        is_transient(error) && self.outage_interval.overlaps(interval)
+        let is_rate_refusal = error.code == ErrorCode::QuotaExceeded
+            && Rate::ALL.iter().any(|rate| error.message.contains(rate.get_quota_name()));
+        is_rate_refusal || is_transient(error) && self.outage_interval.overlaps(interval)
     }
 
     pub fn may_time_stall(&self, interval: Interval) -> bool {

@@ -6,6 +6,7 @@ use pagefork_protocol::{
     Request,
     directory::{CreateTenant, DeleteTenant, ResolveTenant, RestoreTenant},
     lookup::GetBranch,
+    quota::Quota,
     tenant::{Engine, Principal, TenantSettings},
 };
 use pagefork_types::{ErrorCode, MAIN_BRANCH, Result};
@@ -16,6 +17,8 @@ use super::{Tenant, Worker};
 use crate::model::{Certainty, Interval, TenantDeletion, TenantModel};
 
 const RETENTION_SECONDS: [u64; 5] = [0, 0, 3, 15, 3600];
+/// Such a tenant's reads and commits are slowed, and some are refused.
+const TIGHT_QUOTA_PROBABILITY: f64 = 0.25;
 
 impl Worker {
     async fn submit_to_controller<R: Request>(
@@ -27,11 +30,16 @@ impl Worker {
 
     pub async fn create_tenant(&mut self, name: &str) {
         let retention_seconds = *RETENTION_SECONDS.choose(&mut self.random).expect("not empty");
+        let mut quota = Quota::default();
+        if self.random.random_bool(TIGHT_QUOTA_PROBABILITY) {
+            let page_size = u64::from(self.workload.scenario.layout.page_size);
+            (quota.read_pages_per_second, quota.write_bytes_per_second) = (100, 20 * page_size);
+        }
         let request = CreateTenant {
             request_key: self.random.random(),
             name: name.to_owned(),
             engine: Engine::Sqlite,
-            settings: TenantSettings { retention_seconds, ..Default::default() },
+            settings: TenantSettings { retention_seconds, default_ttl_seconds: None, quota },
         };
         let (interval, result) = self.submit_to_controller(&request).await;
         let id = result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")).id;
