@@ -28,6 +28,7 @@ use crate::{
 
 /// The change indexes may use this fraction of the page cache's size, in addition to it.
 const CHANGE_INDEX_BUDGET_DIVISOR: u64 = 4;
+const MAX_SMALL_RECORD_BYTES: usize = 64 * 1024;
 
 /// A branch, and the caller that accesses it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +45,8 @@ pub struct Client(pub(crate) Arc<ClientState>);
 pub(crate) struct ClientState {
     pub environment: Environment,
     pub cluster: Cluster,
+    /// Has its own connections, so that small requests never wait behind large records.
+    bulk_cluster: Cluster,
     pub runtime: tokio::runtime::Handle,
     pub cache: PageCache,
     pub views: TenantViews,
@@ -64,7 +67,9 @@ impl Client {
         let renewals = Arc::<Renewals>::default();
         tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
+        let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         Self(Arc::new(ClientState {
+            bulk_cluster: Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map()),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
             storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),
@@ -168,7 +173,10 @@ impl Client {
             self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone();
         let guard = request_ids.begin_request();
         request.request_id = Some(guard.request_id);
-        let response = self.0.cluster.submit_to_partition(partition_id, &request).await;
+        let pages = request.record.get_pages();
+        let is_bulk = pages.is_some_and(|pages| pages.as_bytes().len() > MAX_SMALL_RECORD_BYTES);
+        let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
+        let response = cluster.submit_to_partition(partition_id, &request).await;
         response.inspect_err(|error| {
             let quota_name = match error.code {
                 ErrorCode::StorageQuotaExceeded => "max_storage_bytes",

@@ -159,9 +159,11 @@ fn apply_a_changed_quota_to_a_running_load() {
 fn slow_a_staged_transaction_and_refuse_new_ones() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation, "write_bytes_per_second", 50_000).await;
-        let (start, quota) = (Instant::now(), fixture.get_quota(0));
+        let (start, tenant_id) = (Instant::now(), fixture.tenant_id);
+        let other_client = &fixture.query_nodes[0].1;
         let write_later = async {
             time::sleep(SECOND).await;
+            let quota = other_client.get_tenant_quota(tenant_id);
             quota.admit_work(Rate::WriteBytes, 1, Priority::High).await
         };
         let (result, later_result) =
@@ -215,6 +217,7 @@ fn keep_counters_and_quotas_through_a_power_loss_of_the_log() {
 fn stop_counting_history_once_it_is_collected() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation, "max_storage_bytes", 2 << 20).await;
+        fixture.tenant.page_count = 64;
         let mut version = 1;
         let error = loop {
             match fixture.tenant.write_pages(0..64, version).await {

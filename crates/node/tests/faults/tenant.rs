@@ -21,6 +21,8 @@ const PAGE_COUNT: u32 = 1 << 16;
 pub struct TestTenant {
     id: TenantId,
     pub client: Client,
+    /// The size that each commit gives the branch.
+    pub page_count: u32,
     /// The acknowledged version of each page.
     versions: BTreeMap<PageNumber, u32>,
 }
@@ -44,7 +46,7 @@ impl TestTenant {
         let request = create_request(index, &format!("tenant-{index}"));
         let id = cluster.submit_request(&request).await.unwrap().id;
         let client = create_client(&cluster.query_host, cluster.cluster.clone());
-        Self { id, client, versions: BTreeMap::new() }
+        Self { id, client, page_count: PAGE_COUNT, versions: BTreeMap::new() }
     }
 
     pub fn get_main_address(&self) -> BranchAddress {
@@ -69,7 +71,9 @@ impl TestTenant {
         for page_number in pages.clone() {
             commit.write_page(page_number, generate_page(page_number, version)).await?;
         }
-        commit.commit(TimelineAttributes { page_count: PAGE_COUNT, engine_tag: 0 }, None).await?;
+        commit
+            .commit(TimelineAttributes { page_count: self.page_count, engine_tag: 0 }, None)
+            .await?;
         self.versions.extend(pages.map(|page_number| (page_number, version)));
         Ok(())
     }
