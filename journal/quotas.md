@@ -28,6 +28,9 @@ Measured in virtual time with real log nodes (`crates/node/tests/faults/quotas.r
 
 A load of 95% of the quota, split 17:1:1, was never delayed.
 
+On real processes (development build, a busy machine, one run of 20 s through REST on two query nodes), a quota of 20 forks a
+second admitted 20.9 of 407 offered, and a quota of 30 page reads a second admitted 31.4 of 354.
+
 Work waits for its own cost, and only the debt of earlier work refuses it. If work waited only for earlier debt, one large
 read or commit would pass at once and have the same client's next request refused.
 
