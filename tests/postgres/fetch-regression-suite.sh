@@ -1,9 +1,11 @@
 #!/bin/sh
-# Unpacks the regression suite of Debian's postgresql-15 source package into the directory $1, unless
-# it is there. It needs no privileges and does not change the system's APT state.
+# Unpacks the regression suite of the installed Debian package postgresql-15 into the directory $1,
+# unless it is there. It needs no privileges and does not change the system's APT state.
 set -eu
 suite_directory=$1
-[ ! -d "$suite_directory" ] || exit 0
+# A newer suite tests for crashes that the installed version still has.
+version=$(dpkg-query --show --showformat '${source:Version}' postgresql-15)
+[ ! -e "$suite_directory/version-$version" ] || exit 0
 
 work_directory=$(mktemp -d)
 trap 'rm -rf "$work_directory"' EXIT
@@ -15,11 +17,13 @@ run_apt() {
     -o Dir::State::Lists="$PWD/lists" -o Dir::Cache="$PWD/cache" -o APT::Sandbox::User="$(id -un)" "$@"
 }
 run_apt update
-run_apt source --download-only postgresql-15
+run_apt source --download-only "postgresql-15=$version"
 tar -xf postgresql-15_*.orig.tar.bz2 --strip-components 3 --wildcards '*/src/test/regress'
 
 # Only a superuser can make the server read a file, so psql sends the tables' data instead. psql
 # echoes its input, so the expected output changes in the same way.
 sed -i -E "s/^COPY ([a-z0-9_]+) FROM :'filename';/\\\\set copy_command '\\\\\\\\copy \\1 FROM ' :'filename'\\n:copy_command/" \
   regress/sql/*.sql regress/expected/*.out
+touch "regress/version-$version"
+rm -rf "$suite_directory"
 mv regress "$suite_directory"

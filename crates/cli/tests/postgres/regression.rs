@@ -20,8 +20,8 @@ const SUITE_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres-15
 const CREATE_ROLES_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/assets/create_roles.sql");
 const NOBODY_USER_ID: u32 = 65_534;
-/// docs/postgres.md explains each.
-const EXPECTED_DIFFERENCES: &[&str] = &[];
+/// It lists the built-in `SECURITY DEFINER` functions, and finds `pagefork_lsn`.
+const EXPECTED_DIFFERENCES: [&str; 1] = ["opr_sanity"];
 
 /// Returns a server that listens only on a socket in `directory`.
 async fn start_local_server(fixture: &Fixture, directory: &Path) -> Child {
@@ -78,13 +78,23 @@ async fn run_suite(
     output_directory.join("results")
 }
 
+/// Removes what depends on the run: paths, and the numbers in names such as `pg_temp_3`.
+fn read_output(directory: &Path, file_name: &str) -> String {
+    let bytes = fs::read(directory.join(file_name)).unwrap();
+    let mut output = String::from_utf8_lossy(&bytes).replace(directory.to_str().unwrap(), "");
+    for prefix in ["pg_temp_", "pg_toast_", "RI_ConstraintTrigger_a_", "RI_ConstraintTrigger_c_"] {
+        let parts = output.split(prefix).map(|part| part.trim_start_matches(char::is_numeric));
+        output = Vec::from_iter(parts).join(prefix);
+    }
+    output
+}
+
 pub async fn match_local_server(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
-    if !fixture.installation.bin_directory.starts_with("/usr/lib/postgresql") {
-        return Err(Skip("the suite comes from Debian's source package".into()));
-    }
     let script_path = format!("{TESTS_DIRECTORY}/postgres/fetch-regression-suite.sh");
-    run_command(fixture.create_command(script_path).arg(SUITE_DIRECTORY)).await;
+    (try_command(fixture.create_command(script_path).arg(SUITE_DIRECTORY)).await).map_err(
+        |output| Skip(format!("cannot fetch the suite of the installed version: {output}")),
+    )?;
     let server_directory = TempDir::new().unwrap();
     let _server = start_local_server(&fixture, server_directory.path()).await;
     fixture.fork_branch("main", "fork", None).await;
@@ -105,18 +115,14 @@ pub async fn match_local_server(major_version: u8) -> TestResult {
     for entry in fs::read_dir(&local_results).unwrap().map(Result::unwrap) {
         let name = entry.file_name().into_string().unwrap();
         let Some(test_name) = name.strip_suffix(".out") else { continue };
-        let [branch_output, local_output] = [&branch_results, &local_results].map(|directory| {
-            let output =
-                String::from_utf8_lossy(&fs::read(directory.join(&name)).unwrap()).into_owned();
-            output.replace(directory.to_str().unwrap(), "")
-        });
+        let [branch_output, local_output] =
+            [&branch_results, &local_results].map(|directory| read_output(directory, &name));
         test_count += 1;
         if branch_output != local_output {
             differences.insert(test_name.to_owned());
         }
     }
     assert!(test_count > 200, "test_count={test_count}");
-    differences.retain(|name| !EXPECTED_DIFFERENCES.contains(&name.as_str()));
-    assert!(differences.is_empty(), "{differences:?} differ between {output_directories:?}");
+    assert_eq!(Vec::from_iter(differences), EXPECTED_DIFFERENCES, "see {output_directories:?}");
     Ok(())
 }

@@ -32,6 +32,8 @@ pub fn enter_root(config: &SpawnerConfig) -> Result<()> {
         fs::create_dir(strip_root(directory.as_ref()))?;
     }
     symlink("/tmp", "dev/shm")?;
+    // The time zone database links to it, and `pg_timezone_names` fails on a dangling link.
+    symlink("/usr/share/zoneinfo/UTC", "etc/localtime")?;
     symlink("/tmp/passwd", "etc/passwd")?;
     for (name, content) in &config.files {
         fs::write(strip_root(FILES_DIRECTORY.as_ref()).join(name), content)?;
