@@ -109,7 +109,7 @@ fn create_program(
     volume: &Volume,
     info: &OwnerInfo,
 ) -> Program {
-    let shared_buffer_bytes = service.options.get_shared_buffer_bytes();
+    let shared_buffer_bytes = service.options.get_shared_buffer_bytes(info.snapshot.is_protected);
     Program {
         volume_name: volume.get_directory().file_name().expect("a volume has a name").into(),
         command: installation.create_command(volume.is_empty(), shared_buffer_bytes),

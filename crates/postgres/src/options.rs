@@ -7,8 +7,10 @@ use crate::sandbox::MAX_SANDBOXES;
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
-/// An instance's shared buffers take this fraction of its memory limit.
-const SHARED_BUFFER_DIVISOR: u64 = 8;
+/// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
+/// initializing them is a part of every start; see journal/postgres-start-time.md.
+const PROTECTED_BUFFER_DIVISOR: u64 = 8;
+const UNPROTECTED_BUFFER_DIVISOR: u64 = 32;
 
 /// The options of `up` and `node` that concern PostgreSQL.
 #[derive(Clone, Debug, clap::Args)]
@@ -21,7 +23,7 @@ pub struct PostgresOptions {
     /// The address in postgresql:// URLs, behind a proxy [default: that of the HTTP URLs]
     #[arg(long = "postgres-public-address", value_name = "HOST:PORT", value_parser = parse_address)]
     pub public_address: Option<String>,
-    /// The memory limit of each instance. An eighth of it is shared_buffers.
+    /// The memory limit of each instance. shared_buffers is 1/8 of it on a protected branch, else 1/32.
     #[arg(long = "postgres-memory-limit", value_name = "SIZE", default_value = "1GiB", value_parser = parse_memory_limit)]
     pub memory_limit_bytes: u64,
     /// How long an instance runs without a connection.
@@ -41,8 +43,9 @@ impl PostgresOptions {
         self.max_instances.map_or(default_count, u64::from) as usize
     }
 
-    pub(crate) fn get_shared_buffer_bytes(&self) -> u64 {
-        self.memory_limit_bytes / SHARED_BUFFER_DIVISOR
+    pub(crate) fn get_shared_buffer_bytes(&self, is_protected: bool) -> u64 {
+        let divisor = if is_protected { PROTECTED_BUFFER_DIVISOR } else { UNPROTECTED_BUFFER_DIVISOR };
+        self.memory_limit_bytes / divisor
     }
 
     /// Returns these options as arguments of `pagefork node`, for any working directory.
