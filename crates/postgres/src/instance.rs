@@ -18,7 +18,7 @@ use crate::{
     Service, get_major_version,
     installation::{Installation, select_installation},
     registry::Instance,
-    relay::OWNERSHIP_LEASE,
+    relay::LEASE_EXPIRY_DELAY,
     sandbox::{Program, Sandbox},
     server::Server,
     tenant::Tenant,
@@ -62,8 +62,8 @@ async fn try_run_instance(
     let mut sandbox = runtime.take_sandbox().await?;
     let (user_id, group_id) = sandbox.get_owner_ids();
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
-    // The previous owner may answer inside transactions for this long.
-    let lease_duration = if info.owner.is_some() { 2 * OWNERSHIP_LEASE } else { Duration::ZERO };
+    // The previous owner may still answer for this long.
+    let lease_duration = if info.owner.is_some() { LEASE_EXPIRY_DELAY } else { Duration::ZERO };
     let lease_end = Instant::now() + lease_duration;
 
     let serve = async {

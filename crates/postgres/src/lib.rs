@@ -189,6 +189,13 @@ impl PostgresService {
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
         }
     }
+
+    /// Returns once the sessions on the timeline that a reset has replaced can no longer read it.
+    pub async fn complete_reset(&self, engine: Engine) {
+        if engine != Engine::Sqlite {
+            Box::pin(tokio::time::sleep(relay::LEASE_EXPIRY_DELAY)).await;
+        }
+    }
 }
 
 fn get_major_version(engine: Engine) -> Result<u8> {

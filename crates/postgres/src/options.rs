@@ -33,6 +33,13 @@ pub struct PostgresOptions {
     /// of the machine's memory]
     #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
     max_instances: Option<u32>,
+    /// Answer without asking the log whether this node still owns the branch, for 100 ms after the
+    /// last time. A machine whose clock stops while it is suspended can then return a stale read.
+    // It saves a round trip to a log quorum in every transaction. It is off because it trusts the
+    // clock; turn it on for many short reads on machines that are never suspended. See
+    // journal/postgres-stale-reads.md.
+    #[arg(long = "postgres-read-lease")]
+    pub(crate) has_read_lease: bool,
 }
 
 impl PostgresOptions {
@@ -44,7 +51,8 @@ impl PostgresOptions {
     }
 
     pub(crate) fn get_shared_buffer_bytes(&self, is_protected: bool) -> u64 {
-        let divisor = if is_protected { PROTECTED_BUFFER_DIVISOR } else { UNPROTECTED_BUFFER_DIVISOR };
+        let divisor =
+            if is_protected { PROTECTED_BUFFER_DIVISOR } else { UNPROTECTED_BUFFER_DIVISOR };
         self.memory_limit_bytes / divisor
     }
 
@@ -62,6 +70,7 @@ impl PostgresOptions {
         arguments.extend(address.map(|address| format!("--postgres-public-address={address}")));
         arguments
             .extend(self.max_instances.map(|count| format!("--postgres-max-instances={count}")));
+        arguments.extend(self.has_read_lease.then(|| "--postgres-read-lease".into()));
         Ok(arguments)
     }
 }

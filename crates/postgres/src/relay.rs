@@ -3,10 +3,13 @@
 //! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time
 //! - after the last request arrived, if the session was outside a transaction block. This does not
 //!   depend on clocks, and the confirmation runs while the statement does;
-//! - at most [`OWNERSHIP_LEASE`] before that, inside a transaction block. A node that takes a branch
-//!   over waits for longer than that before it serves.
+//! - at most [`OWNERSHIP_LEASE`] before that, inside a transaction block or with
+//!   `--postgres-read-lease`. A takeover and a reset wait for [`LEASE_EXPIRY_DELAY`].
+//!
+//! The response to `BEGIN` is exempt, because it says nothing about the data.
 
 use std::{
+    convert::Infallible,
     pin::pin,
     time::{Duration, Instant},
 };
@@ -23,12 +26,15 @@ use tokio::{
 
 use crate::wire::{ResponseScanner, send_bytes};
 
-pub const OWNERSHIP_LEASE: Duration = Duration::from_millis(100);
+const OWNERSHIP_LEASE: Duration = Duration::from_millis(100);
+/// Allows for clocks whose rates differ by a factor of two.
+pub const LEASE_EXPIRY_DELAY: Duration = OWNERSHIP_LEASE.saturating_mul(2);
 const MIN_BUFFER_BYTES: usize = 2048;
 const MAX_BUFFER_BYTES: usize = 128 * 1024;
 
 struct Relay<'a> {
     volume: &'a Volume,
+    has_read_lease: bool,
     state: Mutex<RelayState>,
     new_request: Notify,
 }
@@ -46,15 +52,18 @@ pub async fn relay_session(
     client: &mut Box<dyn Stream>,
     mut backend: UnixStream,
     volume: &Volume,
+    has_read_lease: bool,
     termination: impl Future<Output = Error>,
 ) -> Result<bool> {
-    let relay = Relay { volume, state: Mutex::default(), new_request: Notify::new() };
+    let relay =
+        Relay { volume, has_read_lease, state: Mutex::default(), new_request: Notify::new() };
     let (client_reader, client_writer) = io::split(client);
     let (backend_reader, backend_writer) = backend.split();
     let result = tokio::select! {
         biased;
         error = pin!(termination) => Err(error),
         () = relay.relay_requests(client_reader, backend_writer) => return Ok(false),
+        Err(error) = relay.confirm_requests() => Err(error),
         result = relay.relay_responses(backend_reader, client_writer) => result,
     };
     let state = relay.state.into_inner();
@@ -75,8 +84,8 @@ impl Relay<'_> {
         while let Some(bytes) = buffer.read_bytes(&mut client).await {
             {
                 let (state, now) = (&mut *self.state.lock(), Instant::now());
-                let time =
-                    if state.responses.is_in_transaction { now - OWNERSHIP_LEASE } else { now };
+                let uses_lease = self.has_read_lease || state.responses.is_in_transaction;
+                let time = if uses_lease { now - OWNERSHIP_LEASE } else { now };
                 state.required_time = state.required_time.max(Some(time));
             }
             self.new_request.notify_one();
@@ -92,30 +101,32 @@ impl Relay<'_> {
         mut client: impl AsyncWrite + Unpin,
     ) -> Result<()> {
         let mut buffer = RelayBuffer::default();
-        loop {
-            let response = tokio::select! {
-                biased;
-                () = self.new_request.notified() => None,
-                bytes = buffer.read_bytes(&mut backend) => match bytes {
-                    None => return Ok(()),
-                    bytes => bytes,
-                },
-            };
-            // A request that arrives during the confirmation cannot have influenced `response`.
-            let required_time = self.state.lock().required_time.take();
-            if let Some(time) = required_time {
-                self.volume.confirm_ownership(time).await?;
+        while let Some(bytes) = buffer.read_bytes(&mut backend).await {
+            if !self.state.lock().responses.is_begin_response(bytes) {
+                self.confirm_ownership().await?;
             }
-            if let Some(bytes) = response {
-                {
-                    let state = &mut *self.state.lock();
-                    state.responses.scan_bytes(bytes);
-                    state.is_sending_response = true;
-                }
-                send_bytes(&mut client, bytes).await?;
-                self.state.lock().is_sending_response = false;
+            {
+                let state = &mut *self.state.lock();
+                state.responses.scan_bytes(bytes);
+                state.is_sending_response = true;
             }
+            send_bytes(&mut client, bytes).await?;
+            self.state.lock().is_sending_response = false;
         }
+        Ok(())
+    }
+
+    /// Starts each confirmation before the response that needs it.
+    async fn confirm_requests(&self) -> Result<Infallible> {
+        loop {
+            self.new_request.notified().await;
+            self.confirm_ownership().await?;
+        }
+    }
+
+    async fn confirm_ownership(&self) -> Result<()> {
+        let Some(time) = self.state.lock().required_time else { return Ok(()) };
+        self.volume.confirm_ownership(time).await
     }
 }
 

@@ -115,7 +115,8 @@ async fn serve_local_session(
     let _registration = login.cancel_key.map(|key| service.cancel_keys.add_key(key, &lease.server));
     let _session_count = service.metrics.count_session();
     wire::send_bytes(client, &login.response).await?;
-    match relay_session(client, login.stream, &lease.server.volume, termination).await {
+    let (volume, has_read_lease) = (&lease.server.volume, service.options.has_read_lease);
+    match relay_session(client, login.stream, volume, has_read_lease, termination).await {
         // The server says nothing when it is killed.
         Ok(true) => lease.get_stop_reason().map_or(Ok(()), Err),
         result => result.map(drop),

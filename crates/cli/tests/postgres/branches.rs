@@ -43,6 +43,7 @@ pub async fn end_sessions_on_reset_and_delete(major_version: u8) -> TestResult {
     let (writer, reader) = (fixture.connect(0, "test").await, fixture.connect(1, "test").await);
     run_query(&writer, "INSERT INTO items VALUES (2)").await;
     run_query(&writer, "BEGIN; INSERT INTO items VALUES (3)").await;
+    run_query(&reader, "BEGIN; SELECT id FROM items").await;
 
     let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
     fixture.admin.reset_branch(TENANT, "test", &request).await.unwrap();

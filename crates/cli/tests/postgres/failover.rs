@@ -47,13 +47,22 @@ pub async fn keep_commits_of_killed_owner(major_version: u8) -> TestResult {
 }
 
 pub async fn fence_paused_owner(major_version: u8) -> TestResult {
+    check_paused_owner(Fixture::start(major_version).await?).await
+}
+
+pub async fn fence_paused_owner_with_read_lease(major_version: u8) -> TestResult {
+    let arguments = ["--postgres-read-lease"];
+    check_paused_owner(Fixture::start_with_arguments(major_version, &arguments).await?).await
+}
+
+async fn check_paused_owner(fixture: Fixture) -> TestResult {
     const READ_BALANCE: &str = "SELECT balance FROM accounts";
-    let fixture = Fixture::start(major_version).await?;
     let connect_to_owner = async || fixture.connect(0, "main").await;
     run_query(&connect_to_owner().await, "CREATE TABLE accounts AS SELECT 1 AS balance").await;
     let mut stale_sessions = Vec::new();
     for (first_sql, last_sql) in [
         (READ_BALANCE, READ_BALANCE),
+        (READ_BALANCE, "BEGIN; SELECT balance FROM accounts"),
         ("BEGIN; SELECT balance FROM accounts", READ_BALANCE),
         ("BEGIN; UPDATE accounts SET balance = 100", "COMMIT"),
         ("SET synchronous_commit = off", "INSERT INTO accounts VALUES (200)"),

@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         commands::run_sql_command: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15],
+        failover::fence_paused_owner_with_read_lease: [18],
         failover::release_locks_of_killed_forwarder: [15],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::separate_instances: [15],

@@ -72,7 +72,7 @@ async fn run_suite(
         "{}",
         String::from_utf8_lossy(&output.stdout)
             .lines()
-            .rfind(|line| line.contains(" tests "))
+            .rfind(|line| line.contains(" of ") && line.contains(" tests failed"))
             .unwrap_or_else(|| panic!("{output:?}"))
     );
     output_directory.join("results")
