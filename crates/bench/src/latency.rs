@@ -16,6 +16,7 @@ pub struct LatencySummary {
     pub count: u64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub p999_ms: f64,
     pub max_ms: f64,
 }
 
@@ -43,6 +44,7 @@ impl LatencyHistogram {
             count: self.0.len(),
             p50_ms: get_milliseconds(0.5),
             p99_ms: get_milliseconds(0.99),
+            p999_ms: get_milliseconds(0.999),
             max_ms: get_milliseconds(1.0),
         }
     }

@@ -10,6 +10,7 @@ mod harness;
 mod latency;
 mod page_level;
 mod random;
+mod sql;
 mod storage_admin;
 mod targets;
 mod temporary_cluster;
@@ -31,6 +32,7 @@ use crate::{
         page_reads::{PageReadsOptions, run_page_reads},
         restart::{RestartOptions, run_restart},
     },
+    sql::{SqlOptions, run_sql},
 };
 pub use demo::DemoCommand;
 
@@ -51,6 +53,8 @@ pub enum BenchCommand {
     Failover(Box<FailoverOptions>),
     /// Measure the time until a cluster with very many tenants and branches serves again.
     Restart(RestartOptions),
+    /// Load, scan, read and commit, beside SQLite on a local file.
+    Sql(SqlOptions),
 }
 
 impl BenchCommand {
@@ -79,6 +83,7 @@ impl BenchCommand {
             Self::Restart(options) => {
                 run_and_print(options.generator.clone(), run_restart(options)).await
             }
+            Self::Sql(options) => run_and_print(options.generator.clone(), run_sql(options)).await,
             Self::Churn(options) => {
                 run_and_print(options.generator.clone(), run_churn(options)).await
             }

@@ -124,6 +124,18 @@ async fn run_depth_benchmark() {
 }
 
 #[tokio::test]
+async fn run_sql_benchmark() {
+    run_page_benchmark("bench sql --data-megabytes 2 --requests 20").await;
+}
+
+#[tokio::test]
+async fn run_branch_jobs_on_one_parent_with_many_tables_and_blobs() {
+    let flags =
+        "--rate 10 --tables 100 --blob-bytes 9000 --busiest-tenant-share 1 --only-deepest-parent";
+    assert_jobs_are_verified(&run_benchmark(&format!("{TINY_BRANCH_JOBS} {flags}")).await);
+}
+
+#[tokio::test]
 async fn run_page_reads_benchmark() {
     run_page_benchmark("bench page-reads --data-megabytes 8 --cached-reads 2000 --concurrency 16")
         .await;

@@ -11,7 +11,9 @@ use rand::{RngExt, seq::SliceRandom};
 use super::backend::{Statement, Value};
 use crate::random::{Random, ScrambledZipf, compute_power_law_shares, create_random};
 
-pub const TABLE_COUNT: usize = 60;
+const STANDARD_TABLE_COUNT: u16 = 60;
+pub const MAX_TABLE_COUNT: u16 = 1000;
+const STANDARD_BUSIEST_SHARE: f64 = 0.2;
 /// Row `id` refers to row `id / ROWS_PER_REFERENCE` of the next table.
 pub const ROWS_PER_REFERENCE: u32 = 4;
 pub const BACKFILL_ROW_COUNT: u32 = 200;
@@ -20,8 +22,11 @@ pub const COLUMNS: &str =
 
 /// The file bytes of a row, with its index entry and its share of unused page space.
 const ROW_BYTES: u64 = 300;
-/// The file bytes of the schema and of the partly filled pages of every table and index.
-const FIXED_BYTES: u64 = 400_000;
+/// The file bytes of a table's schema and of the partly filled pages of the table and its index.
+const TABLE_BYTES: u64 = 6_667;
+/// Takes the place of a description of about this size.
+const DESCRIPTION_BYTES: u64 = 220;
+const MAX_BLOB_BYTES: i64 = CORPUS_BYTES as i64 / 2;
 const MIN_TABLE_ROW_COUNT: u32 = 8;
 const CORPUS_BYTES: usize = 32 * 1024;
 /// The number of offsets at which each half of a description can start in the corpus.
@@ -46,9 +51,36 @@ pub struct DataSetOptions {
     /// busiest.
     #[arg(long)]
     pub shuffle_tenant_sizes: bool,
+    /// The tables of each tenant.
+    #[arg(long = "tables", default_value_t = STANDARD_TABLE_COUNT, value_parser = clap::value_parser!(u16).range(2..=MAX_TABLE_COUNT.into()))]
+    pub table_count: u16,
+    /// Give each row a blob of this size instead of its text.
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=MAX_BLOB_BYTES))]
+    pub blob_bytes: Option<u16>,
+    /// The busiest tenant's share of the jobs, up to 1,000 a second unless it is 1. With 0, all tenants
+    /// get the same.
+    #[arg(long, default_value_t = STANDARD_BUSIEST_SHARE, value_parser = parse_share, value_name = "SHARE")]
+    pub busiest_tenant_share: f64,
+    /// Fork only each tenant's deepest parent.
+    #[arg(long)]
+    pub only_deepest_parent: bool,
+}
+
+fn parse_share(text: &str) -> Result<f64, &'static str> {
+    text.parse()
+        .ok()
+        .filter(|share| (0.0..=1.0).contains(share))
+        .ok_or("expected a number from 0 to 1")
 }
 
 impl DataSetOptions {
+    pub fn has_standard_shape(&self) -> bool {
+        self.table_count == STANDARD_TABLE_COUNT
+            && self.blob_bytes.is_none()
+            && self.busiest_tenant_share == STANDARD_BUSIEST_SHARE
+            && !self.only_deepest_parent
+    }
+
     pub fn is_standard(&self) -> bool {
         self.tenant_count >= 500
             && self.data_megabytes >= 8000
@@ -70,7 +102,7 @@ impl DataSetOptions {
         }
         let create_tenant = |share: f64| {
             let size_bytes = (share * self.data_megabytes as f64 * 1e6) as u64;
-            TenantData::new(size_bytes, random.random_range(0..MODULUS), corpus.clone())
+            TenantData::new(self, size_bytes, random.random_range(0..MODULUS), corpus.clone())
         };
         shares.into_iter().map(create_tenant).collect()
     }
@@ -97,37 +129,44 @@ pub struct RowKey {
     pub id: u32,
 }
 
-impl RowKey {
-    pub fn get_referenced_key(self) -> Self {
-        Self {
-            table_index: (self.table_index + 1).min(TABLE_COUNT - 1),
-            id: self.id / ROWS_PER_REFERENCE,
-        }
-    }
-}
-
 /// 0 for a loaded row. Every write of a run has its own version.
 pub type Version = i64;
 
 pub struct TenantData {
     salt: i64,
     corpus: Arc<str>,
+    pub blob_bytes: Option<u16>,
     /// The cumulative row counts of the tables. Table sizes descend.
     table_ends: Vec<u64>,
     row_numbers: ScrambledZipf,
 }
 
 impl TenantData {
-    fn new(size_bytes: u64, salt: i64, corpus: Arc<str>) -> Self {
-        let total_row_count = size_bytes.saturating_sub(FIXED_BYTES) / ROW_BYTES;
+    fn new(options: &DataSetOptions, size_bytes: u64, salt: i64, corpus: Arc<str>) -> Self {
+        let DataSetOptions { table_count, blob_bytes, .. } = *options;
+        let row_bytes =
+            ROW_BYTES - DESCRIPTION_BYTES + blob_bytes.map_or(DESCRIPTION_BYTES, u64::from);
+        let total_row_count =
+            size_bytes.saturating_sub(TABLE_BYTES * u64::from(table_count)) / row_bytes;
         let mut table_ends = Vec::new();
         let mut end = 0;
-        for (table_index, share) in compute_power_law_shares(TABLE_COUNT, 0.2).iter().enumerate() {
+        for (table_index, share) in
+            compute_power_law_shares(table_count.into(), 0.2).iter().enumerate()
+        {
             let min_count = if table_index == 0 { BACKFILL_ROW_COUNT } else { MIN_TABLE_ROW_COUNT };
             end += ((share * total_row_count as f64) as u64).max(min_count.into());
             table_ends.push(end);
         }
-        Self { salt, corpus, table_ends, row_numbers: ScrambledZipf::new(end) }
+        Self { salt, corpus, blob_bytes, table_ends, row_numbers: ScrambledZipf::new(end) }
+    }
+
+    pub fn get_table_count(&self) -> usize {
+        self.table_ends.len()
+    }
+
+    pub fn get_referenced_key(&self, key: RowKey) -> RowKey {
+        let table_index = (key.table_index + 1).min(self.get_table_count() - 1);
+        RowKey { table_index, id: key.id / ROWS_PER_REFERENCE }
     }
 
     fn get_table_start(&self, table_index: usize) -> u64 {
@@ -140,7 +179,7 @@ impl TenantData {
     }
 
     pub fn get_total_row_count(&self) -> u64 {
-        self.table_ends[TABLE_COUNT - 1]
+        self.table_ends[self.get_table_count() - 1]
     }
 
     /// Chooses a loaded row, with Zipf skew over all tables.
@@ -170,19 +209,26 @@ impl TenantData {
             2 => Value::Integer(hash % 1_000_000),
             3 => Value::Text(STATUSES[hash as usize % 4].into()),
             4 => Value::Text(format!("{hash:08x}{:016x}", hash * 4_294_967_291)),
-            5 => Value::Integer(key.get_referenced_key().id.into()),
+            5 => Value::Integer(self.get_referenced_key(key).id.into()),
             6 => Value::Integer(1_700_000_000 + id * 7),
-            _ => Value::Text(self.compute_description(key)),
+            _ => self.compute_description(key),
         };
         (0..column_count).map(compute_column).collect()
     }
 
-    fn compute_description(&self, key: RowKey) -> String {
+    fn compute_description(&self, key: RowKey) -> Value {
         let hash = self.compute_hash(key, 0);
+        if let Some(length) = self.blob_bytes {
+            return Value::Blob(
+                self.corpus[(hash % MAX_BLOB_BYTES) as usize..][..length.into()].into(),
+            );
+        }
         let get_text = |offset: i64, length: i64| {
             &self.corpus[(offset % CORPUS_OFFSET_COUNT) as usize..][..length as usize]
         };
-        [get_text(hash, 50 + hash % 121), get_text(hash / CORPUS_OFFSET_COUNT, 110)].concat()
+        Value::Text(
+            [get_text(hash, 50 + hash % 121), get_text(hash / CORPUS_OFFSET_COUNT, 110)].concat(),
+        )
     }
 
     /// Returns a statement that generates version 0 of the rows `ids` inside SQLite.
@@ -194,14 +240,20 @@ impl TenantData {
             format!("{base} * {base} % {MODULUS} * {base} % {MODULUS}")
         };
         let (first_hash, next_hash) = (build_hash("?3"), build_hash("id + 1"));
+        let description = match self.blob_bytes {
+            Some(length) => format!("substr(CAST(?1 AS BLOB), 1 + hash % {MAX_BLOB_BYTES}, {length})"),
+            None => format!(
+                "substr(CAST(?1 AS BLOB), 1 + hash % {CORPUS_OFFSET_COUNT}, 50 + hash % 121)
+                   || substr(CAST(?1 AS BLOB), 1 + hash / {CORPUS_OFFSET_COUNT} % {CORPUS_OFFSET_COUNT}, 110)"
+            ),
+        };
         let sql = format!(
             "WITH RECURSIVE series(id, hash) AS (
                SELECT ?3, {first_hash} UNION ALL SELECT id + 1, {next_hash} FROM series WHERE id + 1 < ?4)
              INSERT INTO table_{table_index} ({COLUMNS})
              SELECT id, 0, hash % 1000000, substr('{statuses}', 1 + hash % 4 * 6, 6),
                printf('%08x%016x', hash, hash * 4294967291), id / {ROWS_PER_REFERENCE}, 1700000000 + id * 7,
-               substr(CAST(?1 AS BLOB), 1 + hash % {CORPUS_OFFSET_COUNT}, 50 + hash % 121)
-                 || substr(CAST(?1 AS BLOB), 1 + hash / {CORPUS_OFFSET_COUNT} % {CORPUS_OFFSET_COUNT}, 110)
+               {description}
              FROM series"
         );
         let integers = [self.get_table_salt(table_index), ids.start.into(), ids.end.into()];
@@ -213,8 +265,8 @@ impl TenantData {
     }
 }
 
-pub fn build_schema_statements() -> impl Iterator<Item = Statement> {
-    (0..TABLE_COUNT).flat_map(|index| {
+pub fn build_schema_statements(table_count: usize) -> impl Iterator<Item = Statement> {
+    (0..table_count).flat_map(|index| {
         let table = format!(
             "CREATE TABLE table_{index} (id INTEGER PRIMARY KEY, version INTEGER NOT NULL, \
              amount INTEGER NOT NULL, status TEXT NOT NULL, token TEXT NOT NULL, \

@@ -137,6 +137,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
     let max_active_jobs = MIN_ACTIVE_JOBS.max((options.rate * MAX_ACTIVE_JOB_SECONDS) as usize);
     let context = JobContext {
+        data_set: options.data_set.clone(),
         backend,
         request_timeout: REQUEST_TIMEOUT,
         tenants,

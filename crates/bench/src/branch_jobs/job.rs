@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     backend::{Answer, Backend, BranchRef, JobError, Position, Session, apply_timeout},
-    data_set::{BACKFILL_ROW_COUNT, RowKey, Version},
+    data_set::{BACKFILL_ROW_COUNT, DataSetOptions, RowKey, Version},
     model::{BranchModel, FIRST_JOB_VERSION, Parent, Tenant},
     queries::{Migration, Query},
     statistics::{SharedStatistics, Step},
@@ -41,6 +41,7 @@ pub struct JobContext {
     pub backend: Arc<dyn Backend>,
     pub request_timeout: Duration,
     pub tenants: Vec<Tenant>,
+    pub data_set: DataSetOptions,
     /// Multiplies lifetimes and the TTL.
     pub lifetime_scale: f64,
     /// One permit for each job that is sending requests, as opposed to waiting out its lifetime.
@@ -69,7 +70,10 @@ impl<'a> Job<'a> {
         random: &mut Random,
     ) -> Self {
         let tenant = &context.tenants[tenant_index];
-        let parent = tenant.parents.choose(random).expect("a tenant has the parent main");
+        let first_level =
+            if context.data_set.only_deepest_parent { tenant.parents.len() - 1 } else { 0 };
+        let parent =
+            tenant.parents[first_level..].choose(random).expect("a tenant has the parent main");
         let node_index = random.random::<u16>().into();
         Self {
             context,

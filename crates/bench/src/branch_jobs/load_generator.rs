@@ -21,7 +21,6 @@ use crate::{
     usage::{UsageSample, read_own_usage},
 };
 
-const BUSIEST_TENANT_SHARE: f64 = 0.2;
 const MAX_TENANT_JOBS_PER_SECOND: f64 = 1000.0;
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 /// An upper bound on the rows in a page, for choosing pages that exist.
@@ -159,7 +158,10 @@ impl Arrivals {
     /// Blocks until the end of the schedule, and returns the next unused job number.
     fn spawn_jobs(mut self, mut start: Instant) -> u64 {
         for (phase, statistics) in &self.schedule {
-            let busiest_share = BUSIEST_TENANT_SHARE.min(MAX_TENANT_JOBS_PER_SECOND / phase.rate);
+            let busiest_share = match self.context.data_set.busiest_tenant_share {
+                1.0 => 1.0,
+                share => share.min(MAX_TENANT_JOBS_PER_SECOND / phase.rate),
+            };
             let shares = compute_power_law_shares(self.context.tenants.len(), busiest_share);
             let tenant_indexes = WeightedIndex::new(shares).expect("the shares are positive");
             let mut offset_seconds = 0.0;
@@ -229,7 +231,9 @@ async fn run_page_probes(
             Ok(Some(page)) => {
                 statistics.lock().record_latency(Step::PageProbe, start.elapsed());
                 let is_b_tree_page = page.first().is_some_and(|byte| PAGE_TYPES.contains(byte));
-                if is_b_tree_page || page_number == LOCK_PAGE_NUMBER {
+                // An overflow page begins with the high byte of a page number.
+                let is_overflow_page = tenant.data.blob_bytes.is_some() && page.first() == Some(&0);
+                if is_b_tree_page || is_overflow_page || page_number == LOCK_PAGE_NUMBER {
                     continue;
                 }
                 JobError::WrongAnswer("not a b-tree page".into())

@@ -6,7 +6,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{
     backend::{Answer, Backend, BranchRef, JobError, Statement, Value, apply_timeout},
-    data_set::{TABLE_COUNT, build_schema_statements},
+    data_set::build_schema_statements,
     model::{Tenant, get_level_version},
     queries::Query,
 };
@@ -38,10 +38,16 @@ async fn load_tenant(
 ) -> Result<u64, JobError> {
     backend.create_tenant(&tenant.name).await?;
     let main = BranchRef { tenant: &tenant.name, name: &tenant.parents[0].name, node_index };
-    run_transaction(backend, tenant, main, build_schema_statements().collect()).await?;
+    run_transaction(
+        backend,
+        tenant,
+        main,
+        build_schema_statements(tenant.data.get_table_count()).collect(),
+    )
+    .await?;
 
     let (mut statements, mut pending_row_count) = (Vec::new(), 0);
-    for table_index in 0..TABLE_COUNT {
+    for table_index in 0..tenant.data.get_table_count() {
         let (mut first_id, row_count) = (0, tenant.data.get_row_count(table_index));
         while first_id < row_count {
             let count = (row_count - first_id).min(MAX_ROWS_PER_TRANSACTION - pending_row_count);

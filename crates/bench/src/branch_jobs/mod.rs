@@ -110,6 +110,7 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
     let early_end = CancellationToken::new();
     let _stop_arrivals_on_drop = early_end.clone().drop_guard();
     let context = JobContext {
+        data_set: options.data_set.clone(),
         backend,
         request_timeout: options.request_timeout,
         tenants,

@@ -135,6 +135,10 @@ impl BranchJobsOptions {
         let steady_state =
             Duration::from_secs(STANDARD_RETENTION_SECONDS) * STEADY_STATE_WINDOW_COUNT;
         let conditions = [
+            (
+                !self.data_set.has_standard_shape(),
+                "the schema, the rows or the choice of parents is not the standard one",
+            ),
             (!self.data_set.is_standard(), "the data set is smaller than the standard one"),
             (
                 self.get_depth() < STANDARD_DEPTH.into(),

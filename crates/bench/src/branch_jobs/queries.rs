@@ -5,7 +5,8 @@ use std::{borrow::Cow, sync::LazyLock};
 use super::{
     backend::{Statement, StatementResult, Value},
     data_set::{
-        BACKFILL_ROW_COUNT, COLUMNS, ROWS_PER_REFERENCE, RowKey, TABLE_COUNT, TenantData, Version,
+        BACKFILL_ROW_COUNT, COLUMNS, MAX_TABLE_COUNT, ROWS_PER_REFERENCE, RowKey, TenantData,
+        Version,
     },
     model::BranchModel,
 };
@@ -20,27 +21,29 @@ const UPDATED_COLUMN_COUNT: usize = 5;
 struct TableSql {
     point: String,
     range: String,
-    join: String,
+    /// With the next table, and with itself if it is the last.
+    joins: [String; 2],
     insert: String,
     update: String,
     delete: String,
 }
 
 static TABLE_SQL: LazyLock<Vec<TableSql>> = LazyLock::new(|| {
-    let build_table_sql = |table_index| {
+    let build_table_sql = |table_index: u16| {
         let table = format!("table_{table_index}");
-        let referenced_index = RowKey { table_index, id: 0 }.get_referenced_key().table_index;
         TableSql {
             point: format!("SELECT {COLUMNS} FROM {table} WHERE id = ?1"),
             range: format!(
                 "SELECT id, version, amount FROM {table} \
                  WHERE id >= ?1 AND id < ?1 + {RANGE_ROW_COUNT} ORDER BY id"
             ),
-            join: format!(
-                "SELECT a.id, a.version, a.amount, b.id, b.version, b.amount FROM {table} a \
+            joins: [table_index + 1, table_index].map(|referenced_index| {
+                format!(
+                    "SELECT a.id, a.version, a.amount, b.id, b.version, b.amount FROM {table} a \
                  JOIN table_{referenced_index} b ON b.id = a.reference_id \
                  WHERE a.reference_id = ?1 ORDER BY a.id"
-            ),
+                )
+            }),
             insert: format!("INSERT INTO {table} ({COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)"),
             update: format!(
                 "UPDATE {table} SET version = ?2, amount = ?3, status = ?4, token = ?5 WHERE id = ?1"
@@ -48,7 +51,7 @@ static TABLE_SQL: LazyLock<Vec<TableSql>> = LazyLock::new(|| {
             delete: format!("DELETE FROM {table} WHERE id = ?1"),
         }
     };
-    (0..TABLE_COUNT).map(build_table_sql).collect()
+    (0..MAX_TABLE_COUNT).map(build_table_sql).collect()
 });
 
 /// Creates a table and an index, adds a column and backfills it. The names contain `number`, so no
@@ -88,7 +91,12 @@ impl Query {
             Self::Commit => ("COMMIT".into(), Vec::new()),
             Self::Point(key) => ((&get_sql(key).point).into(), bind_id(key)),
             Self::Range(key) => ((&get_sql(key).range).into(), bind_id(key)),
-            Self::Join(key) => ((&get_sql(key).join).into(), bind_id(key.get_referenced_key())),
+            Self::Join(key) => {
+                let referenced_key = data.get_referenced_key(key);
+                let sql =
+                    &get_sql(key).joins[usize::from(referenced_key.table_index == key.table_index)];
+                (sql.into(), bind_id(referenced_key))
+            }
             Self::Insert(key, version) => {
                 ((&get_sql(key).insert).into(), data.compute_row(key, version, ALL_COLUMN_COUNT))
             }
@@ -180,7 +188,9 @@ impl Query {
                 list_keys(key, RANGE_ROW_COUNT).filter_map(compute_summary).collect()
             }
             Self::Join(key) => {
-                let Some(referenced_row) = compute_summary(key.get_referenced_key()) else {
+                let Some(referenced_row) =
+                    compute_summary(model.tenant.data.get_referenced_key(key))
+                else {
                     return Vec::new();
                 };
                 let first_key = RowKey { id: key.id - key.id % ROWS_PER_REFERENCE, ..key };
