@@ -261,6 +261,25 @@ impl ChangeIndex {
         Some(changes)
     }
 
+    /// Returns the pages that a fork has changed, ascending, if they are known and at most `max_count`.
+    pub fn list_fork_pages(
+        &self,
+        timeline_id: TimelineId,
+        max_count: usize,
+    ) -> Option<Vec<PageNumber>> {
+        let changes = self.timelines.get(&timeline_id)?;
+        let EarlierChanges::Pages { page_numbers, .. } = &changes.earlier_changes else {
+            return None;
+        };
+        (page_numbers.len() + changes.pages.len() <= max_count).then(|| {
+            let mut page_numbers: Vec<_> =
+                page_numbers.iter().chain(changes.pages.keys()).copied().collect();
+            page_numbers.sort_unstable();
+            page_numbers.dedup();
+            page_numbers
+        })
+    }
+
     pub fn resolve_position(
         &self,
         timeline: &TimelineLink,

@@ -21,6 +21,8 @@ const WRITTEN_PAGES_TIMEOUT: Duration = Duration::from_millis(10);
 /// A read for a running statement is slowed by up to this much before it is refused.
 const MAX_READ_QUOTA_DELAY: Duration = Duration::from_secs(10);
 
+const MAX_FORK_PAGE_COUNT: usize = 48;
+
 /// An immutable view of a timeline at one LSN.
 ///
 /// The position stays readable while a clone exists, unless its branch is purged: a snapshot that
@@ -68,7 +70,16 @@ impl Snapshot {
         self.look_up_page(page_number).ok()
     }
 
+    /// If the page is one of a small fork's own, the others are read with it: a node that has not
+    /// written one of them probably lacks them all, and a request costs more than a page.
     pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
+        let SnapshotState { view, info, .. } = &*self.0;
+        let fork_pages = view.read().changes.list_fork_pages(info.timeline.id, MAX_FORK_PAGE_COUNT);
+        if let Some(page_numbers) = fork_pages
+            && let Ok(index) = page_numbers.binary_search(&page_number)
+        {
+            return Ok(self.read_pages(page_numbers).await?.swap_remove(index));
+        }
         Ok(self.read_pages([page_number]).await?.remove(0))
     }
 
