@@ -9,8 +9,8 @@ use std::{
 use pagefork_types::TenantId;
 
 use crate::{
-    SqlError, arena::Arena, counters::CounterBaseline, database_file::DatabaseFile,
-    engine::EngineState, memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
+    SqlError, counters::CounterBaseline, database_file::DatabaseFile, engine::EngineState,
+    memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
 };
 
 pub(crate) struct Context {
@@ -20,9 +20,6 @@ pub(crate) struct Context {
     pub file: RefCell<DatabaseFile>,
     pub authorizer: AuthorizerState,
     pub memory: MemoryAccount,
-    pub arena: Arena,
-    /// The heap blocks that SQLite holds for the connection.
-    pub block_count: Cell<usize>,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
     pub error: RefCell<Option<SqlError>>,
@@ -50,8 +47,6 @@ impl ContextPointer {
             file: RefCell::default(),
             authorizer: AuthorizerState::default(),
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
-            arena: Arena::new(),
-            block_count: Cell::new(0),
             error: RefCell::new(None),
             counter_baseline: Cell::default(),
         }))))

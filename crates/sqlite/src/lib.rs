@@ -9,7 +9,6 @@
 //! - SQL reaches no named file, no other database and no process-wide setting.
 
 mod allocator;
-mod arena;
 mod connection;
 mod context;
 mod coroutine;
