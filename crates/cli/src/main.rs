@@ -112,7 +112,10 @@ fn main() -> ExitCode {
 fn run_command(command: Command) -> Result<ExitCode> {
     let node_options = if let Command::Node(options) = &command { Some(options) } else { None };
     process::initialize_logging(if node_options.is_some() { "info" } else { "warn" })?;
-    process::raise_open_file_limit()?;
+    // The user's program would inherit the limit, and `select` fails above descriptor 1,023.
+    if !matches!(&command, Command::Client(command) if command.is_branch_run()) {
+        process::raise_open_file_limit()?;
+    }
     memory::delay_memory_release();
     let runtime = process::create_runtime(
         node_options.and_then(|options| options.get_worker_thread_count()),

@@ -158,6 +158,10 @@ impl ClientOptions {
 }
 
 impl ClientCommand {
+    pub fn is_branch_run(&self) -> bool {
+        matches!(self, Self::Branch { command: BranchCommand::Run(_), .. })
+    }
+
     pub async fn run(self) -> Result<ExitCode> {
         match self {
             Self::Tenant { command, options } => {

@@ -23,3 +23,19 @@ pub async fn run_sql_command(major_version: u8) -> TestResult {
     assert_eq!(Vec::from_iter(table.split_whitespace()), ["count", "2"]);
     Ok(())
 }
+
+pub async fn run_command_on_fork(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let client = fixture.connect(0, "main").await;
+    run_query(&client, "CREATE TABLE items AS SELECT 1 AS id").await;
+    let script = r#"set -e
+        "$0" -XAtc "DELETE FROM items" "$DATABASE_URL"
+        PGPASSWORD= "$0" -XAtc "SELECT count(*) FROM items" "$DATABASE_URL_WITH_TOKEN""#;
+    let mut command =
+        fixture.create_pagefork_command(&["branch", "run", TENANT, "--", "sh", "-c", script]);
+    command.arg(fixture.create_command("psql").as_std().get_program());
+    assert_eq!(run_command(&mut command).await, "DELETE 1\n0\n");
+    assert_eq!(run_query(&client, "SELECT count(*) FROM items").await, "1");
+    assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
+    Ok(())
+}

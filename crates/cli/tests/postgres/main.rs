@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15],
         commands::run_sql_command: [15],
+        commands::run_command_on_fork: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15],
         failover::fence_paused_owner_with_read_lease: [18],

@@ -26,8 +26,13 @@ pub(super) async fn get_cluster_metrics(
         ClusterHealth::collect(&context.state.cluster).await;
     let mut registry = Registry::with_prefix("pagefork");
     let nodes = Family::<[(&str, &str); 2], Gauge>::default();
-    for (role, state) in map.nodes.iter().map(get_node_names) {
-        nodes.get_or_create(&[("role", role), ("state", state)]).inc();
+    for (role, node_state) in map.nodes.iter().map(get_node_names) {
+        // A state without nodes is exported as 0, so that its series has no gaps.
+        for state in ["healthy", "unreachable", "lost"] {
+            nodes
+                .get_or_create(&[("role", role), ("state", state)])
+                .inc_by((state == node_state).into());
+        }
     }
     registry.register("nodes", "Nodes, as the controller last saw them", nodes);
 
