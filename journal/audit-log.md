@@ -29,3 +29,9 @@ hide an action by disconnecting. Request bodies are recorded only where a handle
 
 Exempting all deletions would have lost the most common question. The catalog now reports whether the deleted branch had a TTL,
 and only those deletions are exempt. Giving a permanent branch a TTL is itself an event.
+
+## Measured
+
+On a development build and a busy machine, four clients created 60,000 tokens at 2,700 a second through one query node, and no
+event was dropped. A query node can store at most 5,120 a second. With the log full, a controller process had 82 MB resident, a
+page of 1,000 events took 20 ms, and a filter that scanned all 50,000 took 3 ms.

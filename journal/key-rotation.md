@@ -30,6 +30,10 @@ it too, and the controllers then go down. The rotating node logs a warning in th
 A token that names a newer key than the node knows makes it refresh before it refuses, so a new token works at once on every
 node. Refreshes are at least 20 ms apart, which bounds what forged key IDs can cause.
 
+Measured on a development build and a busy machine, with the default local cluster and two query nodes over TLS, 20 rotations of
+the admin token: the request took 58 ms (median; at most 67), most of it one 50 ms interval of polling the log nodes. The other
+query node refused the old token 0.9 ms after the response (at most 7), which is one request's time.
+
 ## Salts
 
 Deriving key `n` from the join secret and `n` would need no state but a counter. Then rotation would protect against nothing
