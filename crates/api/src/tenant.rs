@@ -80,6 +80,9 @@ pub struct Tenant {
     pub created_at: Timestamp,
     /// The SQL endpoint of the branch `main`.
     pub url: String,
+    /// The base URLs of the query nodes that are most likely to have its pages cached. Any other
+    /// query node serves it too.
+    pub query_urls: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -196,6 +196,7 @@ impl Tenant {
     pub(crate) fn describe_branch(&self, timeline_id: TimelineId) -> BranchInfo {
         let (timeline, branch) = self.get_named_timeline(timeline_id);
         BranchInfo {
+            tenant_id: self.id,
             id: branch.id,
             name: branch.name.to_string(),
             engine: self.engine,

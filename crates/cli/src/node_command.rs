@@ -1,6 +1,6 @@
 //! `pagefork node`: runs one node over the operating system, with TLS between nodes.
 
-use std::{net::SocketAddr, sync::Arc};
+use std::{net::SocketAddr, pin::Pin, sync::Arc};
 
 use anyhow::Result;
 use pagefork_launcher::{DirectoryLock, read_join_secret};
@@ -11,10 +11,15 @@ use pagefork_protocol::cluster::NodeRole;
 use pagefork_query::{QueryConfig, start_query_node};
 use pagefork_rpc::TlsNetwork;
 use pagefork_storage::start_storage_node;
+use tokio::sync::oneshot;
 
 use crate::{memory, node_options::NodeOptions, process};
 
+type StopTask = Pin<Box<dyn Future<Output = ()> + Send>>;
+
 /// Returns only with an error. A stop signal ends the process at once, because nodes are crash-only.
+/// Unless a second signal arrives, a query node first finishes its requests, and a log node first
+/// transfers its leaderships.
 pub async fn run_node(options: NodeOptions) -> Result<()> {
     if options.role != NodeRole::Query {
         process::abort_on_panic();
@@ -22,8 +27,18 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         options.tls.check_listen_address(&options.http_listen).await?;
     }
     let stop_signal = process::listen_for_stop_signal()?;
-    tokio::spawn(async {
+    let (stop_task_sender, mut stop_task_receiver) = oneshot::channel::<StopTask>();
+    tokio::spawn(async move {
         stop_signal.await;
+        if let (Ok(stop_task), Ok(second_signal)) =
+            (stop_task_receiver.try_recv(), process::listen_for_stop_signal())
+        {
+            tracing::info!("stopping");
+            tokio::select! {
+                () = stop_task => {}
+                () = second_signal => {}
+            }
+        }
         std::process::exit(0)
     });
 
@@ -45,10 +60,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
         }
         NodeRole::Log => {
             let log_config = options.create_log_config(&join_secret)?;
-            start_node(environment, listener, config, async |context, router| {
+            let log_node = start_node(environment, listener, config, async |context, router| {
                 start_log_node(context, log_config, router).await
-            })
-            .await?;
+            });
+            let _ = stop_task_sender.send(Box::pin(log_node.await?.transfer_leadership()));
         }
         NodeRole::Storage => {
             config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
@@ -73,10 +88,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 page_cache_bytes,
                 postgres: options.postgres,
             };
-            start_node(environment, listener, config, async |context, router| {
+            let query_node = start_node(environment, listener, config, async |context, router| {
                 start_query_node(context, query_config, router).await
-            })
-            .await?;
+            });
+            let _ = stop_task_sender.send(Box::pin(query_node.await?.finish_requests()));
         }
     }
     tracing::info!(role, address, "serving");

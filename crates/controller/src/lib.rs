@@ -87,6 +87,8 @@ struct Controller {
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
     load_tracker: Mutex<LoadTracker>,
+    /// Keeps a retried removal from being refused while its earlier attempt can still succeed.
+    removal_lock: tokio::sync::Mutex<()>,
 }
 
 /// Opens this replica of the controller and registers its routes. Does not wait for its peers.
@@ -125,6 +127,7 @@ pub async fn start_controller(
         config,
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
+        removal_lock: tokio::sync::Mutex::default(),
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);

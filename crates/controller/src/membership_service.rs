@@ -79,6 +79,10 @@ impl Controller {
     }
 
     async fn remove_node(self: Arc<Self>, RemoveNode { node_id }: RemoveNode) -> Result<()> {
+        self.group.check_leadership()?;
+        let _guard = self.removal_lock.lock().await;
+        let leadership = self.group.subscribe_to_leadership();
+        let term = *leadership.borrow();
         self.group.confirm_leadership().await?;
         let membership = self.state_machine.read_state().membership.clone();
         if membership.was_removed(node_id) {
@@ -91,6 +95,9 @@ impl Controller {
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }
+        // Another leader may have refused a retry of this request meanwhile.
+        ensure!(*leadership.borrow() == term, Unavailable, "the controller's leader has changed");
+        tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
         self.group.propose(Command::RemoveNode { node_id, version: node.version }).await?
     }
 

@@ -34,6 +34,7 @@ use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::SqliteEngine;
 pub use path::format_branch_path;
 use tokio::time::{self, Duration};
+use tokio_util::task::TaskTracker;
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
@@ -51,6 +52,8 @@ pub struct HranaConfig {
     pub join_secret: JoinSecret,
     /// Bounds requests, responses and stored SQL. One tenant may use half of it.
     pub memory_budget_bytes: u64,
+    /// Counts the streams that run a statement or have an open transaction.
+    pub work_tracker: TaskTracker,
 }
 
 struct Service {
@@ -64,6 +67,7 @@ struct Service {
     pinned_streams: Arc<PinnedStreams<HttpStream>>,
     forwarded_replies: ForwardedReplies,
     revocation_checks: RevocationChecks,
+    work_tracker: TaskTracker,
 }
 
 /// The database that a request addresses, and its authenticated caller.
@@ -85,8 +89,15 @@ impl Service {
 /// requests to each other. Requires a Tokio runtime. A request for a WebSocket must have its
 /// `Arc<ConnectionSlot>` as an extension.
 pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum::Router {
-    let HranaConfig { engine, authenticator, cluster, address, join_secret, memory_budget_bytes } =
-        config;
+    let HranaConfig {
+        engine,
+        authenticator,
+        cluster,
+        address,
+        join_secret,
+        memory_budget_bytes,
+        work_tracker,
+    } = config;
     let service = Arc::new(Service {
         engine,
         authenticator,
@@ -98,6 +109,7 @@ pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum
         pinned_streams: Arc::default(),
         forwarded_replies: ForwardedReplies::default(),
         revocation_checks: RevocationChecks::default(),
+        work_tracker,
     });
     forwarding::add_routes(&service, rpc_router);
     tokio::spawn(run_sweeps(service.clone()));

@@ -9,6 +9,7 @@ use pagefork_sqlite::{
 };
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time::Instant;
+use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     Service, Target,
@@ -24,6 +25,9 @@ pub struct Stream {
     abort_reason: Option<String>,
     admission: Admission,
     has_released_lock: bool,
+    work_tracker: TaskTracker,
+    /// Present during a statement or a transaction, so that a stopping node waits for it.
+    work_token: Option<TaskTrackerToken>,
     _permit: Permit,
 }
 
@@ -59,6 +63,8 @@ impl Stream {
             abort_reason,
             admission: Admission::Admitted,
             has_released_lock: false,
+            work_tracker: service.work_tracker.clone(),
+            work_token: None,
         })
     }
 
@@ -115,6 +121,7 @@ impl Stream {
     pub async fn abort_transaction(&mut self, reason: String) {
         // If this fails, the client's own ROLLBACK reaches the session and reports the error.
         let _ = self.session.execute_sequence("ROLLBACK").await;
+        self.end_work();
         self.abort_reason = Some(reason);
     }
 
@@ -171,7 +178,9 @@ impl Stream {
             positional: &statement.positional_arguments,
             named: &statement.named_arguments,
         };
+        self.begin_work();
         let result = self.session.execute(sql, arguments, visitor).await;
+        self.end_work();
         self.decide_admission(result.as_ref().err());
         result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
     }
@@ -183,8 +192,18 @@ impl Stream {
         // Earlier statements of a sequence that fails may have committed.
         self.skip_admission();
         let was_autocommit = self.session.is_autocommit();
+        self.begin_work();
         let result = self.session.execute_sequence(sql).await;
+        self.end_work();
         result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+    }
+
+    fn begin_work(&mut self) {
+        self.work_token.get_or_insert_with(|| self.work_tracker.token());
+    }
+
+    fn end_work(&mut self) {
+        self.work_token.take_if(|_| self.session.is_autocommit());
     }
 
     /// Returns whether the session must run `sql`.

@@ -18,4 +18,4 @@ mod quotas;
 mod replica_status;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};
-pub use node::{LogConfig, start_log_node};
+pub use node::{LogConfig, LogNodeHandle, start_log_node};

@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::NodeLoad;
+use pagefork_protocol::cluster::{NodeLoad, NodeState};
 use pagefork_replication::{ReplicationConfig, ReplicationHost};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, error};
@@ -27,6 +27,8 @@ use crate::{
 };
 
 const OPEN_RETRY_DELAY: Duration = Duration::from_secs(1);
+const TRANSFER_TIMEOUT: Duration = Duration::from_secs(3);
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone)]
 pub struct LogConfig {
@@ -57,13 +59,13 @@ struct OpenPartition {
 }
 
 impl LogNode {
-    fn measure_load(&self) -> NodeLoad {
+    fn list_led_request_counts(&self) -> Vec<(PartitionId, u64)> {
         let partitions = self.partitions.read();
         let led_partitions =
             partitions.iter().filter(|(_, open)| open.partition.group.check_leadership().is_ok());
         let request_counts =
             led_partitions.map(|(&id, open)| (id, open.request_count.load(Ordering::Relaxed)));
-        NodeLoad::Log { request_counts: request_counts.collect() }
+        request_counts.collect()
     }
 
     /// Counts one request toward the partition's load.
@@ -81,12 +83,34 @@ impl LogNode {
     }
 }
 
+/// A handle to a running log node. Dropping it does not stop the node.
+pub struct LogNodeHandle {
+    node: Arc<LogNode>,
+    is_stopping: watch::Sender<bool>,
+}
+
+impl LogNodeHandle {
+    /// Hands the partitions that the node leads to other replicas, which saves them an election when
+    /// the process exits. The process must exit soon, or the new leaders hand them back.
+    pub async fn transfer_leadership(self) {
+        self.is_stopping.send_replace(true);
+        let wait_for_transfers = async {
+            while !self.node.list_led_request_counts().is_empty() {
+                time::sleep(TRANSFER_POLL_INTERVAL).await;
+            }
+        };
+        if self.node.context.cluster.get_map().log_replica_count > 1 {
+            let _ = time::timeout(TRANSFER_TIMEOUT, wait_for_transfers).await;
+        }
+    }
+}
+
 /// Recovers the node's partitions, and registers its routes.
 pub async fn start_log_node(
     context: NodeContext,
     config: LogConfig,
     router: &mut Router,
-) -> Result<()> {
+) -> Result<LogNodeHandle> {
     let mut replication_config =
         ReplicationConfig::new(context.address.clone(), context.data_directory.join("raft"));
     (config.adjust_replication)(&mut replication_config);
@@ -99,21 +123,31 @@ pub async fn start_log_node(
     crate::replica_status::add_routes(&node, router);
 
     let measured_node = node.clone();
-    node.context.cluster.set_load_source(move || measured_node.measure_load());
+    node.context.cluster.set_load_source(move || NodeLoad::Log {
+        request_counts: measured_node.list_led_request_counts(),
+    });
 
+    let (is_stopping, mut stop_receiver) = watch::channel(false);
+    let handle = LogNodeHandle { node: node.clone(), is_stopping };
     let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
-    opener.apply_map().await?;
+    opener.apply_map(false).await?;
     tokio::spawn(async move {
-        while map_receiver.changed().await.is_ok() {
-            while let Err(error) = opener.apply_map().await {
+        loop {
+            tokio::select! {
+                biased;
+                Ok(()) = map_receiver.changed() => {}
+                Ok(()) = stop_receiver.changed() => {}
+                // The groups follow their member lists for as long as the process runs.
+                else => std::future::pending().await,
+            }
+            let is_stopping = *stop_receiver.borrow();
+            while let Err(error) = opener.apply_map(is_stopping).await {
                 tracing::error!(%error, "cannot open a partition");
                 time::sleep(OPEN_RETRY_DELAY).await;
             }
         }
-        // The groups follow their member lists for as long as the process runs.
-        std::future::pending::<()>().await;
     });
-    Ok(())
+    Ok(handle)
 }
 
 struct PartitionOpener {
@@ -124,7 +158,7 @@ struct PartitionOpener {
 }
 
 impl PartitionOpener {
-    async fn apply_map(&mut self) -> Result<()> {
+    async fn apply_map(&mut self, is_stopping: bool) -> Result<()> {
         let context = &self.node.context;
         let map = context.cluster.get_map();
         let node_id = map.find_node(&context.address).map(|node| node.id);
@@ -138,7 +172,14 @@ impl PartitionOpener {
             {
                 continue;
             }
-            let addresses = map.list_replica_addresses(partition_id);
+            let mut addresses = map.list_replica_addresses(partition_id);
+            if is_stopping {
+                // The group's leader transfers leadership to the first member.
+                addresses.sort_by_key(|address| {
+                    *address == context.address
+                        || map.find_node(address).is_none_or(|it| it.state != NodeState::Healthy)
+                });
+            }
             if let Some(sender) = self.member_senders.get(&partition_id) {
                 if *sender.borrow() != addresses {
                     sender.send_replace(addresses);

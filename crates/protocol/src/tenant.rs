@@ -104,6 +104,7 @@ pub struct TimelineAttributes {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BranchInfo {
+    pub tenant_id: TenantId,
     pub id: BranchId,
     pub name: String,
     pub engine: Engine,

@@ -5,6 +5,7 @@
 mod readiness;
 mod rest;
 mod server;
+mod shutdown;
 mod timeout_body;
 mod tls;
 
@@ -22,10 +23,12 @@ use pagefork_types::{Result, ensure};
 use prometheus_client::registry::Registry;
 use tokio::net::TcpListener;
 
+pub use crate::shutdown::QueryNode;
 use crate::{
     readiness::Readiness,
     rest::{AuditQueue, RestState},
     server::{HttpMetrics, HttpServer},
+    shutdown::ShutdownState,
 };
 
 /// Shares of the memory budget, in parts of 32. The page cache's indexes take the other 3.
@@ -51,7 +54,7 @@ pub async fn start_query_node(
     context: NodeContext,
     config: QueryConfig,
     router: &mut Router,
-) -> Result<()> {
+) -> Result<QueryNode> {
     let NodeContext {
         environment,
         cluster,
@@ -97,21 +100,24 @@ pub async fn start_query_node(
         volume_memory_bytes: get_share_bytes(SQLITE_SHARE),
     };
     let postgres = PostgresService::new(postgres_config, router, &mut registry);
+    let shutdown = ShutdownState::default();
     let hrana_config = HranaConfig {
         engine: SqliteEngine::new(client.clone(), engine_config)?,
         authenticator: authenticator.clone(),
         cluster: cluster.clone(),
-        address,
+        address: address.clone(),
         join_secret,
+        work_tracker: shutdown.sql_work.clone(),
         memory_budget_bytes: get_share_bytes(REQUEST_SHARE),
     };
-    let readiness = Readiness::start(cluster.clone());
+    let readiness = Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
     let server =
         HttpServer::new(authenticator.clone(), postgres.clone(), memory_budget_bytes, http_metrics);
     let state = RestState {
         environment,
-        cluster,
+        cluster: cluster.clone(),
+        address,
         client,
         authenticator,
         audit_queue,
@@ -123,8 +129,8 @@ pub async fn start_query_node(
     };
     let routes =
         rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
-    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes));
-    Ok(())
+    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
+    Ok(QueryNode { cluster, shutdown })
 }
 
 /// Returns `url` without a trailing slash.

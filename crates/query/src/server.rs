@@ -24,9 +24,11 @@ use tokio::{
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
+use tokio_util::{sync::CancellationToken, task::task_tracker::TaskTrackerToken};
 use tower::ServiceExt;
 
 use crate::{
+    shutdown::ShutdownState,
     timeout_body::TimeoutBody,
     tls::{Protocol, accept_stream},
 };
@@ -41,6 +43,9 @@ const MAX_HEADER_BYTES: usize = 64 * 1024;
 pub(crate) const HEADER_TIMEOUT: Duration = Duration::from_secs(120);
 /// Bounds each wait for a part of a request body, and for space to write a response.
 const STALL_TIMEOUT: Duration = Duration::from_secs(90);
+/// When the node stops, an idle connection stays open this long, so that a busy client learns from a
+/// response that it closes, instead of racing the close with a request.
+const CLOSE_DELAY: Duration = Duration::from_millis(500);
 const LINGER_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -93,17 +98,25 @@ impl HttpServer {
         mut listener: TcpListener,
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
+        shutdown: ShutdownState,
     ) {
         // Builds each handler's service once instead of once per request.
         let router = router.with_state(());
         loop {
-            let (stream, peer_address) = Listener::accept(&mut listener).await;
+            let (stream, peer_address) = tokio::select! {
+                biased;
+                connection = Listener::accept(&mut listener) => connection,
+                () = shutdown.closing.cancelled() => return,
+            };
+            // Each connection polls a token of its own, because a token has a lock.
+            let stop_handles = (shutdown.closing.child_token(), shutdown.connections.token());
             let slot = self.connections.add_connection();
             let (server, tls_acceptor, router) =
                 (self.clone(), tls_acceptor.clone(), router.clone());
             tokio::spawn(async move {
                 server.metrics.connections.inc();
-                let connection = serve_connection(stream, tls_acceptor, &router, &server, &slot);
+                let connection =
+                    serve_connection(stream, tls_acceptor, &router, &server, &slot, stop_handles);
                 if let Some(Err(error)) = slot.run_until_evicted(connection).await {
                     tracing::debug!(%peer_address, %error, "HTTP connection failed");
                 }
@@ -133,7 +146,9 @@ async fn serve_connection(
     router: &Router,
     server: &HttpServer,
     slot: &Arc<ConnectionSlot>,
+    (closing, work_token): (CancellationToken, TaskTrackerToken),
 ) -> Result<(), axum::BoxError> {
+    let closing = &closing;
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
     let service = service_fn(|mut request: Request<Incoming>| {
@@ -146,7 +161,11 @@ async fn serve_connection(
             if !slot.is_authenticated() {
                 Box::pin(server.identify_owner(slot, request.headers())).await;
             }
-            let response = router.clone().oneshot(request).await?;
+            let mut response = router.clone().oneshot(request).await?;
+            if closing.is_cancelled() {
+                let headers = response.headers_mut();
+                headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
+            }
             server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
             Ok::<_, Infallible>(response)
         }
@@ -167,7 +186,19 @@ async fn serve_connection(
         .max_header_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .with_upgrades();
-    let result = (&mut connection).await;
+    let wait_for_close = async {
+        closing.cancelled().await;
+        tokio::time::sleep(CLOSE_DELAY).await;
+    };
+    let result = tokio::select! {
+        biased;
+        result = &mut connection => result,
+        () = wait_for_close => {
+            std::pin::Pin::new(&mut connection).graceful_shutdown();
+            (&mut connection).await
+        }
+    };
+    drop(work_token);
 
     // Closing a socket with unread input sends a reset, which destroys the error response before a
     // client that is still sending an oversized request can read it.

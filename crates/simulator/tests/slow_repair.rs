@@ -54,7 +54,7 @@ async fn start_process(host: &Host, role: NodeRole) -> Option<NodeContext> {
         };
         let node = start_node(environment, listener, config, async move |context, router| {
             match role {
-                NodeRole::Log => start_log_node(context, LogConfig::default(), router).await?,
+                NodeRole::Log => drop(start_log_node(context, LogConfig::default(), router).await?),
                 NodeRole::Storage => {
                     drop(start_storage_node(context, storage_config, router).await?)
                 }

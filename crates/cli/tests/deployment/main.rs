@@ -2,5 +2,6 @@
 
 mod controller_outage;
 mod manual;
+mod query_nodes;
 mod support;
 mod up;

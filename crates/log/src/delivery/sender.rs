@@ -11,7 +11,7 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
-use super::{Delivery, NodeQueue, trimmer::PRESSURE_BACKLOG_SHARE};
+use super::{Delivery, FULL_CHECK_INTERVAL, NodeQueue, trimmer::PRESSURE_BACKLOG_SHARE};
 use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -38,6 +38,8 @@ pub(super) struct Sender {
     cluster: Cluster,
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
+    /// When the node last had a cursor, as each of its segments has at every full check.
+    last_use_time: Instant,
 }
 
 impl Sender {
@@ -56,6 +58,7 @@ impl Sender {
             cluster,
             incarnation: None,
             next_status_time: Instant::now(),
+            last_use_time: Instant::now(),
         }
     }
 
@@ -124,6 +127,14 @@ impl Sender {
 
     async fn poll_status(&mut self) -> Result<()> {
         let keys: Vec<_> = self.queue.cursors.lock().by_segment.keys().copied().collect();
+        if !keys.is_empty() {
+            self.last_use_time = Instant::now();
+        } else if self.last_use_time.elapsed() > FULL_CHECK_INTERVAL * 2 {
+            // Every segment has moved away from the node, so it is no longer a peer.
+            self.delivery.record_disk_space(self.node_id, Default::default());
+            self.next_status_time = Instant::now() + STATUS_INTERVAL;
+            return Ok(());
+        }
         let (urgent_keys, other_keys): (Vec<_>, Vec<_>) = {
             let catalog = &self.machine.0.read().catalog;
             keys.into_iter()

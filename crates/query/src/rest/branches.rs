@@ -258,7 +258,7 @@ async fn append_branch_record(
 fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
     Branch {
         id: info.id.0,
-        url: context.format_branch_url(tenant, &info.name, info.engine),
+        url: context.format_branch_url(info.tenant_id, tenant, &info.name, info.engine),
         name: info.name,
         timeline_id: info.timeline_id.0,
         parent: info.parent,

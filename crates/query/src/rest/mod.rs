@@ -12,6 +12,7 @@ mod nodes;
 mod operations;
 mod paging;
 mod request;
+mod routing;
 mod tenants;
 mod time;
 mod tokens;
@@ -50,6 +51,8 @@ use crate::readiness::Readiness;
 pub(crate) struct RestState {
     pub environment: Environment,
     pub cluster: Cluster,
+    /// The address at which other nodes reach this one.
+    pub address: String,
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: AuditQueue,

@@ -15,7 +15,7 @@ use pagefork_protocol::{
     record::{Record, RecordOutcome},
     tenant::{BranchInfo, Engine, TenantInfo},
 };
-use pagefork_types::{Result, ensure, error, validate_branch_name};
+use pagefork_types::{Result, TenantId, ensure, error, validate_branch_name};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{RestState, audit::AuditNote, error::RestError, idempotency};
@@ -133,16 +133,37 @@ impl RequestContext {
             .ok_or_else(|| error!(InvalidArgument, "the Host header must be HOST or HOST:PORT"))
     }
 
-    pub fn format_branch_url(&self, tenant: &str, branch: &str, engine: Engine) -> String {
-        let host = || self.get_host().expect("RestRequest validates the Host header");
-        if let Engine::Postgres { .. } = engine {
-            return self.state.postgres.format_url(host(), tenant, branch);
+    /// Returns the URL at which the client reaches this node.
+    fn get_base_url(&self) -> String {
+        let host = self.get_host().expect("RestRequest validates the Host header");
+        self.state.public_url.clone().unwrap_or_else(|| [self.state.url_prefix, host].concat())
+    }
+
+    pub fn list_query_urls(&self, tenant_id: TenantId) -> Vec<String> {
+        let base_url = self.get_base_url();
+        let mut urls = self.state.list_preferred_urls(tenant_id, &base_url);
+        // Nodes behind one proxy share a URL.
+        urls.dedup();
+        if urls.is_empty() { vec![base_url] } else { urls }
+    }
+
+    pub fn format_branch_url(
+        &self,
+        tenant_id: TenantId,
+        tenant: &str,
+        branch: &str,
+        engine: Engine,
+    ) -> String {
+        let base_url = self.get_base_url();
+        let preferred_url = self.state.choose_branch_base_url(tenant_id, branch, &base_url);
+        if engine == Engine::Sqlite {
+            return preferred_url.unwrap_or(base_url) + &format_branch_path(tenant, branch);
         }
-        let path = format_branch_path(tenant, branch);
-        match &self.state.public_url {
-            Some(public_url) => [public_url.as_str(), &path].concat(),
-            None => [self.state.url_prefix, host(), &path].concat(),
-        }
+        // A `public_url` may name an HTTP proxy, which does not carry PostgreSQL's protocol.
+        let host = (preferred_url.as_deref().filter(|_| self.state.public_url.is_none()))
+            .and_then(|url| url.strip_prefix(self.state.url_prefix))
+            .unwrap_or_else(|| self.get_host().expect("RestRequest validates the Host header"));
+        self.state.postgres.format_url(host, tenant, branch)
     }
 
     pub fn require_admin(&self, tenant: Option<&str>) -> Result<()> {

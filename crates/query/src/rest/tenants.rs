@@ -165,7 +165,8 @@ async fn describe_changed_tenant(
 fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
     Tenant {
         id: info.id.0,
-        url: context.format_branch_url(&name, MAIN_BRANCH, info.engine),
+        url: context.format_branch_url(info.id, &name, MAIN_BRANCH, info.engine),
+        query_urls: context.list_query_urls(info.id),
         name,
         engine: convert_engine(info.engine),
         postgres_version: match info.engine {

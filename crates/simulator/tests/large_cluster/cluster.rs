@@ -81,7 +81,7 @@ impl Node {
             let node = start_node(environment, listener, config, async move |context, router| {
                 if role == NodeRole::Log {
                     let config = LogConfig { adjust_replication, ..LogConfig::default() };
-                    start_log_node(context, config, router).await.map(|()| None)
+                    start_log_node(context, config, router).await.map(|_| None)
                 } else if role == NodeRole::Storage {
                     start_storage_node(context, StorageConfig::default(), router)
                         .await

@@ -29,9 +29,10 @@ const IDLE_DURATION: Duration = Duration::from_secs(10);
 const FLUSH_DURATION: Duration = Duration::from_secs(20);
 const CONVERGENCE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A cell has fewer than 24 storage nodes, and here about as many query nodes and a third as many
-/// partitions. A log node opens three connections to each Raft peer, and serves several cells.
+/// partitions. A log node serves up to four cells, with two connections per storage node and one per
+/// query node, and has up to six connections with each of eight Raft peers.
 const MAX_CONNECTIONS: [(NodeRole, u64); 3] =
-    [(NodeRole::Log, 250), (NodeRole::Storage, 100), (NodeRole::Query, 80)];
+    [(NodeRole::Log, 4 * 3 * 24 + 6 * 8), (NodeRole::Storage, 100), (NodeRole::Query, 80)];
 const MAX_IDLE_CONTROLLER_WRITES_PER_SECOND: u64 = 800;
 
 /// The highest values among the nodes of a role.

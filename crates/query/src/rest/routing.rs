@@ -1,0 +1,45 @@
+//! Directs a tenant's clients to a few query nodes, so that their caches stay warm. Any node still
+//! serves any branch.
+
+use pagefork_membership::list_preferred_query_nodes;
+use pagefork_protocol::cluster::NodeRole;
+use pagefork_types::{TenantId, mix_bits};
+
+use super::RestState;
+
+/// With this many query nodes or fewer, a URL names the node that answered, which is known to be up.
+const MAX_UNROUTED_NODE_COUNT: usize = 3;
+
+impl RestState {
+    /// Returns the base URLs of the tenant's preferred query nodes, best first. Returns none in a small
+    /// cluster, and when `base_url`, at which the client reached this node, is not the one that this
+    /// node publishes: the client may then be unable to reach the others at theirs.
+    pub(super) fn list_preferred_urls(&self, tenant_id: TenantId, base_url: &str) -> Vec<String> {
+        let map = self.cluster.get_map();
+        let is_routed = map.list_nodes(NodeRole::Query).nth(MAX_UNROUTED_NODE_COUNT).is_some()
+            && (map.find_node(&self.address))
+                .and_then(|node| node.descriptor.public_url.as_deref())
+                .is_some_and(|url| url.trim_end_matches('/') == base_url);
+        if !is_routed {
+            return Vec::new();
+        }
+        let nodes = list_preferred_query_nodes(&map, tenant_id).into_iter();
+        let urls = nodes.filter_map(|node| node.descriptor.public_url.as_deref());
+        urls.map(|url| url.trim_end_matches('/').to_owned()).collect()
+    }
+
+    /// Spreads the branches over the preferred nodes by rendezvous hashing, so a branch keeps its URL
+    /// while its node stays preferred.
+    pub(super) fn choose_branch_base_url(
+        &self,
+        tenant_id: TenantId,
+        branch: &str,
+        base_url: &str,
+    ) -> Option<String> {
+        let hash_url = |url: &String| {
+            let bytes = branch.bytes().chain(url.bytes());
+            bytes.fold(0, |hash, byte| mix_bits(hash ^ u64::from(byte)))
+        };
+        self.list_preferred_urls(tenant_id, base_url).into_iter().min_by_key(hash_url)
+    }
+}

@@ -1,0 +1,58 @@
+//! Stops a query node without failing the requests that it can finish soon.
+//!
+//! Nothing depends on it for safety: a node that is killed instead loses only its open transactions.
+
+use std::time::Duration;
+
+use pagefork_membership::Cluster;
+use tokio::time;
+use tokio_util::{sync::CancellationToken, task::TaskTracker};
+
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
+/// A transaction's next request may arrive on a new connection, so the listener stays open this long.
+const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+/// Lets the last responses reach WebSockets, and the query nodes that forwarded their requests.
+const FLUSH_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Default)]
+pub(crate) struct ShutdownState {
+    /// Once cancelled, the health check fails.
+    pub stopping: CancellationToken,
+    /// Once cancelled, the listener closes, and each connection after its next response.
+    pub closing: CancellationToken,
+    pub connections: TaskTracker,
+    /// The SQLite statements in progress, and the open transactions.
+    pub sql_work: TaskTracker,
+}
+
+/// A handle to a running query node. Dropping it does not stop the node.
+pub struct QueryNode {
+    pub(crate) cluster: Cluster,
+    pub(crate) shutdown: ShutdownState,
+}
+
+impl QueryNode {
+    /// Returns when the process can exit, after at most about 25 s.
+    pub async fn finish_requests(self) {
+        let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
+        stopping.cancel();
+        connections.close();
+        sql_work.close();
+        // Without the announcement, the controller notices after its failure timeout.
+        let _ = tokio::join!(
+            time::timeout(ANNOUNCEMENT_TIMEOUT, self.cluster.announce_shutdown()),
+            time::timeout(TRANSACTION_TIMEOUT, sql_work.wait()),
+        );
+        closing.cancel();
+        let wait_until_idle = async {
+            connections.wait().await;
+            sql_work.wait().await;
+        };
+        if time::timeout(REQUEST_TIMEOUT, wait_until_idle).await.is_err() {
+            let (connection_count, transaction_count) = (connections.len(), sql_work.len());
+            tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
+        }
+        time::sleep(FLUSH_DELAY).await;
+    }
+}
