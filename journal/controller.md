@@ -37,9 +37,7 @@ also restarts the five minutes before replacement.
 Each heartbeat confirms leadership (a batched ReadIndex). With only a local check, a leader that is cut off from its peers
 but not from the nodes would keep their heartbeats, and its successor would declare every node dead.
 
-A changed map goes to every node in full, which is quadratic in bytes per change. The leader holds it back for 1 ms per
-node, so a burst of changes costs each node about one map a second at 1,000 nodes. Deltas would remove the rest, and need
-a protocol change. Nothing was measured above 14 nodes.
+Map deltas and the heartbeat interval are in [cells.md](cells.md).
 
 ## Emptied controllers
 
@@ -55,8 +53,7 @@ A partition is created only when the loss of one failure domain leaves a majorit
 be friendlier on one machine, but the first three log nodes to join may well share a host, and healthy replicas never
 move. Strictly distinct domains would reject five replicas in three zones, hence the limit of `(replicas - 1) / 2` per domain.
 
-A lost replica is replaced only while a majority is healthy, and at most once a minute per partition. The controller does
-not observe the group's membership, so the minute is pacing; safety comes from Raft's joint consensus.
+Moves of replicas are in [rebalancing.md](rebalancing.md).
 
 ## Ports of a local cluster
 

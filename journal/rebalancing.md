@@ -1,0 +1,72 @@
+# Moving segments and partitions
+
+Before this, nodes could join and lost ones were replaced, but nothing moved otherwise. The alternatives below were
+reasoned about, not built. The counts are from the seeded simulator and the unit tests.
+
+## Who decides where a segment is
+
+| Option | Problem |
+|---|---|
+| The controller lists segments and orders moves | Its state and load grow with the data, and growth would need it |
+| Each log leader moves segments from the fullest node to the emptiest | Leaders act on the same old numbers, so they all choose the same node and overshoot |
+| The nodes of a segment are a function of the cluster map | Balance is statistical, and single hot segments are not seen |
+
+I chose the third: rendezvous hashing, which new segments already used. Growth, drain and replacement are then one rule,
+"move until the replicas equal the function's result", and an added node takes only its own share.
+
+Load and disk use enter through two fields that the controller publishes per node. `is_disk_full` stops new segments at
+once. `offloaded_percent` ranks the node last for that share of the hash values. Weighted rendezvous hashing needs a
+logarithm, and replicas replay placement, so a difference between two math libraries would fork the catalog. With
+`is_disk_full` at 26 segments, 746 segments fit on 110 nodes for each of 20 tenant IDs, with no node above 26.
+
+One segment that is too hot for three nodes is not helped: offloading moves it to other nodes, which are offloaded in turn,
+one step per 30 s. The thresholds (1.4 times the mean, 10,000 reads a second) are guesses that no load test has checked.
+
+## Two races that only healthy sources have
+
+Replacement used to drop only lost replicas, on which no trim could rely. With a healthy old replica C:
+
+- The check finds A, B and D complete. A trim that relies on A and C is applied. The removal of C follows, and the
+  trimmed records are on one disk. The removal now carries the LSN that was checked, and is ignored if the trim passed it.
+- The same trim is applied after the removal. A trim now carries the placement epoch.
+
+Both need two stalled replicas. They were found by reading, and a catalog test has both orders. Reading also found that a
+leader whose map was older than its catalog's would have planned with an empty node list, and kept zero replicas. The catalog now
+refuses any removal that changes the number of serving replicas.
+
+A snapshot learns a segment's replicas when it opens, so a long transaction could outlive all three. A read that is
+unanswered for 300 ms now asks the log again.
+
+## Moving a partition
+
+The controller used to swap a member and wait a minute, without observing the group. Now it lists the new node beside the
+old ones, asks the leader, and drops a node only when the others are voters that have caught up. The second reason for two
+steps is founding: a log node no longer opens every partition, so it cannot remember former members. With a plain swap,
+two emptied members and the new node would found an empty group while the old one still held the data. The price is four
+voters for about a second.
+
+## Room for a hot tenant
+
+A tenant ID contains its partition.
+
+| Option | Gain | Cost |
+|---|---|---|
+| Move a tenant between partitions | A hot tenant's neighbours can leave | A directory lookup or forwarding on every path that uses the ID, tokens included, and a hand-over of the catalog, backlog, leases and request IDs between two Raft groups |
+| Several partitions per log node | Finer moves | Smaller batches per Raft entry and per delivery, on the path of the branch job |
+| One partition per log node; move replicas and leaders by load | No cost on the request path | Tenants of one partition stay together |
+
+I chose the third. No design splits one tenant, which has one LSN sequence, so a move would only separate it from its
+neighbours, and fair admission already protects them. The hot partition gets its nodes to itself, new tenants avoid it, and its tenants get more
+query nodes. The limit is a cluster whose log nodes multiply under the same tenants. `--partitions` covers that if it is foreseen.
+
+## Status
+
+The status used the map and the leader's delivery cursors, which is not enough for "safe to stop". Both lag: a killed node is healthy in the map for 5 s,
+which is exactly when a rolling restart asks about the next one. The leader now asks every replica.
+
+## The simulated operator
+
+It erases a node as soon as `remove` succeeds, and cuts the power of a node that is reported safe to stop. The first 80 fault
+seeds had 211 drains, 143 removals and 101 such restarts, and passed. Seed 917 was the one failure in the next 900: a
+drained node was removed although the operator had received a refusal, around a change of the controller's leader. No data was at risk. My reading is that a retry was refused while its first attempt was
+still counting replicas; the log had no line that proves it. Removals now run one at a time, and only in the term in which they began.
