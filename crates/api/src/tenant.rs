@@ -12,6 +12,14 @@ pub enum Engine {
     Postgres,
 }
 
+impl std::str::FromStr for Engine {
+    type Err = serde_json::Error;
+
+    fn from_str(name: &str) -> serde_json::Result<Self> {
+        serde_json::from_value(name.into())
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct CreateTenantRequest {

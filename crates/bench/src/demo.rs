@@ -2,6 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::Parser;
+use pagefork_sdk::Engine;
 
 use crate::{
     branch_jobs::{BranchJobsOptions, Report, Step, run_branch_jobs},
@@ -9,12 +10,19 @@ use crate::{
 };
 
 /// Small enough for two cores and about 20 seconds. Forks live for 0.7 s at the median.
-const BENCHMARK_ARGUMENTS: &str = "branch-jobs --tenants 8 --data-megabytes 40 --rate 40 \
+const SQLITE_ARGUMENTS: &str = "branch-jobs --tenants 8 --data-megabytes 40 --rate 40 \
     --warm-up 1 --duration 8 --lifetime-scale 0.07 --retention-seconds 8";
+
+/// Each fork starts an instance, so there are fewer jobs, and each lives for longer.
+const POSTGRES_ARGUMENTS: &str = "branch-jobs --engine postgres --tenants 2 --data-megabytes 20 \
+    --depth 10 --rate 4 --warm-up 1 --duration 8 --lifetime-scale 0.1 --retention-seconds 8";
 
 /// The arguments of `pagefork demo`.
 #[derive(Debug, clap::Args)]
 pub struct DemoCommand {
+    /// sqlite or postgres.
+    #[arg(long, default_value = "sqlite")]
+    engine: Engine,
     /// Print the result as one line of JSON.
     #[arg(long)]
     json: bool,
@@ -22,7 +30,11 @@ pub struct DemoCommand {
 
 impl DemoCommand {
     pub async fn run(self) -> Result<()> {
-        let options = BranchJobsOptions::parse_from(BENCHMARK_ARGUMENTS.split_whitespace());
+        let arguments = match self.engine {
+            Engine::Sqlite => SQLITE_ARGUMENTS,
+            Engine::Postgres => POSTGRES_ARGUMENTS,
+        };
+        let options = BranchJobsOptions::parse_from(arguments.split_whitespace());
         let generator = options.generator.clone();
         let report =
             run_benchmark(&generator, |interrupt| run_branch_jobs(options, interrupt)).await?;
@@ -54,17 +66,19 @@ fn print_summary(report: &Report) {
     let steps = [
         ("Arrival to first row", Step::FirstRow),
         ("Fork", Step::Fork),
+        ("Connect", Step::Connect),
         ("Migration", Step::Migration),
         ("Read", Step::Read),
         ("Commit", Step::Commit),
         ("Delete", Step::Delete),
     ];
     for (name, step) in steps {
-        let latency = measurement.latencies.get(&step).copied().unwrap_or_default();
+        let Some(latency) = measurement.latencies.get(&step) else { continue };
         println!("{name:<26}{:>8}{:>10.2}{:>10.2}", latency.count, latency.p50_ms, latency.p99_ms);
     }
     println!(
         "\nThe demo runs at a fixed, low rate, and has removed its cluster. `pagefork up` starts one\n\
-         to keep, and `pagefork bench branch-jobs` finds the highest rate."
+         to keep, and `pagefork bench branch-jobs{}` finds the highest rate.",
+        if report.engine == Engine::Postgres { " --engine postgres" } else { "" }
     );
 }

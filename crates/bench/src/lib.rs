@@ -9,6 +9,8 @@ mod demo;
 mod harness;
 mod latency;
 mod page_level;
+mod postgres;
+mod process_tree;
 mod random;
 mod sql;
 mod storage_admin;
@@ -32,7 +34,7 @@ use crate::{
         page_reads::{PageReadsOptions, run_page_reads},
         restart::{RestartOptions, run_restart},
     },
-    sql::{SqlOptions, run_sql},
+    sql::{SqlOptions, pgbench::run_pgbench, run_sql},
 };
 pub use demo::DemoCommand;
 
@@ -53,8 +55,8 @@ pub enum BenchCommand {
     Failover(Box<FailoverOptions>),
     /// Measure the time until a cluster with very many tenants and branches serves again.
     Restart(RestartOptions),
-    /// Load, scan, read and commit, beside SQLite on a local file.
-    Sql(SqlOptions),
+    /// Load, scan, read and commit, beside the same engine on a local disk.
+    Sql(Box<SqlOptions>),
 }
 
 impl BenchCommand {
@@ -83,7 +85,11 @@ impl BenchCommand {
             Self::Restart(options) => {
                 run_and_print(options.generator.clone(), run_restart(options)).await
             }
-            Self::Sql(options) => run_and_print(options.generator.clone(), run_sql(options)).await,
+            Self::Sql(options) if options.engine == pagefork_sdk::Engine::Postgres => {
+                let generator = options.generator.clone();
+                print_json_line(&run_benchmark(&generator, |it| run_pgbench(*options, it)).await?)
+            }
+            Self::Sql(options) => run_and_print(options.generator.clone(), run_sql(*options)).await,
             Self::Churn(options) => {
                 run_and_print(options.generator.clone(), run_churn(options)).await
             }

@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, RoleConfig};
 use tempfile::TempDir;
 
-use crate::usage::{RoleUsage, measure_directory_bytes};
+use crate::{
+    process_tree::measure_descendants,
+    usage::{RoleUsage, measure_directory_bytes},
+};
 
 const PRINTED_LOG_LINE_COUNT: usize = 5;
 const ROLES: [(NodeRole, &str); 4] = [
@@ -49,6 +52,9 @@ pub struct ClusterOptions {
     /// An option of `pagefork node` for the storage nodes, such as --storage-option=--flush-age-ms=500
     #[arg(long = "storage-option", value_name = "OPTION", allow_hyphen_values = true)]
     pub storage_options: Vec<String>,
+    /// The same for the query nodes.
+    #[arg(long = "query-option", value_name = "OPTION", allow_hyphen_values = true)]
+    pub query_options: Vec<String>,
     /// Options of `pagefork node` for the controllers.
     #[arg(skip)]
     pub controller_options: Vec<String>,
@@ -96,6 +102,7 @@ impl ClusterOptions {
         );
         config.query =
             create_role(self.query_nodes, self.query_memory_megabytes, self.query_cache_megabytes);
+        config.query.extra_arguments.extend_from_slice(&self.query_options);
         config.storage.extra_arguments.extend_from_slice(&self.storage_options);
         config.controller.extra_arguments.extend_from_slice(&self.controller_options);
         Ok(config)
@@ -135,6 +142,13 @@ impl TemporaryCluster {
             }
         }
         Ok(roles)
+    }
+
+    /// Returns the usage of the query nodes' PostgreSQL instances, and of what starts them.
+    pub async fn sample_instances(&self) -> Result<RoleUsage> {
+        let description = self.nodes.get_description();
+        measure_descendants(description.list_nodes(NodeRole::Query).map(|it| it.pid).collect())
+            .await
     }
 
     /// Prints the end of every node's log, which is removed with the cluster.

@@ -16,6 +16,12 @@ pub struct UsageSample {
     pub maintenance: Option<MaintenanceCounts>,
 }
 
+impl UsageSample {
+    pub fn from_role(role: &'static str, usage: RoleUsage) -> Self {
+        Self { roles: [(role, usage)].into(), ..Self::default() }
+    }
+}
+
 /// The sum over the processes of one role.
 #[derive(Clone, Copy, Default)]
 pub struct RoleUsage {

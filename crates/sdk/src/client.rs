@@ -91,16 +91,20 @@ impl ApiClient {
         Ok(Self(Arc::new(ClientState { idempotency_key, ..(*self.0).clone() })))
     }
 
-    /// Returns the base URL, without a trailing slash.
     pub(crate) fn get_tls_connector(&self) -> Option<&tokio_rustls::TlsConnector> {
         self.0.pool.tls_connector.as_ref()
     }
 
-    pub(crate) fn get_token(&self) -> &[u8] {
+    pub fn get_token(&self) -> &[u8] {
         let header_value = self.0.authorization.as_ref().map(HeaderValue::as_bytes);
         header_value.and_then(|value| value.strip_prefix(b"Bearer ")).unwrap_or_default()
     }
 
+    pub(crate) fn get_host_and_port(&self) -> (&str, u16) {
+        (&self.0.pool.host, self.0.pool.port)
+    }
+
+    /// Returns the base URL, without a trailing slash.
     pub fn get_url(&self) -> &str {
         &self.0.pool.base_url
     }

@@ -60,8 +60,8 @@ pub(crate) struct ConnectionPool {
     /// The path of `base_url`, for a server behind a reverse proxy.
     pub path_prefix: String,
     pub host_header: HeaderValue,
-    host: String,
-    port: u16,
+    pub host: String,
+    pub port: u16,
     pub tls_connector: Option<TlsConnector>,
     /// The most recently used is last. Boxed, because a connection is large and moves on each use.
     #[expect(clippy::vec_box)]

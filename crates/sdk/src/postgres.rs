@@ -3,7 +3,7 @@
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
-use crate::ApiClient;
+use crate::{ApiClient, encode_path_segment};
 
 /// Returns whether a branch's `url` is for a PostgreSQL client.
 pub fn is_postgres_url(url: &str) -> bool {
@@ -11,6 +11,14 @@ pub fn is_postgres_url(url: &str) -> bool {
 }
 
 impl ApiClient {
+    /// Returns the URL of a branch on this client's query node, without a request.
+    pub fn format_postgres_url(&self, tenant: &str, branch: &str) -> String {
+        let ((host, port), branch) = (self.get_host_and_port(), branch.replace('/', "~"));
+        let (host, branch) = (encode_path_segment(host), encode_path_segment(&branch));
+        let query = if self.get_tls_connector().is_some() { "?sslmode=require" } else { "" };
+        format!("postgresql://{tenant}~{branch}@{host}:{port}/postgres{query}")
+    }
+
     /// Connects to a branch's `url` with this client's token and trusted certificates. A spawned task
     /// performs the connection's I/O until the result is dropped.
     pub async fn connect_postgres(&self, url: &str) -> Result<Client, tokio_postgres::Error> {

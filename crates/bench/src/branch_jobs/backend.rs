@@ -7,16 +7,42 @@ pub use pagefork_sdk::{Statement, StatementResult, Value};
 
 use crate::usage::UsageSample;
 
-/// Orders the commits of one branch. A position contains every commit up to and including it.
-pub type Position = u64;
+/// The name of a job's fork is this and the job's number.
+pub const JOB_FORK_PREFIX: &str = "job-";
+
+/// The bounds of a point in the order of one branch's commits. A point contains every commit up to
+/// and including it. The bounds are equal if the backend reports the point.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Position {
+    pub earliest: u64,
+    pub latest: u64,
+}
+
+impl From<u64> for Position {
+    fn from(point: u64) -> Self {
+        Self { earliest: point, latest: point }
+    }
+}
+
+impl fmt::Display for Position {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        write!(formatter, "{}..={}", self.earliest, self.latest)
+    }
+}
 
 pub struct Answer {
     pub results: Vec<StatementResult>,
     /// The position of the request's last commit, else of the snapshot that it read.
     pub position: Option<Position>,
+    /// The part of the request's time that opened a PostgreSQL session.
+    pub connect_duration: Option<Duration>,
 }
 
 impl Answer {
+    pub fn new(results: Vec<StatementResult>, position: Option<u64>) -> Self {
+        Self { results, position: position.map(Position::from), connect_duration: None }
+    }
+
     pub fn get_position(&self) -> Result<Position, JobError> {
         self.position.ok_or_else(|| JobError::WrongAnswer("the response has no position".into()))
     }
@@ -26,6 +52,7 @@ impl Answer {
 #[derive(Default)]
 pub struct Session {
     pub baton: Option<String>,
+    pub connection: Option<tokio_postgres::Client>,
     /// The next request closes the connection.
     pub is_ending: bool,
 }
@@ -36,6 +63,12 @@ pub struct BranchRef<'a> {
     pub name: &'a str,
     /// Selects the query node, modulo their number.
     pub node_index: usize,
+}
+
+impl BranchRef<'_> {
+    pub fn is_job_fork(&self) -> bool {
+        self.name.starts_with(JOB_FORK_PREFIX)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -97,6 +130,9 @@ pub trait Backend: Send + Sync {
         statements: Vec<Statement>,
         session: Option<&mut Session>,
     ) -> Result<Answer, JobError>;
+
+    /// Makes the branch's next request open a new session.
+    fn close_connections(&self, _branch: BranchRef<'_>) {}
 
     /// Reads a page from a storage node. Returns `None` if the backend has no storage nodes.
     async fn read_raw_page(

@@ -7,15 +7,21 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_sdk::{
-    ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, StreamRequest,
+    ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, Engine, StreamRequest,
     StreamResponse,
 };
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 
-use super::backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement};
+use super::{
+    backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement},
+    postgres_backend::PostgresBackend,
+};
+use crate::postgres;
 use crate::{temporary_cluster::TemporaryCluster, usage::UsageSample};
 
+/// The PostgreSQL instances in a [`UsageSample`].
+pub const INSTANCE_ROLE: &str = "postgres";
 const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
 
 pub struct ClusterBackend {
@@ -23,6 +29,8 @@ pub struct ClusterBackend {
     admin_clients: Vec<ApiClient>,
     tenant_clients: RwLock<FxHashMap<String, Vec<ApiClient>>>,
     retention_seconds: u64,
+    engine: Engine,
+    postgres_version: Option<u8>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
 }
@@ -36,7 +44,26 @@ impl ClusterBackend {
     ) -> anyhow::Result<Self> {
         let admin_clients = urls.iter().map(|url| ApiClient::new(url, admin_token));
         let admin_clients = admin_clients.collect::<Result<_, _>>()?;
-        Ok(Self { admin_clients, tenant_clients: RwLock::default(), retention_seconds, cluster })
+        Ok(Self {
+            admin_clients,
+            tenant_clients: RwLock::default(),
+            retention_seconds,
+            engine: Engine::Sqlite,
+            postgres_version: None,
+            cluster,
+        })
+    }
+
+    pub fn with_engine(self, engine: Engine, postgres_version: Option<u8>) -> Self {
+        Self { engine, postgres_version, ..self }
+    }
+
+    /// Returns the backend that speaks the engine's protocol.
+    pub fn select_protocol(self: Arc<Self>) -> Arc<dyn Backend> {
+        match self.engine {
+            Engine::Sqlite => self,
+            Engine::Postgres => Arc::new(PostgresBackend::new(self)),
+        }
     }
 
     /// Purges the tenants that this backend created.
@@ -61,8 +88,13 @@ impl Backend for ClusterBackend {
     async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
         let retention_seconds = Some(self.retention_seconds);
         let quota = Some(crate::harness::create_peak_quota());
-        let request =
-            CreateTenantRequest { retention_seconds, quota, ..CreateTenantRequest::new(name) };
+        let request = CreateTenantRequest {
+            engine: Some(self.engine),
+            postgres_version: self.postgres_version,
+            retention_seconds,
+            quota,
+            ..CreateTenantRequest::new(name)
+        };
         let token = self.admin_clients[0].create_tenant(&request).await?.token;
         let clients = self.admin_clients.iter().map(|client| client.with_token(&token));
         let clients = clients.collect::<Result<_, _>>()?;
@@ -82,7 +114,7 @@ impl Backend for ClusterBackend {
             ttl_seconds: ttl.map(|ttl| ttl.as_secs()),
             ..CreateBranchRequest::default()
         };
-        Ok(self.get_client(branch).create_branch(branch.tenant, &request).await?.fork_lsn)
+        Ok(self.get_client(branch).create_branch(branch.tenant, &request).await?.fork_lsn.into())
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
@@ -114,7 +146,7 @@ impl Backend for ClusterBackend {
             }
             _ => unreachable!("the SDK decodes a response according to its request"),
         };
-        Ok(Answer { results, position: response.lsn })
+        Ok(Answer::new(results, response.lsn))
     }
 
     async fn read_raw_page(
@@ -131,12 +163,55 @@ impl Backend for ClusterBackend {
         let mut sample = UsageSample::default();
         if let Some(cluster) = &self.cluster {
             sample.roles = cluster.sample_roles().await?;
+            if self.engine == Engine::Postgres {
+                sample.roles.insert(INSTANCE_ROLE, cluster.sample_instances().await?);
+            }
             sample.maintenance = Some(cluster.count_maintenance().await?);
         }
         for client in &self.admin_clients {
             sample.page_reads.add_metrics(&client.get_metrics().await?)?;
         }
         Ok(sample)
+    }
+}
+
+#[async_trait]
+impl postgres::PostgresServer for ClusterBackend {
+    async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
+        Backend::create_tenant(self, name).await
+    }
+
+    async fn fork_branch(
+        &self,
+        branch: BranchRef<'_>,
+        parent: &str,
+        ttl: Option<Duration>,
+    ) -> Result<(), JobError> {
+        Backend::fork_branch(self, branch, parent, ttl).await.map(drop)
+    }
+
+    async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
+        Backend::delete_branch(self, branch).await
+    }
+
+    fn get_login(&self, branch: BranchRef<'_>) -> Result<postgres::Login, JobError> {
+        let client = self.get_client(branch);
+        let url = client.format_postgres_url(branch.tenant, branch.name);
+        Ok(postgres::Login {
+            url,
+            password: Some(String::from_utf8_lossy(client.get_token()).into()),
+        })
+    }
+
+    async fn open_connection(
+        &self,
+        branch: BranchRef<'_>,
+    ) -> Result<tokio_postgres::Client, JobError> {
+        Ok(self.get_client(branch).connect_postgres(&self.get_login(branch)?.url).await?)
+    }
+
+    async fn sample_usage(&self) -> anyhow::Result<UsageSample> {
+        Backend::sample_usage(self).await
     }
 }
 

@@ -42,7 +42,7 @@ struct BackendState {
 
 struct BranchFile {
     /// The connection, and the number of requests that it has executed.
-    connection: Mutex<(Connection, Position)>,
+    connection: Mutex<(Connection, u64)>,
     /// Shared by copies, and exclusive for a checkpoint.
     checkpoint_lock: RwLock<()>,
     files: OwnedFiles,
@@ -110,7 +110,7 @@ impl BackendState {
         Ok(OwnedFiles { path, reserved_bytes, available_bytes: self.available_bytes.clone() })
     }
 
-    fn open_branch(&self, files: OwnedFiles, position: Position) -> Result<(), JobError> {
+    fn open_branch(&self, files: OwnedFiles, position: u64) -> Result<(), JobError> {
         let connection = Connection::open(&files.path)?;
         connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         connection.set_prepared_statement_cache_capacity(CACHED_STATEMENT_COUNT);
@@ -141,7 +141,7 @@ impl BackendState {
         wal.sync_all()?;
         File::open(self.directory.path())?.sync_all()?;
         self.open_branch(files, position)?;
-        Ok(position)
+        Ok(position.into())
     }
 }
 
@@ -159,7 +159,7 @@ impl BranchFile {
         {
             connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         }
-        Ok(Answer { results, position: Some(*position) })
+        Ok(Answer::new(results, Some(*position)))
     }
 }
 
@@ -241,7 +241,7 @@ impl Backend for CopyBackend {
     async fn sample_usage(&self) -> anyhow::Result<UsageSample> {
         let mut usage = read_own_usage()?;
         usage.disk_bytes = measure_directory_bytes(self.0.directory.path().to_owned()).await?;
-        Ok(UsageSample { roles: [("copy", usage)].into(), ..UsageSample::default() })
+        Ok(UsageSample::from_role("copy", usage))
     }
 }
 

@@ -1,11 +1,12 @@
 //! The seeded data set: tenant sizes, the schema, and the contents of every row.
 //!
-//! Invariant: a row is a pure function of the seed, its tenant, its key and its version. SQLite
+//! Invariant: a row is a pure function of the seed, its tenant, its key and its version. The engine
 //! evaluates that function for version 0 while loading, and [`TenantData::compute_row`] evaluates
 //! it for the model.
 
 use std::sync::Arc;
 
+use pagefork_sdk::Engine;
 use rand::{RngExt, seq::SliceRandom};
 
 use super::backend::{Statement, Value};
@@ -38,7 +39,11 @@ const MODULUS: i64 = 2_147_483_647;
 #[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Data set")]
 pub struct DataSetOptions {
-    /// The number of tenants.
+    /// sqlite or postgres.
+    #[arg(long, default_value = "sqlite")]
+    pub engine: Engine,
+    /// The number of tenants. With --engine postgres, the default is 100.
+    #[arg(default_value_if("engine", "postgres", "100"))]
     #[arg(long = "tenants", default_value_t = 500, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     pub tenant_count: u32,
     /// The size of all tenants together. A tenant has at least about 1 MB.
@@ -82,7 +87,7 @@ impl DataSetOptions {
     }
 
     pub fn is_standard(&self) -> bool {
-        self.tenant_count >= 500
+        self.tenant_count >= if self.engine == Engine::Sqlite { 500 } else { 100 }
             && self.data_megabytes >= 8000
             && self.get_largest_tenant_megabytes() >= 2000.0
     }
@@ -133,6 +138,7 @@ pub struct RowKey {
 pub type Version = i64;
 
 pub struct TenantData {
+    pub engine: Engine,
     salt: i64,
     corpus: Arc<str>,
     pub blob_bytes: Option<u16>,
@@ -143,7 +149,7 @@ pub struct TenantData {
 
 impl TenantData {
     fn new(options: &DataSetOptions, size_bytes: u64, salt: i64, corpus: Arc<str>) -> Self {
-        let DataSetOptions { table_count, blob_bytes, .. } = *options;
+        let DataSetOptions { engine, table_count, blob_bytes, .. } = *options;
         let row_bytes =
             ROW_BYTES - DESCRIPTION_BYTES + blob_bytes.map_or(DESCRIPTION_BYTES, u64::from);
         let total_row_count =
@@ -157,7 +163,7 @@ impl TenantData {
             end += ((share * total_row_count as f64) as u64).max(min_count.into());
             table_ends.push(end);
         }
-        Self { salt, corpus, blob_bytes, table_ends, row_numbers: ScrambledZipf::new(end) }
+        Self { engine, salt, corpus, blob_bytes, table_ends, row_numbers: ScrambledZipf::new(end) }
     }
 
     pub fn get_table_count(&self) -> usize {
@@ -231,48 +237,81 @@ impl TenantData {
         )
     }
 
-    /// Returns a statement that generates version 0 of the rows `ids` inside SQLite.
+    /// Returns a statement that generates version 0 of the rows `ids` inside the engine.
     pub fn build_load_statement(&self, table_index: usize, ids: std::ops::Range<u32>) -> Statement {
         let statuses = STATUSES.concat();
-        // The recursion carries each row's hash as a column, so that it is computed once.
         let build_hash = |id: &str| {
             let base = format!("((?2 + ({id}) * 950706376) % {MODULUS})");
             format!("{base} * {base} % {MODULUS} * {base} % {MODULUS}")
         };
-        let (first_hash, next_hash) = (build_hash("?3"), build_hash("id + 1"));
-        let description = match self.blob_bytes {
-            Some(length) => format!("substr(CAST(?1 AS BLOB), 1 + hash % {MAX_BLOB_BYTES}, {length})"),
-            None => format!(
-                "substr(CAST(?1 AS BLOB), 1 + hash % {CORPUS_OFFSET_COUNT}, 50 + hash % 121)
-                   || substr(CAST(?1 AS BLOB), 1 + hash / {CORPUS_OFFSET_COUNT} % {CORPUS_OFFSET_COUNT}, 110)"
+        // The series carries each row's hash as a column, so that it is computed once.
+        let (series, token) = match self.engine {
+            Engine::Sqlite => (
+                format!(
+                    "SELECT ?3, {} UNION ALL SELECT id + 1, {} FROM series WHERE id + 1 < ?4",
+                    build_hash("?3"),
+                    build_hash("id + 1")
+                ),
+                "printf('%08x%016x', hash, hash * 4294967291)",
+            ),
+            Engine::Postgres => (
+                format!(
+                    "SELECT id, {} FROM generate_series(?3, ?4 - 1) id OFFSET 0",
+                    build_hash("id")
+                ),
+                "lpad(to_hex(hash), 8, '0') || lpad(to_hex(hash * 4294967291), 16, '0')",
             ),
         };
+        let build_slice = |source: &str, offset: &str, length: &str| {
+            format!("substr({source}, CAST(1 + {offset} AS INTEGER), CAST({length} AS INTEGER))")
+        };
+        let description = match self.blob_bytes {
+            Some(length) => {
+                build_slice("?1", &format!("hash % {MAX_BLOB_BYTES}"), &length.to_string())
+            }
+            None => {
+                let offset = format!("hash / {CORPUS_OFFSET_COUNT} % {CORPUS_OFFSET_COUNT}");
+                let text = format!(
+                    "{} || {}",
+                    build_slice("?1", &format!("hash % {CORPUS_OFFSET_COUNT}"), "50 + hash % 121"),
+                    build_slice("?1", &offset, "110")
+                );
+                match self.engine {
+                    Engine::Sqlite => text,
+                    Engine::Postgres => format!("encode({text}, 'escape')"),
+                }
+            }
+        };
+        let status = build_slice(&format!("'{statuses}'"), "hash % 4 * 6", "6");
         let sql = format!(
-            "WITH RECURSIVE series(id, hash) AS (
-               SELECT ?3, {first_hash} UNION ALL SELECT id + 1, {next_hash} FROM series WHERE id + 1 < ?4)
+            "WITH RECURSIVE series(id, hash) AS ({series})
              INSERT INTO table_{table_index} ({COLUMNS})
-             SELECT id, 0, hash % 1000000, substr('{statuses}', 1 + hash % 4 * 6, 6),
-               printf('%08x%016x', hash, hash * 4294967291), id / {ROWS_PER_REFERENCE}, 1700000000 + id * 7,
-               {description}
+             SELECT id, 0, hash % 1000000, {status}, {token}, id / {ROWS_PER_REFERENCE},
+               1700000000 + id * 7, {description}
              FROM series"
         );
         let integers = [self.get_table_salt(table_index), ids.start.into(), ids.end.into()];
-        let corpus = Value::Text(self.corpus.to_string());
+        let corpus = Value::Blob(self.corpus.as_bytes().into());
         Statement::new(
             sql,
             [corpus].into_iter().chain(integers.map(Value::Integer)).collect::<Vec<_>>(),
         )
     }
-}
 
-pub fn build_schema_statements(table_count: usize) -> impl Iterator<Item = Statement> {
-    (0..table_count).flat_map(|index| {
-        let table = format!(
-            "CREATE TABLE table_{index} (id INTEGER PRIMARY KEY, version INTEGER NOT NULL, \
-             amount INTEGER NOT NULL, status TEXT NOT NULL, token TEXT NOT NULL, \
-             reference_id INTEGER NOT NULL, created_at INTEGER NOT NULL, description TEXT)"
-        );
-        let index = format!("CREATE INDEX table_{index}_reference ON table_{index} (reference_id)");
-        [table, index].map(|sql| Statement::new(sql, Vec::new()))
-    })
+    pub fn build_schema_statements(&self) -> Vec<Statement> {
+        let is_binary = self.engine == Engine::Postgres && self.blob_bytes.is_some();
+        let description_type = if is_binary { "BYTEA" } else { "TEXT" };
+        let build_table = |index| {
+            let table = format!(
+                "CREATE TABLE table_{index} (id INTEGER PRIMARY KEY, version BIGINT NOT NULL, \
+                 amount INTEGER NOT NULL, status TEXT NOT NULL, token TEXT NOT NULL, \
+                 reference_id INTEGER NOT NULL, created_at BIGINT NOT NULL, \
+                 description {description_type})"
+            );
+            let index =
+                format!("CREATE INDEX table_{index}_reference ON table_{index} (reference_id)");
+            [table, index].map(Statement::from)
+        };
+        (0..self.get_table_count()).flat_map(build_table).collect()
+    }
 }

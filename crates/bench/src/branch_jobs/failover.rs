@@ -127,7 +127,8 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
     let client = ApiClient::new(&description.url, token)?;
     let probes = CommitProbes::create(client.clone()).await?;
     // Without the cluster, the backend samples no process, so a node may be down.
-    let backend = Arc::new(ClusterBackend::new(urls, token, STANDARD_RETENTION_SECONDS, None)?);
+    let backend = ClusterBackend::new(urls, token, STANDARD_RETENTION_SECONDS, None)?;
+    let backend = Arc::new(backend.with_engine(options.data_set.engine, None)).select_protocol();
     let seed = options.generator.seed;
     let tenants = create_tenants(&options.data_set, options.depth.into(), seed);
     eprintln!("Loading {} tenants", tenants.len());

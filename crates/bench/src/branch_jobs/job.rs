@@ -14,7 +14,9 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    backend::{Answer, Backend, BranchRef, JobError, Position, Session, apply_timeout},
+    backend::{
+        Answer, Backend, BranchRef, JOB_FORK_PREFIX, JobError, Position, Session, apply_timeout,
+    },
     data_set::{BACKFILL_ROW_COUNT, DataSetOptions, RowKey, Version},
     model::{BranchModel, FIRST_JOB_VERSION, Parent, Tenant},
     queries::{Migration, Query},
@@ -80,7 +82,7 @@ impl<'a> Job<'a> {
             tenant,
             parent,
             number,
-            name: format!("job-{number}"),
+            name: format!("{JOB_FORK_PREFIX}{number}"),
             node_index,
             statistics,
         }
@@ -157,7 +159,7 @@ impl<'a> Job<'a> {
         position: Position,
         min_position: Position,
     ) -> Result<BranchModel<'a>, JobError> {
-        if position < min_position {
+        if position.earliest < min_position.latest {
             return Err(JobError::WrongAnswer(format!(
                 "position={position} precedes the acknowledged commit at position={min_position}"
             )));
@@ -173,7 +175,7 @@ impl<'a> Job<'a> {
         self.statistics.lock().record_latency(Step::Dispatch, start - arrival);
         let request =
             self.context.backend.fork_branch(self.get_branch(), &self.parent.name, Some(ttl));
-        let position = self.measure_request(Step::Fork, request).await?;
+        let position = self.measure_request(Step::Fork, request, |_| None).await?;
         let queries = [Query::Point(key)];
         let answer = self.send_queries(self.get_branch(), Step::Read, &queries, None).await?;
         self.statistics.lock().record_latency(Step::FirstRow, arrival.elapsed());
@@ -293,7 +295,8 @@ impl<'a> Job<'a> {
             let expiry = self.wait_for_expiry(fork.earliest_expiry);
             return early_end.run_until_cancelled(expiry).await.unwrap_or(Ok(()));
         }
-        self.measure_request(Step::Delete, backend.delete_branch(self.get_branch())).await?;
+        self.measure_request(Step::Delete, backend.delete_branch(self.get_branch()), |_| None)
+            .await?;
         if random.random_bool(DELETION_CHECK_PROBABILITY) {
             if self.is_fork_readable().await? {
                 return Err(JobError::WrongAnswer(
@@ -313,7 +316,9 @@ impl<'a> Job<'a> {
         queries.extend(fork.migration.map(Query::ReadMigration));
         queries.push(Query::Commit);
         let branch = BranchRef { node_index: self.node_index + 1, ..self.get_branch() };
+        self.context.backend.close_connections(branch);
         let answer = self.send_queries(branch, Step::FinalRead, &queries, None).await?;
+        self.context.backend.close_connections(branch);
         check_answer(&mut fork.model, &queries, &answer)
     }
 
@@ -336,7 +341,9 @@ impl<'a> Job<'a> {
         let statement = Query::Point(self.parent.level_rows[0]).build_statement(&self.tenant.data);
         let request =
             self.context.backend.execute_statements(self.get_branch(), vec![statement], None);
-        match apply_timeout(self.context.request_timeout, request).await {
+        let result = apply_timeout(self.context.request_timeout, request).await;
+        self.context.backend.close_connections(self.get_branch());
+        match result {
             Err(JobError::BranchNotFound(_)) => Ok(false),
             result => result.map(|_| true),
         }
@@ -364,7 +371,7 @@ impl<'a> Job<'a> {
         let statements = queries.iter().map(|query| query.build_statement(&self.tenant.data));
         let request =
             self.context.backend.execute_statements(branch, statements.collect(), session);
-        let answer = self.measure_request(step, request).await?;
+        let answer = self.measure_request(step, request, |answer| answer.connect_duration).await?;
         match answer.results.len() {
             count if count == queries.len() => Ok(answer),
             count => Err(JobError::WrongAnswer(format!("{queries:?} returned {count} results"))),
@@ -375,10 +382,16 @@ impl<'a> Job<'a> {
         &self,
         step: Step,
         request: impl Future<Output = Result<T, JobError>>,
+        get_connect_duration: fn(&T) -> Option<Duration>,
     ) -> Result<T, JobError> {
         let start = Instant::now();
         let result = apply_timeout(self.context.request_timeout, request).await;
-        self.statistics.lock().record_latency(step, start.elapsed());
+        let mut duration = start.elapsed();
+        if let Some(connect_duration) = result.as_ref().ok().and_then(get_connect_duration) {
+            self.statistics.lock().record_latency(Step::Connect, connect_duration);
+            duration -= connect_duration;
+        }
+        self.statistics.lock().record_latency(step, duration);
         result.map_err(|error| error.add_context(format_args!("{step:?}")))
     }
 

@@ -17,6 +17,7 @@ use super::{
     statistics::{SharedStatistics, Statistics, Step},
 };
 use crate::{
+    process_tree::read_machine_cpu_seconds,
     random::{Random, compute_power_law_shares, create_random},
     usage::{UsageSample, read_own_usage},
 };
@@ -44,6 +45,7 @@ pub struct Window {
     pub usage_at_start: UsageSample,
     pub usage_at_end: UsageSample,
     pub generator_cpu_seconds: f64,
+    pub machine_cpu_seconds: f64,
     /// The jobs that had arrived and not ended at the window's end. Each has one branch.
     pub live_job_count: usize,
 }
@@ -90,6 +92,7 @@ impl LoadGenerator {
             let probes = run_page_probes(self.context.clone(), statistics.clone(), random);
             let _probes = AbortOnDropHandle::new(tokio::spawn(probes));
             let cpu_seconds_at_start = read_own_usage()?.cpu_seconds;
+            let machine_seconds_at_start = read_machine_cpu_seconds()?;
             time::sleep_until(start + phase.duration).await;
             let usage_at_end = self.context.backend.sample_usage().await?;
             let window = Window {
@@ -99,6 +102,7 @@ impl LoadGenerator {
                 usage_at_start: std::mem::replace(&mut usage, usage_at_end.clone()),
                 usage_at_end,
                 generator_cpu_seconds: read_own_usage()?.cpu_seconds - cpu_seconds_at_start,
+                machine_cpu_seconds: read_machine_cpu_seconds()? - machine_seconds_at_start,
                 live_job_count: self.jobs.len(),
             };
             window.print_progress();

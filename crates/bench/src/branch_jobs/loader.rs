@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_sdk::Engine;
 
 use super::{
     backend::{Answer, Backend, BranchRef, JobError, Statement, Value, apply_timeout},
-    data_set::build_schema_statements,
     model::{Tenant, get_level_version},
     queries::Query,
 };
@@ -16,6 +16,7 @@ const MAX_ROWS_PER_TRANSACTION: u32 = 40_000;
 /// Each statement carries the text corpus, so this bounds the size of a request.
 const MAX_STATEMENTS_PER_TRANSACTION: usize = 16;
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(120);
+const VACUUM_TIMEOUT: Duration = Duration::from_secs(1200);
 
 /// Returns the total size of the databases, in bytes.
 pub async fn load_tenants(backend: &dyn Backend, tenants: &[Tenant]) -> Result<u64, JobError> {
@@ -38,13 +39,7 @@ async fn load_tenant(
 ) -> Result<u64, JobError> {
     backend.create_tenant(&tenant.name).await?;
     let main = BranchRef { tenant: &tenant.name, name: &tenant.parents[0].name, node_index };
-    run_transaction(
-        backend,
-        tenant,
-        main,
-        build_schema_statements(tenant.data.get_table_count()).collect(),
-    )
-    .await?;
+    run_transaction(backend, tenant, main, tenant.data.build_schema_statements()).await?;
 
     let (mut statements, mut pending_row_count) = (Vec::new(), 0);
     for table_index in 0..tenant.data.get_table_count() {
@@ -63,11 +58,18 @@ async fn load_tenant(
             }
         }
     }
-    let size_sql = "SELECT page_count * page_size FROM pragma_page_count, pragma_page_size";
-    statements.push(Statement::new(size_sql, Vec::new()));
-    let size_index = statements.len();
-    let answer = run_transaction(backend, tenant, main, statements).await?;
-    let size_rows = answer.results.get(size_index).map(|result| result.rows.concat());
+    run_transaction(backend, tenant, main, statements).await?;
+    let final_sql: &[&str] = match tenant.data.engine {
+        Engine::Sqlite => {
+            &["SELECT page_count * page_size FROM pragma_page_count, pragma_page_size"]
+        }
+        // Autovacuum has done this in a database that has been in use.
+        Engine::Postgres => &["VACUUM ANALYZE", "SELECT pg_database_size(current_database())"],
+    };
+    let statements = final_sql.iter().copied().map(Statement::from).collect();
+    let request = backend.execute_statements(main, statements, None);
+    let answer = apply_timeout(VACUUM_TIMEOUT, request).await?;
+    let size_rows = answer.results.last().map(|result| result.rows.concat());
     let Some([Value::Integer(size_bytes)]) = size_rows.as_deref() else {
         return Err(JobError::WrongAnswer(format!("the database size is {size_rows:?}")));
     };
@@ -80,6 +82,7 @@ async fn load_tenant(
         let updates = parent.level_rows.map(|key| Query::Update(key, get_level_version(level)));
         let statements = updates.map(|update| update.build_statement(&tenant.data));
         run_transaction(backend, tenant, branch, statements.into()).await?;
+        backend.close_connections(branch);
     }
     Ok(*size_bytes as u64)
 }

@@ -12,6 +12,7 @@ mod load_generator;
 mod loader;
 mod model;
 mod options;
+mod postgres_backend;
 mod queries;
 mod rate_search;
 mod report;
@@ -21,66 +22,105 @@ mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use self::{
     backend::Backend,
-    cluster_backend::ClusterBackend,
     copy_backend::CopyBackend,
     data_set::DataSetOptions,
     job::JobContext,
     load_generator::{LoadGenerator, Phase, Window},
     model::Tenant,
     options::{BackendKind, Profile},
+    postgres_backend::PostgresBackend,
     rate_search::RateSearch,
     report::{Measurement, Trial},
 };
-pub use self::{options::BranchJobsOptions, report::Report, statistics::Step};
-use crate::{harness::Interrupt, random::create_random, temporary_cluster::TemporaryCluster};
+pub use self::{
+    backend::{BranchRef, JobError},
+    cluster_backend::ClusterBackend,
+    options::BranchJobsOptions,
+    report::Report,
+    statistics::Step,
+};
+use crate::{
+    harness::Interrupt,
+    postgres::{local_server::LocalServer, neon::NeonServer},
+    random::create_random,
+    temporary_cluster::TemporaryCluster,
+};
 
 const PEAK_RATE: f64 = 500.0;
 const RATE_BEFORE_PEAK: f64 = 17.0;
 /// A rate that passed its trial can fail the longer run. The next attempt uses this share of it.
 const CONFIRMATION_BACKOFF: f64 = 0.85;
 const MAX_CONFIRMATION_COUNT: usize = 4;
+/// With fewer, `--backend template` would evict the catalogs of its databases.
+const MIN_SHARED_BUFFER_MEGABYTES: u64 = 256;
 /// Above this, queueing in the load generator is a large part of the measured latencies.
 const MAX_GENERATOR_UTILIZATION: f64 = 0.8;
 
 pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -> Result<Report> {
-    if options.backend == BackendKind::Copy {
-        let max_copied_bytes = u64::from(options.max_copied_megabytes) * 1_000_000;
-        let backend = CopyBackend::new(options.cluster.create_directory()?, max_copied_bytes);
-        return interrupt.run_until_set(measure_backend(&options, Arc::new(backend))).await;
-    }
-    if !options.url.is_empty() {
-        let token =
-            options.token.as_ref().context("--url requires the admin token in PAGEFORK_TOKEN")?;
+    options.check_engine()?;
+    let measure = |backend| interrupt.run_until_set(measure_backend(&options, backend));
+    let create_cluster_backend = |urls: &[String], token: &str, cluster| {
+        let backend = ClusterBackend::new(urls, token, options.retention_seconds, cluster)?;
         let backend =
-            Arc::new(ClusterBackend::new(&options.url, token, options.retention_seconds, None)?);
-        let result = interrupt.run_until_set(measure_backend(&options, backend.clone())).await;
-        if let Err(error) = backend.delete_tenants().await {
+            backend.with_engine(options.data_set.engine, options.postgres.postgres_version);
+        anyhow::Ok(Arc::new(backend))
+    };
+    let warn_of_remaining_tenants = |deletion: Result<()>| {
+        if let Err(error) = deletion {
             eprintln!("The benchmark's tenants may remain: {error:#}");
         }
-        return result;
-    }
-    let measure_cluster = async {
-        let cluster = Arc::new(TemporaryCluster::start(&options.get_cluster_options()).await?);
-        let description = cluster.nodes.get_description();
-        let backend = ClusterBackend::new(
-            &description.query_urls,
-            &description.admin_token,
-            options.retention_seconds,
-            Some(cluster.clone()),
-        )?;
-        let result = measure_backend(&options, Arc::new(backend)).await;
-        if !result.as_ref().is_ok_and(|report| report.wrong_answers == 0) {
-            cluster.print_log_tails();
-        }
-        result
     };
-    interrupt.run_until_set(measure_cluster).await
+    match (options.backend, &options.token) {
+        (BackendKind::Copy, _) => {
+            let max_copied_bytes = u64::from(options.max_copied_megabytes) * 1_000_000;
+            measure(Arc::new(CopyBackend::new(
+                options.cluster.create_directory()?,
+                max_copied_bytes,
+            )))
+            .await
+        }
+        (BackendKind::Template, _) => {
+            let server = LocalServer::start(
+                &options.postgres.find_installation()?,
+                options.cluster.create_directory()?,
+                (options.data_set.data_megabytes / 4).max(MIN_SHARED_BUFFER_MEGABYTES),
+                options.template_strategy,
+            )
+            .await?;
+            measure(Arc::new(PostgresBackend::new(Arc::new(server)))).await
+        }
+        (BackendKind::Neon, _) => {
+            let server = Arc::new(NeonServer::new(&options.postgres)?);
+            let result = measure(Arc::new(PostgresBackend::new(server.clone()))).await;
+            warn_of_remaining_tenants(server.delete_tenants().await);
+            result
+        }
+        (BackendKind::Pagefork, Some(token)) if !options.url.is_empty() => {
+            let backend = create_cluster_backend(&options.url, token, None)?;
+            let result = measure(backend.clone().select_protocol()).await;
+            warn_of_remaining_tenants(backend.delete_tenants().await);
+            result
+        }
+        (BackendKind::Pagefork, _) => {
+            let cluster_options = options.get_cluster_options();
+            let cluster =
+                Arc::new(interrupt.run_until_set(TemporaryCluster::start(&cluster_options)).await?);
+            let description = cluster.nodes.get_description();
+            let (urls, token) = (&description.query_urls, &description.admin_token);
+            let backend = create_cluster_backend(urls, token, Some(cluster.clone()))?;
+            let result = measure(backend.select_protocol()).await;
+            if !result.as_ref().is_ok_and(|report| report.wrong_answers == 0) {
+                cluster.print_log_tails();
+            }
+            result
+        }
+    }
 }
 
 fn create_tenants(data_set: &DataSetOptions, depth: usize, seed: u64) -> Vec<Tenant> {
@@ -131,12 +171,10 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
     };
     run.generator.wait_for_jobs().await;
 
-    let mut measurement = Measurement::new(&windows, options.latency_limit_ms);
+    let mut measurement = Measurement::new(&windows, options.get_limits());
     match options.profile {
         Profile::Steady => unmet_conditions.extend(measurement.describe_disk_growth()),
-        Profile::Peak => {
-            measurement.apply_limits_to_each_window(&windows, options.latency_limit_ms)
-        }
+        Profile::Peak => measurement.apply_limits_to_each_window(&windows, options.get_limits()),
     }
     unmet_conditions.extend(measurement.list_unmet_conditions());
     let thread_count = options.generator.get_thread_count()?;
@@ -149,11 +187,12 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
     Ok(Report {
         benchmark: "branch-jobs",
         backend: options.backend,
+        engine: options.data_set.engine,
         profile: options.profile,
         seed: options.generator.seed,
         limits_met: measurement.exceeded_limits.is_empty() && totals.wrong_answer_count == 0,
         measurement,
-        latency_limit_ms: options.latency_limit_ms,
+        limits: options.get_limits(),
         wrong_answers: totals.wrong_answer_count,
         first_wrong_answer: totals.first_wrong_answer,
         unmet_conditions,
@@ -235,7 +274,7 @@ impl Run<'_> {
     /// Returns whether the windows have kept the limits so far.
     fn record_trial(&mut self, windows: &[Window]) -> bool {
         let Measurement { offered_rate: rate, seconds, exceeded_limits, .. } =
-            Measurement::new(windows, self.options.latency_limit_ms);
+            Measurement::new(windows, self.options.get_limits());
         let has_passed = exceeded_limits.is_empty();
         let verdict =
             if has_passed { "within the limits".into() } else { exceeded_limits.join(", ") };

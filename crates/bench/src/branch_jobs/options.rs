@@ -2,18 +2,21 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use pagefork_sdk::Engine;
 use serde::Serialize;
 
 use super::data_set::DataSetOptions;
 use crate::{
     harness::{GeneratorOptions, parse_positive_number, parse_seconds},
+    postgres::{PostgresOptions, local_server::TemplateStrategy},
     temporary_cluster::ClusterOptions,
 };
 
 pub const STANDARD_DEPTH: u16 = 30;
 pub const STANDARD_RETENTION_SECONDS: u64 = 60;
 pub const STANDARD_LATENCY_LIMIT_MS: f64 = 20.0;
+const POSTGRES_FIRST_ROW_LIMIT_MS: f64 = 250.0;
 const STANDARD_REPLICA_COUNT: usize = 3;
 const STEADY_STATE_WINDOW_COUNT: u32 = 3;
 const PEAK_LIFETIME_SCALE: f64 = 30.0;
@@ -28,6 +31,10 @@ pub enum BackendKind {
     Pagefork,
     /// Local SQLite files; a fork copies its parent's file.
     Copy,
+    /// A local PostgreSQL server; a fork is CREATE DATABASE ... TEMPLATE.
+    Template,
+    /// The Neon at --neon-url.
+    Neon,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -37,6 +44,13 @@ pub enum Profile {
     Steady,
     /// A step from 17 to 500 jobs/s, with lifetimes and TTL 30 times longer.
     Peak,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct LatencyLimits {
+    pub first_row_limit_ms: f64,
+    /// For commits and page reads.
+    pub latency_limit_ms: f64,
 }
 
 #[derive(Clone, Debug, clap::Parser)]
@@ -66,13 +80,17 @@ pub struct BranchJobsOptions {
     /// Multiplies lifetimes and the TTL [default: 1; 30 for --profile peak]
     #[arg(long, value_parser = parse_positive_number, value_name = "FACTOR")]
     lifetime_scale: Option<f64>,
-    /// The deepest parent [default: 30; 0 for --backend copy, where each level is a full copy]
+    /// The deepest parent [default: 30; 0 for --backend copy and template, where each level is a copy]
     #[arg(long)]
     depth: Option<u16>,
-    /// The limit on the p99 of first rows, commits and page reads.
+    /// The limit on the p99 of commits and page reads.
     #[arg(long, default_value_t = STANDARD_LATENCY_LIMIT_MS, value_parser = parse_positive_number)]
-    pub latency_limit_ms: f64,
-    /// The rate of the search's first trial.
+    latency_limit_ms: f64,
+    /// The limit on the p99 of first rows [default: --latency-limit-ms; 250 for --engine postgres]
+    #[arg(long, value_parser = parse_positive_number)]
+    first_row_limit_ms: Option<f64>,
+    /// The rate of the search's first trial. With --engine postgres, the default is 20.
+    #[arg(default_value_if("engine", "postgres", "20"))]
     #[arg(long, default_value_t = 250.0, value_parser = parse_positive_number, value_name = "RATE")]
     pub first_trial_rate: f64,
     /// The measured time of each trial of the search.
@@ -86,6 +104,11 @@ pub struct BranchJobsOptions {
     /// With --backend copy, a fork that would take the live copies past this size is refused.
     #[arg(long, default_value_t = 16_000, value_name = "MEGABYTES")]
     pub max_copied_megabytes: u32,
+    /// How --backend template copies a database.
+    #[arg(long, value_enum, default_value_t = TemplateStrategy::FileCopy)]
+    pub template_strategy: TemplateStrategy,
+    #[command(flatten)]
+    pub postgres: PostgresOptions,
     #[command(flatten)]
     pub data_set: DataSetOptions,
     #[command(flatten)]
@@ -117,9 +140,27 @@ impl BranchJobsOptions {
     }
 
     pub fn get_depth(&self) -> usize {
-        self.depth
-            .unwrap_or(if self.backend == BackendKind::Copy { 0 } else { STANDARD_DEPTH })
-            .into()
+        let is_copying = matches!(self.backend, BackendKind::Copy | BackendKind::Template);
+        self.depth.unwrap_or(if is_copying { 0 } else { STANDARD_DEPTH }).into()
+    }
+
+    pub fn get_limits(&self) -> LatencyLimits {
+        let first_row_limit_ms = self.first_row_limit_ms.unwrap_or(match self.data_set.engine {
+            Engine::Sqlite => self.latency_limit_ms,
+            Engine::Postgres => POSTGRES_FIRST_ROW_LIMIT_MS,
+        });
+        LatencyLimits { first_row_limit_ms, latency_limit_ms: self.latency_limit_ms }
+    }
+
+    pub fn check_engine(&self) -> Result<()> {
+        let (backend, engine) = (self.backend, self.data_set.engine);
+        match (backend, engine) {
+            (BackendKind::Copy, Engine::Postgres) => bail!("--backend copy runs only SQLite"),
+            (BackendKind::Template | BackendKind::Neon, Engine::Sqlite) => {
+                bail!("--backend template and neon require --engine postgres")
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn get_cluster_options(&self) -> ClusterOptions {
@@ -154,6 +195,19 @@ impl BranchJobsOptions {
                 "the measured time is not three retention windows of 60 s",
             ),
             (self.latency_limit_ms > STANDARD_LATENCY_LIMIT_MS, "the latency limit is above 20 ms"),
+            (
+                self.first_row_limit_ms
+                    > Some(match self.data_set.engine {
+                        Engine::Sqlite => STANDARD_LATENCY_LIMIT_MS,
+                        Engine::Postgres => POSTGRES_FIRST_ROW_LIMIT_MS,
+                    }),
+                "the first-row limit is above the standard one",
+            ),
+            (self.backend == BackendKind::Template, "the local server has one replica"),
+            (
+                self.backend == BackendKind::Neon,
+                "Neon's disk use, replicas, caches and page reads are not checked",
+            ),
             (
                 !is_external && cluster.is_directory_in_memory()?,
                 "the data directory is on tmpfs, where fsync does nothing",

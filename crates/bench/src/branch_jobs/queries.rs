@@ -2,6 +2,8 @@
 
 use std::{borrow::Cow, sync::LazyLock};
 
+use pagefork_sdk::Engine;
+
 use super::{
     backend::{Statement, StatementResult, Value},
     data_set::{
@@ -44,7 +46,9 @@ static TABLE_SQL: LazyLock<Vec<TableSql>> = LazyLock::new(|| {
                  WHERE a.reference_id = ?1 ORDER BY a.id"
                 )
             }),
-            insert: format!("INSERT INTO {table} ({COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?, ?)"),
+            insert: format!(
+                "INSERT INTO {table} ({COLUMNS}) VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?7, ?8)"
+            ),
             update: format!(
                 "UPDATE {table} SET version = ?2, amount = ?3, status = ?4, token = ?5 WHERE id = ?1"
             ),
@@ -128,9 +132,13 @@ impl Query {
                 (sql.into(), bind_id(key))
             }
             Self::ReadMigration(Migration { number, first_backfilled_row: key }) => {
+                let index_clause = match data.engine {
+                    Engine::Sqlite => format!("INDEXED BY notes_{number}_row"),
+                    Engine::Postgres => String::new(),
+                };
                 let sql = format!(
                     "SELECT sum(rank_{number}), (SELECT count(*) FROM notes_{number} \
-                       INDEXED BY notes_{number}_row WHERE row_id > 0) \
+                       {index_clause} WHERE row_id > 0) \
                      FROM table_{} WHERE id >= ?1 AND id < ?1 + {BACKFILL_ROW_COUNT}",
                     key.table_index
                 );

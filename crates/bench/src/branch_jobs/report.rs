@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use super::{
+    cluster_backend::INSTANCE_ROLE,
     load_generator::Window,
+    options::LatencyLimits,
     statistics::{Statistics, Step},
 };
 use crate::{latency::LatencySummary, usage::MaintenanceCounts};
@@ -19,12 +21,14 @@ const MAX_DISK_GROWTH: f64 = 1.1;
 pub struct Report {
     pub benchmark: &'static str,
     pub backend: super::BackendKind,
+    pub engine: pagefork_sdk::Engine,
     pub profile: super::Profile,
     pub seed: u64,
     #[serde(flatten)]
     pub measurement: Measurement,
     pub limits_met: bool,
-    pub latency_limit_ms: f64,
+    #[serde(flatten)]
+    pub limits: LatencyLimits,
     /// Over the whole run, warm-ups and trials included.
     pub wrong_answers: u64,
     pub first_wrong_answer: Option<String>,
@@ -76,8 +80,12 @@ pub struct Measurement {
     pub latencies: BTreeMap<Step, LatencySummary>,
     pub server_cores: f64,
     pub generator_cores: f64,
-    /// The sum of the processes' peak resident sizes since they started.
+    /// Everything on the machine, kernel threads and other programs included.
+    pub machine_cores: f64,
+    /// The sum of the nodes' peak resident sizes since they started.
     pub peak_memory_bytes: u64,
+    /// The memory of the PostgreSQL instances at the end, which `peak_memory_bytes` leaves out.
+    pub instance_memory_bytes: u64,
     pub roles: BTreeMap<&'static str, RoleReport>,
     pub maintenance: Option<MaintenanceCounts>,
     pub windows: Vec<WindowReport>,
@@ -102,7 +110,7 @@ pub struct WindowReport {
 }
 
 impl Measurement {
-    pub fn new(windows: &[Window], latency_limit_ms: f64) -> Self {
+    pub fn new(windows: &[Window], limits: LatencyLimits) -> Self {
         let (first, last) = (&windows[0], &windows[windows.len() - 1]);
         let (usage_at_start, usage_at_end) = (&first.usage_at_start, &last.usage_at_end);
         let statistics =
@@ -128,6 +136,8 @@ impl Measurement {
         let page_reads = usage_at_end.page_reads.subtract_histogram(&usage_at_start.page_reads);
         let generator_cpu_seconds: f64 =
             windows.iter().map(|window| window.generator_cpu_seconds).sum();
+        let memory_bytes: u64 = roles.values().map(|role| role.peak_memory_bytes).sum();
+        let instance_memory_bytes = roles.get(INSTANCE_ROLE).map_or(0, |it| it.peak_memory_bytes);
         let mut measurement = Self {
             jobs_per_second,
             jobs_per_core_second: (server_cores > 0.0).then(|| jobs_per_second / server_cores),
@@ -147,26 +157,28 @@ impl Measurement {
             latencies: statistics.list_latencies(),
             server_cores,
             generator_cores: generator_cpu_seconds / seconds,
-            peak_memory_bytes: roles.values().map(|role| role.peak_memory_bytes).sum(),
+            machine_cores: windows.iter().map(|it| it.machine_cpu_seconds).sum::<f64>() / seconds,
+            peak_memory_bytes: memory_bytes - instance_memory_bytes,
+            instance_memory_bytes,
             roles,
             maintenance: (usage_at_end.maintenance.zip(usage_at_start.maintenance))
                 .map(|(end, start)| end.subtract_counts(start)),
             windows: windows.iter().map(WindowReport::new).collect(),
         };
-        measurement.exceeded_limits = measurement.list_exceeded_limits(latency_limit_ms);
+        measurement.exceeded_limits = measurement.list_exceeded_limits(limits);
         measurement
     }
 
-    fn list_exceeded_limits(&self, latency_limit_ms: f64) -> Vec<String> {
+    fn list_exceeded_limits(&self, limits: LatencyLimits) -> Vec<String> {
         let latencies = [
-            ("first row", self.first_row_p99_ms),
-            ("commit", self.commit_p99_ms),
-            ("page read", self.page_read_p99_ms.unwrap_or(0.0)),
+            ("first row", self.first_row_p99_ms, limits.first_row_limit_ms),
+            ("commit", self.commit_p99_ms, limits.latency_limit_ms),
+            ("page read", self.page_read_p99_ms.unwrap_or(0.0), limits.latency_limit_ms),
         ];
         let mut exceeded_limits: Vec<_> = latencies
             .into_iter()
-            .filter(|&(_, milliseconds)| milliseconds > latency_limit_ms)
-            .map(|(name, milliseconds)| format!("p99 {name} is {milliseconds:.1} ms"))
+            .filter(|&(_, milliseconds, limit_ms)| milliseconds > limit_ms)
+            .map(|(name, milliseconds, _)| format!("p99 {name} is {milliseconds:.1} ms"))
             .collect();
         if self.arrived_jobs == 0 {
             exceeded_limits.push("no job arrived".into());
@@ -178,10 +190,10 @@ impl Measurement {
     }
 
     /// Replaces the limits that the windows exceed together with those that each exceeds alone.
-    pub fn apply_limits_to_each_window(&mut self, windows: &[Window], latency_limit_ms: f64) {
+    pub fn apply_limits_to_each_window(&mut self, windows: &[Window], limits: LatencyLimits) {
         let list_limits = |(index, window)| {
-            let limits = Self::new(window, latency_limit_ms).exceeded_limits;
-            limits.into_iter().map(move |limit| format!("window {index}: {limit}"))
+            let exceeded_limits = Self::new(window, limits).exceeded_limits;
+            exceeded_limits.into_iter().map(move |limit| format!("window {index}: {limit}"))
         };
         self.exceeded_limits = windows.chunks(1).enumerate().flat_map(list_limits).collect();
     }

@@ -20,6 +20,9 @@ pub enum Step {
     /// From the scheduled arrival to the fork request: the load generator's own delay.
     Dispatch,
     Fork,
+    /// Opening a PostgreSQL session, which starts the branch's instance if none runs. It counts
+    /// towards `FirstRow`, and towards no other step.
+    Connect,
     Migration,
     Read,
     /// A statement of the interactive transaction.

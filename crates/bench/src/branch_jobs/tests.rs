@@ -96,11 +96,11 @@ impl Backend for FaultyBackend {
         session: Option<&mut Session>,
     ) -> Result<Answer, JobError> {
         let is_parent_commit = self.is_loaded.load(Ordering::Relaxed)
-            && !branch.name.starts_with("job-")
+            && !branch.is_job_fork()
             && statements[0].sql.starts_with("UPDATE");
         if self.fault == Fault::LostOwnWrite && statements[0].sql.starts_with("DELETE") {
             let result = StatementResult { affected_row_count: 1, ..Default::default() };
-            return Ok(Answer { results: vec![result], position: None });
+            return Ok(Answer::new(vec![result], None));
         }
         if self.fault == Fault::LeakedParentWrite && is_parent_commit {
             let forks = self.forks.lock().clone();
@@ -113,7 +113,7 @@ impl Backend for FaultyBackend {
         let answer = self.inner.execute_statements(branch, statements, session).await?;
         match self.fault == Fault::UnknownCommitOutcome
             && is_parent_commit
-            && answer.position.unwrap() % 3 == 0
+            && answer.position.unwrap().latest % 3 == 0
         {
             true => Err(JobError::Failure("outcome_unknown".into())),
             false => Ok(answer),

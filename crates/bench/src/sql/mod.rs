@@ -1,6 +1,7 @@
 //! `pagefork bench sql`: loads, scans, point reads and commits, beside SQLite on a local file.
 
 mod databases;
+pub mod pgbench;
 mod workload;
 
 use std::time::Instant;
@@ -13,12 +14,14 @@ use serde::Serialize;
 
 use self::{
     databases::LocalFile,
+    pgbench::PgbenchOptions,
     workload::{WarmFigures, Workload},
 };
 use crate::{
     harness::{GeneratorOptions, create_peak_quota},
     latency::{LatencyHistogram, LatencySummary},
     page_level::{page_cluster::PageCluster, pages::PageVersion},
+    postgres::PostgresOptions,
     targets::{Target, TargetReport},
     temporary_cluster::{ClusterOptions, TemporaryCluster},
 };
@@ -28,12 +31,19 @@ const RETENTION_SECONDS: u64 = 60;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct SqlOptions {
+    /// sqlite or postgres.
+    #[arg(long, default_value = "sqlite")]
+    pub engine: pagefork_sdk::Engine,
     /// The size of the table.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u32).range(1..=1_000_000))]
     data_megabytes: u32,
     /// The number of single reads, and of commits.
     #[arg(long, default_value_t = 5000, value_parser = clap::value_parser!(u32).range(1..))]
     requests: u32,
+    #[command(flatten)]
+    pgbench: PgbenchOptions,
+    #[command(flatten)]
+    postgres: PostgresOptions,
     #[command(flatten)]
     cluster: ClusterOptions,
     #[command(flatten)]

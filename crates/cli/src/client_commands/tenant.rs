@@ -75,7 +75,7 @@ pub enum TenantCommand {
         /// ASCII letters, digits, '-', '_' and '.'.
         tenant: String,
         /// The database engine: sqlite or postgres.
-        #[arg(long, default_value = "sqlite", value_parser = parse_engine)]
+        #[arg(long, default_value = "sqlite")]
         engine: pagefork_sdk::Engine,
         /// PostgreSQL's major version [default: that of the query node's first installation].
         #[arg(long, value_name = "N")]
@@ -140,10 +140,6 @@ pub enum TenantCommand {
         #[arg(long)]
         id: Option<u64>,
     },
-}
-
-fn parse_engine(name: &str) -> serde_json::Result<pagefork_sdk::Engine> {
-    serde_json::from_value(name.into())
 }
 
 fn parse_quota(text: &str) -> Result<(String, u64)> {

@@ -1,0 +1,58 @@
+//! The demo and each PostgreSQL benchmark at a tiny scale. Asserts on correctness fields only.
+
+use std::{fs, os::unix::fs::PermissionsExt};
+
+use pagefork_test_support::capture_output;
+use serde_json::Value;
+use tokio::process::Command;
+
+use crate::fixture::{BINARY_PATH, Fixture, TestResult};
+
+/// Returns the JSON that `pagefork ARGUMENTS` prints.
+async fn run_for_report(major_version: u8, arguments: &str) -> TestResult<Value> {
+    // Skips the test on a machine that cannot run PostgreSQL tenants.
+    drop(Fixture::start(major_version).await?);
+    let directory = tempfile::tempdir().unwrap();
+    // The local server runs as another user if the test runs as root.
+    fs::set_permissions(&directory, fs::Permissions::from_mode(0o755)).unwrap();
+    let mut command = Command::new(BINARY_PATH);
+    command.args(arguments.split_whitespace()).env("TMPDIR", directory.path()).kill_on_drop(true);
+    let output = capture_output(&mut command).await.unwrap();
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0, "temporary files remain");
+    Ok(serde_json::from_str(&output).unwrap())
+}
+
+fn assert_jobs_are_verified(report: &Value, role: &str) {
+    assert_eq!(report["wrong_answers"], 0, "{report}");
+    assert!(report["verified_jobs"].as_u64() > Some(0), "{report}");
+    assert!(report["roles"][role]["cores"].as_f64() > Some(0.0), "{report}");
+}
+
+pub async fn run_demo(major_version: u8) -> TestResult {
+    let report = run_for_report(major_version, "demo --engine postgres --json").await?;
+    assert_jobs_are_verified(&report, "postgres");
+    assert!(report["instance_memory_bytes"].as_u64() > Some(0), "{report}");
+    Ok(())
+}
+
+pub async fn run_jobs_on_templates(major_version: u8) -> TestResult {
+    let arguments = format!(
+        "bench branch-jobs --engine postgres --backend template --postgres-version {major_version} \
+         --tenants 1 --data-megabytes 1 --tables 2 --blob-bytes 100 --depth 1 --rate 3 --warm-up 0.1 \
+         --duration 3 --lifetime-scale 0.2 --request-timeout 60"
+    );
+    assert_jobs_are_verified(&run_for_report(major_version, &arguments).await?, "local_postgres");
+    Ok(())
+}
+
+pub async fn run_pgbench(major_version: u8) -> TestResult {
+    let arguments = format!(
+        "bench sql --engine postgres --postgres-version {major_version} --scale 1 --clients 2 \
+         --run-seconds 1 --rounds 1"
+    );
+    let report = run_for_report(major_version, &arguments).await?;
+    for system in ["pagefork", "local"] {
+        assert!(report["systems"][system]["verified_writes"].as_u64() > Some(0), "{report}");
+    }
+    Ok(())
+}
