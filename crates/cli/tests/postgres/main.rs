@@ -4,6 +4,7 @@
 //! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_POSTGRES` set, as in CI, it fails instead.
 
 mod access;
+mod benchmarks;
 mod branches;
 mod clients;
 mod commands;
@@ -48,6 +49,9 @@ fn main() -> ExitCode {
         access::close_sessions_of_invalid_tokens: [15],
         access::require_tls: [18],
         access::refuse_other_engine_and_bad_input: [15],
+        benchmarks::run_demo: [15],
+        benchmarks::run_jobs_on_templates: [15],
+        benchmarks::run_pgbench: [15],
         branches::isolate_forks: [15, 18],
         branches::end_sessions_on_reset_and_delete: [15],
         branches::stop_idle_instances: [15],
