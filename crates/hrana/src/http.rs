@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
-    extract::{Request, State},
+    extract::Request,
     http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts},
     response::{IntoResponse, Response},
 };
@@ -29,15 +29,15 @@ const LSN_HEADER: HeaderName = HeaderName::from_static("pagefork-lsn");
 /// sending would get a connection reset instead of the error.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub async fn handle_request(State(service): State<Arc<Service>>, request: Request) -> Response {
+pub async fn handle_request(service: &Arc<Service>, request: Request) -> Response {
     let (mut parts, body) = request.into_parts();
     let mut body = body.into_data_stream();
     let upgrade = parts.headers.get(header::UPGRADE);
     let result = if upgrade.is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
     {
-        Box::pin(websocket::accept_upgrade(service, &mut parts)).await
+        Box::pin(websocket::accept_upgrade(service.clone(), &mut parts)).await
     } else {
-        serve_endpoint(&service, &parts, &mut body).await
+        serve_endpoint(service, &parts, &mut body).await
     };
     result.unwrap_or_else(|error| {
         if !body.is_end_stream() {

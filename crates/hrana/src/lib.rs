@@ -85,10 +85,26 @@ impl Service {
     }
 }
 
-/// Returns the routes under `/db/`, and adds to `rpc_router` those by which query nodes forward
-/// requests to each other. Requires a Tokio runtime. A request for a WebSocket must have its
-/// `Arc<ConnectionSlot>` as an extension.
-pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum::Router {
+/// Serves the paths under `/db/`. They bypass the HTTP router, because they are nearly all requests.
+#[derive(Clone)]
+pub struct HranaService(Arc<Service>);
+
+impl HranaService {
+    pub fn serves_path(path: &str) -> bool {
+        path.starts_with("/db/")
+    }
+
+    pub fn handle_request(
+        &self,
+        request: axum::extract::Request,
+    ) -> impl Future<Output = axum::response::Response> {
+        http::handle_request(&self.0, request)
+    }
+}
+
+/// Adds to `rpc_router` the routes by which query nodes forward requests to each other. Requires a
+/// Tokio runtime.
+pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> HranaService {
     let HranaConfig {
         engine,
         authenticator,
@@ -113,9 +129,7 @@ pub fn create_hrana_router(config: HranaConfig, rpc_router: &mut Router) -> axum
     });
     forwarding::add_routes(&service, rpc_router);
     tokio::spawn(run_sweeps(service.clone()));
-    axum::Router::new()
-        .route("/db/{*path}", axum::routing::any(http::handle_request))
-        .with_state(service)
+    HranaService(service)
 }
 
 async fn run_sweeps(service: Arc<Service>) {

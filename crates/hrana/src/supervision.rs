@@ -37,19 +37,23 @@ impl Target {
 
 impl Service {
     /// Fails if `task` was stopped because of its token.
-    pub async fn supervise_task<F: Future<Output: Send> + Send + 'static>(
+    pub fn supervise_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         target: &Target,
         task: F,
-    ) -> Result<F::Output> {
-        tokio::select! {
-            biased;
-            output = self.engine.run_task(target.branch.tenant_id, &target.quota, task) => Ok(output),
-            cause = self.wait_until_unauthorized(target) => Err(error!(
-                OutcomeUnknown,
-                "the request was stopped, and its earlier statements may have committed: {}",
-                cause.message
-            )),
+    ) -> impl Future<Output = Result<F::Output>> {
+        // Boxes `task` now, so that the futures around it do not copy it.
+        let task = self.engine.run_task(target.branch.tenant_id, &target.quota, task);
+        async move {
+            tokio::select! {
+                biased;
+                output = task => Ok(output),
+                cause = self.wait_until_unauthorized(target) => Err(error!(
+                    OutcomeUnknown,
+                    "the request was stopped, and its earlier statements may have committed: {}",
+                    cause.message
+                )),
+            }
         }
     }
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use axum::http::Uri;
 use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_client::Client;
-use pagefork_hrana::{HranaConfig, create_hrana_router};
+use pagefork_hrana::{HranaConfig, create_hrana_service};
 use pagefork_membership::NodeContext;
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
@@ -112,8 +112,14 @@ pub async fn start_query_node(
     };
     let readiness = Readiness::start(cluster.clone(), address.clone(), shutdown.stopping.clone());
     let url_prefix = if tls_acceptor.is_some() { "https://" } else { "http://" };
-    let server =
-        HttpServer::new(authenticator.clone(), postgres.clone(), memory_budget_bytes, http_metrics);
+    let hrana = create_hrana_service(hrana_config, router);
+    let server = HttpServer::new(
+        authenticator.clone(),
+        hrana,
+        postgres.clone(),
+        memory_budget_bytes,
+        http_metrics,
+    );
     let state = RestState {
         environment,
         cluster: cluster.clone(),
@@ -127,8 +133,7 @@ pub async fn start_query_node(
         registry,
         readiness,
     };
-    let routes =
-        rest::create_router(Arc::new(state)).merge(create_hrana_router(hrana_config, router));
+    let routes = rest::create_router(Arc::new(state));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
     Ok(QueryNode { cluster, shutdown })
 }

@@ -5,13 +5,14 @@ use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::Body,
     http::{HeaderMap, HeaderValue, Request, header},
     serve::Listener,
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pagefork_auth::{Actor, Authenticator, parse_bearer_token};
-use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable};
+use pagefork_hrana::{ConnectionOwner, ConnectionSlot, ConnectionTable, HranaService};
 use pagefork_postgres::PostgresService;
 use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
@@ -70,6 +71,7 @@ impl HttpMetrics {
 #[derive(Clone)]
 pub(crate) struct HttpServer {
     authenticator: Authenticator,
+    hrana: HranaService,
     postgres: PostgresService,
     connections: Arc<ConnectionTable>,
     metrics: Arc<HttpMetrics>,
@@ -78,6 +80,7 @@ pub(crate) struct HttpServer {
 impl HttpServer {
     pub fn new(
         authenticator: Authenticator,
+        hrana: HranaService,
         postgres: PostgresService,
         memory_budget_bytes: u64,
         metrics: Arc<HttpMetrics>,
@@ -87,6 +90,7 @@ impl HttpServer {
         let max_count = (memory_budget_bytes / BUDGET_BYTES_PER_CONNECTION).min(descriptor_count);
         Self {
             authenticator,
+            hrana,
             postgres,
             connections: ConnectionTable::new(max_count as usize),
             metrics,
@@ -156,12 +160,15 @@ async fn serve_connection(
         if request.headers().contains_key(header::UPGRADE) {
             request.extensions_mut().insert(slot.clone());
         }
-        let request = request.map(|body| TimeoutBody::new(STALL_TIMEOUT, body));
+        let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {
             if !slot.is_authenticated() {
                 Box::pin(server.identify_owner(slot, request.headers())).await;
             }
-            let mut response = router.clone().oneshot(request).await?;
+            let mut response = match HranaService::serves_path(request.uri().path()) {
+                true => server.hrana.handle_request(request).await,
+                false => router.clone().oneshot(request).await?,
+            };
             if closing.is_cancelled() {
                 let headers = response.headers_mut();
                 headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
