@@ -5,7 +5,7 @@ use futures_util::future::try_join_all;
 use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
     quota::Rate,
-    storage::{MAX_PAGES_PER_READ, ReadPages},
+    storage::{MAX_PAGES_PER_READ, MAX_PAGES_PER_SMALL_READ, ReadPages},
     tenant::Engine,
 };
 use pagefork_scheduler::Priority;
@@ -70,7 +70,7 @@ impl Snapshot {
         self.look_up_page(page_number).ok()
     }
 
-    /// If the page is one of a small fork's own, the others are read with it: a node that has not
+    /// If the page is one of a small fork's own, its neighbours among them are read with it: a node that has not
     /// written one of them probably lacks them all, and a request costs more than a page.
     pub async fn read_page(&self, page_number: PageNumber) -> Result<Bytes> {
         let SnapshotState { view, info, .. } = &*self.0;
@@ -78,7 +78,9 @@ impl Snapshot {
         if let Some(page_numbers) = fork_pages
             && let Ok(index) = page_numbers.binary_search(&page_number)
         {
-            return Ok(self.read_pages(page_numbers).await?.swap_remove(index));
+            let start = index.min(page_numbers.len().saturating_sub(MAX_PAGES_PER_SMALL_READ));
+            let page_numbers = page_numbers.into_iter().skip(start).take(MAX_PAGES_PER_SMALL_READ);
+            return Ok(self.read_pages(page_numbers).await?.swap_remove(index - start));
         }
         Ok(self.read_pages([page_number]).await?.remove(0))
     }
