@@ -8,7 +8,6 @@ mod branch;
 mod commits;
 mod encoding;
 mod fuse;
-mod import;
 mod mount;
 mod ownership;
 mod policy;
@@ -16,7 +15,3 @@ mod volume;
 
 pub use mount::{Mount, MountConfig};
 pub use volume::Volume;
-
-/// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
-/// is the resulting LSN in decimal.
-pub const LSN_FILE_NAME: &str = "pagefork.lsn";

@@ -50,16 +50,6 @@ impl Volume {
         self.0.branch.state.lock().policy.phase == Phase::Initializing
     }
 
-    /// Copies the contents of `source` into the directory. Call it before any process accesses that.
-    pub async fn import_directory(&self, source: &Path) -> Result<()> {
-        self.0.branch.import_directory(source.to_owned()).await
-    }
-
-    /// Returns a position that contains all WAL written so far.
-    pub async fn sync_wal(&self) -> Result<Lsn> {
-        self.0.branch.commit_domain(Domain::Wal).await
-    }
-
     /// Commits every file, and does so after each checkpoint from now on.
     pub async fn persist(&self) -> Result<Lsn> {
         self.0.branch.state.lock().policy.phase = Phase::Persisting;
@@ -110,7 +100,7 @@ impl Volume {
         if is_worthwhile {
             self.persist().await?;
         }
-        self.sync_wal().await.map(drop)
+        branch.commit_domain(Domain::Wal).await.map(drop)
     }
 }
 

@@ -10,11 +10,11 @@ use pagefork_pagefs::{Domain, FileError, InodeId, Metadata, PAGE_SIZE};
 use pagefork_types::Lsn;
 
 use super::node_id::{Node, complete_lsn, encode_node};
-use crate::{
-    LSN_FILE_NAME,
-    branch::{Branch, OperationResult},
-};
+use crate::branch::{Branch, OperationResult};
 
+/// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
+/// is the resulting LSN in decimal.
+const LSN_FILE_NAME: &str = "pagefork.lsn";
 pub const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 pub const ROOT_ATTRIBUTES: FileAttr = FileAttr {
     ino: INodeNo::ROOT,
