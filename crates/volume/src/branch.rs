@@ -159,6 +159,11 @@ impl Branch {
         self.fence_cause.get().cloned().map_or(Ok(()), Err)
     }
 
+    pub async fn wait_until_fenced(&self) -> Error {
+        self.fenced.cancelled().await;
+        self.check_is_unfenced().expect_err("a fenced branch has a cause")
+    }
+
     /// Repeats `attempt` while its error is transient. Any final error fences the branch.
     pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
         &self,
@@ -167,10 +172,11 @@ impl Branch {
         use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
         let deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
-            self.check_is_unfenced()?;
-            let error = match attempt().await {
-                Ok(output) => return Ok(output),
-                Err(error) => error,
+            // A process cannot be killed while it waits for a reply, so fencing ends the wait.
+            let error = match self.fenced.run_until_cancelled(attempt()).await {
+                Some(Ok(output)) => return Ok(output),
+                Some(Err(error)) => error,
+                None => return Err(self.wait_until_fenced().await),
             };
             let is_final = matches!(
                 error.code,

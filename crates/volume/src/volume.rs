@@ -70,8 +70,7 @@ impl Volume {
 
     /// Returns why the volume can no longer be used. From then on, its files fail with `EIO`.
     pub async fn wait_until_fenced(&self) -> Error {
-        self.0.branch.fenced.cancelled().await;
-        self.0.branch.check_is_unfenced().expect_err("a fenced branch has a cause")
+        self.0.branch.wait_until_fenced().await
     }
 
     /// Removes the directory and releases the ownership. Call it once no process uses the directory.

@@ -237,7 +237,11 @@ impl Filesystem for FuseAdapter {
         });
     }
 
-    // After `ENOSYS`, the kernel performs these five without a request.
+    // After `ENOSYS`, the kernel no longer sends the following six kinds of request.
+
+    fn interrupt(&self, _: &Request, _: RequestId) -> Result<(), Errno> {
+        Err(Errno::ENOSYS)
+    }
 
     fn flush(&self, _: &Request, _: INodeNo, _: FileHandle, _: LockOwner, reply: ReplyEmpty) {
         reply.error(Errno::ENOSYS);
