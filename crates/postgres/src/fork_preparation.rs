@@ -13,10 +13,11 @@ use tokio::time;
 
 use crate::Service;
 
-/// With more WAL than this to replay, a fork starts a checkpoint for later forks.
-const CHECKPOINT_REDO_BYTES: u64 = 128 << 10;
-/// With more than this, the fork also waits for the checkpoint.
-const WAIT_REDO_BYTES: u64 = 1 << 20;
+/// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
+/// behind both sizes are in journal/postgres-forks.md.
+const CHECKPOINT_REDO_BYTES: u64 = 8 << 10;
+/// With more than this, the checkpoint takes less time than the replay, so the fork waits for it.
+const WAIT_REDO_BYTES: u64 = 128 << 10;
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
