@@ -22,6 +22,8 @@ use crate::{
     policy::{Phase, Urgency},
 };
 
+/// This much uncommitted WAL is committed although no flush asks for it. It fits one record.
+const WAL_BATCH_BYTES: u64 = 768 << 10;
 /// With this much uncommitted WAL, a write waits.
 const MAX_DIRTY_WAL_BYTES: u64 = 8 << 20;
 
@@ -49,6 +51,28 @@ impl Default for CommitQueue {
             requested_count: AtomicU64::new(0),
             has_request: Notify::new(),
             committed_count: watch::Sender::new(Ok(0)),
+        }
+    }
+}
+
+/// What a write to a WAL file says about the next flush.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Flush {
+    /// The write only frees PostgreSQL's buffers.
+    Unexpected,
+    /// A commit that starts now overlaps the round trip of the `fdatasync` that follows.
+    Expected,
+    /// The file was opened with `O_DSYNC`.
+    Required,
+}
+
+impl Flush {
+    /// PostgreSQL writes a WAL page that is not full yet, and so ends in zeros, only to flush it.
+    pub fn from_write(data: &[u8], is_synchronous: bool) -> Self {
+        match (is_synchronous, data.ends_with(&[0; 32])) {
+            (true, _) => Self::Required,
+            (false, true) => Self::Expected,
+            (false, false) => Self::Unexpected,
         }
     }
 }
@@ -109,14 +133,15 @@ impl Branch {
     }
 
     /// Starts the commits that a write makes due. Returns one that the write must wait for.
-    pub fn handle_write(&self, domain: Domain, is_synchronous: bool) -> Option<CommitTicket> {
+    pub fn handle_write(&self, domain: Domain, flush: Flush) -> Option<CommitTicket> {
         let state = &mut *self.state.lock();
         match domain {
-            // The commit starts before the `fdatasync` that follows, and overlaps its round trip.
-            Domain::Wal => Some(self.commits.request_commit(state, domain)).filter(|_| {
+            Domain::Wal => {
                 let dirty_bytes = state.file_system.get_dirty_pages(domain).get_size_bytes();
-                is_synchronous || dirty_bytes >= MAX_DIRTY_WAL_BYTES
-            }),
+                (flush != Flush::Unexpected || dirty_bytes >= WAL_BATCH_BYTES)
+                    .then(|| self.commits.request_commit(state, domain))
+                    .filter(|_| flush == Flush::Required || dirty_bytes >= MAX_DIRTY_WAL_BYTES)
+            }
             Domain::Data => {
                 let urgency = state.policy.assess_urgency(&state.file_system);
                 (urgency != Urgency::NotDue)
@@ -163,7 +188,7 @@ impl Branch {
                 purge.await?.map_err(convert_file_error)?;
             }
             if !changes.removed_wal_names.is_empty() {
-                self.handle_write(Domain::Wal, false);
+                self.commits.request_commit(&self.state.lock(), Domain::Wal);
             }
             queue.committed_count.send_modify(|result| {
                 result.iter_mut().for_each(|committed_count| *committed_count = count);

@@ -30,7 +30,9 @@ use crate::{
     policy::PersistPolicy,
 };
 
-const MAX_THREAD_COUNT: usize = 16;
+/// A wake-up costs more than a request, and a few busy threads need fewer than many idle ones.
+const CORES_PER_THREAD: usize = 8;
+const MIN_THREAD_COUNT: usize = 2;
 /// Waits until its input is closed, which a killed parent does too. Only root may run `umount`.
 const UNMOUNT_SCRIPT: &str = r#"read -r _; umount -l "$0" || fusermount3 -uz "$0""#;
 
@@ -105,7 +107,8 @@ fn create_fuse_config() -> io::Result<Config> {
     // Only root can run processes as other users.
     let is_root = rustix::process::geteuid().is_root();
     config.acl = if is_root { SessionACL::All } else { SessionACL::Owner };
-    config.n_threads = Some(thread::available_parallelism()?.get().min(MAX_THREAD_COUNT));
+    let core_count = thread::available_parallelism()?.get();
+    config.n_threads = Some((core_count / CORES_PER_THREAD).max(MIN_THREAD_COUNT));
     Ok(config)
 }
 

@@ -25,6 +25,7 @@ use self::{
 };
 use crate::{
     branch::{FetchedPages, OperationResult},
+    commits::Flush,
     mount::BranchTable,
 };
 
@@ -308,6 +309,7 @@ impl Filesystem for FuseAdapter {
         let (Target { branch, .. }, id) = unwrap_or_reply!(reply, self.find_file(number));
         let length = data.len() as u32;
         let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::DSYNC);
+        let flush = Flush::from_write(data, is_synchronous);
         // The first attempt borrows the request's buffer.
         let mut result =
             branch.try_operation(&FetchedPages::default(), |file_system, _, source| {
@@ -320,7 +322,7 @@ impl Filesystem for FuseAdapter {
                 result = branch.run_transaction(|files| files.write_file(id, offset, &data)).await;
             }
             unwrap_or_reply!(reply, convert_result(result));
-            if let Some(ticket) = branch.handle_write(id.domain, is_synchronous) {
+            if let Some(ticket) = branch.handle_write(id.domain, flush) {
                 unwrap_or_reply!(reply, branch.wait_for_commit(ticket).await.or(Err(Errno::EIO)));
             }
             reply.written(length);
