@@ -1,11 +1,14 @@
 use std::path::PathBuf;
 
 use bytesize::ByteSize;
+use rustix::process::{Resource, getrlimit};
 
 use crate::sandbox::MAX_SANDBOXES;
 
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
+/// An instance takes three, and each of its sessions two.
+const DESCRIPTORS_PER_INSTANCE: u64 = 6;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
 /// initializing them is a part of every start; see journal/postgres-start-time.md.
@@ -30,7 +33,7 @@ pub struct PostgresOptions {
     #[arg(long = "postgres-idle-timeout-seconds", value_name = "SECONDS", default_value_t = 60)]
     pub idle_timeout_seconds: u32,
     /// The instances of one query node. One tenant can have half of them [default: one per 32 MiB
-    /// of the machine's memory]
+    /// of the machine's memory, and per 6 permitted file descriptors]
     #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
     max_instances: Option<u32>,
     /// Answer without asking the log whether this node still owns the branch, for 100 ms after the
@@ -46,7 +49,10 @@ impl PostgresOptions {
     pub(crate) fn get_max_instances(&self) -> usize {
         let machine = rustix::system::sysinfo();
         let machine_bytes = machine.totalram * u64::from(machine.mem_unit);
-        let default_count = (machine_bytes / MACHINE_BYTES_PER_INSTANCE).min(MAX_SANDBOXES.into());
+        let descriptor_count = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+        let default_count = (machine_bytes / MACHINE_BYTES_PER_INSTANCE)
+            .min(descriptor_count / DESCRIPTORS_PER_INSTANCE)
+            .min(MAX_SANDBOXES.into());
         self.max_instances.map_or(default_count, u64::from) as usize
     }
 

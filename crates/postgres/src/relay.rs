@@ -50,7 +50,7 @@ struct RelayState {
 /// Returns whether the client can still be sent a message. An error is returned only if it can.
 pub async fn relay_session(
     client: &mut Box<dyn Stream>,
-    mut backend: UnixStream,
+    backend: &mut UnixStream,
     volume: &Volume,
     has_read_lease: bool,
     termination: impl Future<Output = Error>,

@@ -3,6 +3,7 @@
 use std::{
     os::fd::{AsRawFd, OwnedFd},
     sync::Arc,
+    time::Duration,
 };
 
 use bytes::Bytes;
@@ -11,8 +12,9 @@ use pagefork_types::{Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
 use tokio::{
-    io::{AsyncReadExt, BufReader},
+    io::{self, AsyncReadExt, AsyncWriteExt, BufReader},
     net::UnixStream,
+    time,
 };
 
 use crate::wire::{self, CancelKey, Parameters, send_bytes};
@@ -21,6 +23,8 @@ use crate::wire::{self, CancelKey, Parameters, send_bytes};
 const ADMIN_DATABASE: &str = "template1";
 /// Bounds the settings and notices that a login reports.
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
+/// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
+const BACKEND_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The roles of `assets/create_roles.sql`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -44,6 +48,45 @@ pub struct Login {
     pub response: Vec<u8>,
     /// Absent if the server refused the connection.
     pub cancel_key: Option<CancelKey>,
+}
+
+/// A client's backend. It does not outlive this value by more than [`BACKEND_EXIT_TIMEOUT`], so a
+/// statement cannot keep running after its token was revoked or its connection was counted as closed.
+pub struct Backend {
+    server: Arc<Server>,
+    process_id: i32,
+    stream: Option<UnixStream>,
+}
+
+impl Backend {
+    pub fn new(server: Arc<Server>, stream: UnixStream, key: CancelKey) -> Self {
+        let process_id = i32::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"));
+        Self { server, process_id, stream: Some(stream) }
+    }
+
+    pub fn get_stream(&mut self) -> &mut UnixStream {
+        self.stream.as_mut().expect("only `drop` takes the stream")
+    }
+}
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        let (server, process_id) = (self.server.clone(), self.process_id);
+        let Some(mut stream) = self.stream.take() else { return };
+        tokio::spawn(async move {
+            let wait_for_exit = async {
+                stream.shutdown().await?;
+                io::copy(&mut stream, &mut io::sink()).await
+            };
+            if time::timeout(BACKEND_EXIT_TIMEOUT, wait_for_exit).await.is_err() {
+                drop(stream);
+                let sql = format!("SELECT pg_catalog.pg_terminate_backend({process_id})");
+                if let Err(error) = server.run_admin_sql(&sql).await {
+                    tracing::debug!(%error, "cannot terminate a backend without a client");
+                }
+            }
+        });
+    }
 }
 
 impl Server {

@@ -15,7 +15,7 @@ use crate::{
     forwarding::RemoteSession,
     registry::{InstanceLease, acquire_instance},
     relay::relay_session,
-    server::Role,
+    server::{Backend, Role},
     wire::{self, Parameters},
 };
 
@@ -112,11 +112,15 @@ async fn serve_local_session(
     termination: impl Future<Output = Error>,
 ) -> Result<()> {
     let login = lease.server.open_connection(role, &request.database, &request.settings).await?;
-    let _registration = login.cancel_key.map(|key| service.cancel_keys.add_key(key, &lease.server));
+    let Some(cancel_key) = login.cancel_key else {
+        return wire::send_bytes(client, &login.response).await;
+    };
+    let mut backend = Backend::new(lease.server.clone(), login.stream, cancel_key);
+    let _registration = service.cancel_keys.add_key(cancel_key, &lease.server);
     let _session_count = service.metrics.count_session();
     wire::send_bytes(client, &login.response).await?;
     let (volume, has_read_lease) = (&lease.server.volume, service.options.has_read_lease);
-    match relay_session(client, login.stream, volume, has_read_lease, termination).await {
+    match relay_session(client, backend.get_stream(), volume, has_read_lease, termination).await {
         // The server says nothing when it is killed.
         Ok(true) => lease.get_stop_reason().map_or(Ok(()), Err),
         result => result.map(drop),

@@ -1,7 +1,8 @@
 use std::{fs, os::unix::fs::MetadataExt, path::PathBuf};
 
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
-use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
 use tempfile::NamedTempFile;
 
 use crate::fixture::*;
@@ -94,8 +95,19 @@ pub async fn separate_instances(major_version: u8) -> TestResult {
         // Its network has no route, not even to its own loopback interface.
         assert!(!fs::read_to_string(process.join("net/fib_trie")).unwrap().contains("host"));
     }
-    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+
+    // The instances end with their spawner, which the node then replaces.
+    let status = fs::read_to_string(processes[0].join("status")).unwrap();
+    let spawner_pid =
+        status.lines().find_map(|line| line.strip_prefix("PPid:\t")).unwrap().parse().unwrap();
+    kill_process(Pid::from_raw(spawner_pid).unwrap(), Signal::KILL).unwrap();
     wait_until(async || !processes[0].exists() && !processes[1].exists(), TEST_TIMEOUT).await;
+    let url = fixture.format_url(0, "main");
+    let _session =
+        retry_until_success(async || connect_url(&url, &fixture.token).await, TEST_TIMEOUT).await;
+    let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
+    fixture.cluster.kill_node(fixture.get_node_id(0)).await;
+    wait_until(async || !postmaster.exists(), TEST_TIMEOUT).await;
     Ok(())
 }
 

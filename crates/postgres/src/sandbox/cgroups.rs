@@ -38,13 +38,19 @@ impl Cgroup {
     pub fn create_root() -> Result<Self> {
         let root =
             Self::find_own_cgroup()?.create_child(&format!("pagefork-{}", std::process::id()))?;
+        root.set_up_root()?;
+        Ok(root)
+    }
+
+    /// Also creates it again, because a spawner that has ended removes it.
+    fn set_up_root(&self) -> io::Result<()> {
+        self.list_directories().iter().try_for_each(fs::create_dir_all)?;
         // With the default weight, all instances together would count as one of the node's threads.
         let core_count = std::thread::available_parallelism()?.get() as u64;
-        match root.is_version_2 {
-            true => write_value(&root.cpu_directory, "cpu.weight", (100 * core_count).min(10_000)),
-            false => write_value(&root.cpu_directory, "cpu.shares", 1024 * core_count),
-        }?;
-        Ok(root)
+        match self.is_version_2 {
+            true => write_value(&self.cpu_directory, "cpu.weight", (100 * core_count).min(10_000)),
+            false => write_value(&self.cpu_directory, "cpu.shares", 1024 * core_count),
+        }
     }
 
     fn find_own_cgroup() -> Result<Self> {
@@ -114,6 +120,7 @@ impl Cgroup {
         // Separates the cgroup from an earlier one of the tenant that is still being removed.
         static SEQUENCE_NUMBER: AtomicU64 = AtomicU64::new(0);
         let sequence_number = SEQUENCE_NUMBER.fetch_add(1, Ordering::Relaxed);
+        self.set_up_root()?;
         Ok(TenantCgroup(self.create_child(&format!("tenant-{}-{sequence_number}", id.0))?))
     }
 }

@@ -156,7 +156,7 @@ impl SandboxPool {
         Ok(Sandbox {
             launcher: Some((channel, pipe::Receiver::from_owned_fd(output.into())?)),
             pidfd: register_descriptor(pidfd)?,
-            temporary_directory,
+            temporary_directory: Some(temporary_directory),
             memory_limit_bytes: self.memory_limit_bytes,
             cgroup: None,
             slot,
@@ -170,7 +170,8 @@ pub struct Sandbox {
     /// Its channel and output, until it has a program.
     launcher: Option<(AsyncChannel, pipe::Receiver)>,
     pidfd: AsyncFd<OwnedFd>,
-    temporary_directory: OwnedFd,
+    /// Closed once its socket is open, because descriptors limit the number of sandboxes.
+    temporary_directory: Option<OwnedFd>,
     memory_limit_bytes: u64,
     cgroup: Option<InstanceCgroup>,
     slot: Slot,
@@ -206,9 +207,10 @@ impl Sandbox {
 
     /// Pins the socket `name` in its `/tmp`, so that the program cannot later redirect the node's
     /// connections with a symbolic link. Connect through `/proc/self/fd`.
-    pub fn open_socket_file(&self, name: &str) -> io::Result<OwnedFd> {
+    pub fn open_socket_file(&mut self, name: &str) -> io::Result<OwnedFd> {
+        let directory = self.temporary_directory.take().expect("a sandbox has one socket");
         let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
-        let file = rustix::fs::openat(&self.temporary_directory, name, flags, Mode::empty())?;
+        let file = rustix::fs::openat(directory, name, flags, Mode::empty())?;
         match FileType::from_raw_mode(rustix::fs::fstat(&file)?.st_mode) {
             FileType::Socket => Ok(file),
             file_type => Err(io::Error::other(format!("{name} is a {file_type:?}, not a socket"))),
