@@ -3,14 +3,15 @@
 use std::{hash::BuildHasher, time::Duration};
 
 use pagefork_sdk::{
-    ApiClient, ApiError, Batch, CreateBranchRequest, Result, SqlStream, Statement, StatementResult,
-    StreamRequest, StreamResponse,
+    ApiClient, ApiError, Batch, CreateBranchRequest, Engine, Result, SqlStream, Statement,
+    StatementResult, StreamRequest, StreamResponse,
 };
 use rustc_hash::FxBuildHasher;
 
 use crate::{
     database::{create_append_statement, create_snapshot_statement, parse_snapshot},
     history::{OperationError, Reply, Request, TransactionMode},
+    postgres::IdleSessions,
     tenant::{Tenant, format_branch_name},
 };
 
@@ -21,6 +22,7 @@ pub struct OperationClient<'a> {
     pub tenant: &'a Tenant,
     pub id: u64,
     pub branch_name: String,
+    pub idle_sessions: &'a IdleSessions,
     pub url_index: usize,
     pub known_length: u64,
     pub reply: Reply,
@@ -28,8 +30,17 @@ pub struct OperationClient<'a> {
 
 impl<'a> OperationClient<'a> {
     pub async fn execute_request(mut self, request: Request) -> Reply {
-        if let Err(error) = self.send_requests(request).await {
-            self.record_error(&error, error.may_be_applied());
+        let is_rest_call = matches!(
+            request,
+            Request::ReadPage { .. } | Request::Fork { .. } | Request::Delete { .. }
+        );
+        let result = if self.tenant.engine == Engine::Postgres && !is_rest_call {
+            self.send_postgres_requests(request).await
+        } else {
+            self.send_requests(request).await.map_err(OperationError::from)
+        };
+        if let Err(error) = result {
+            self.reply.error = Some(error);
         }
         self.reply
     }
@@ -60,8 +71,7 @@ impl<'a> OperationClient<'a> {
                 self.read_snapshot(stream).await?;
             }
             Request::ReadWithForeignToken => {
-                let other_tenant = &self.tenants[(self.tenant.index + 1) % self.tenants.len()];
-                stream.set_client(&other_tenant.clients[self.url_index]);
+                stream.set_client(self.get_foreign_client());
                 self.read_snapshot(stream).await?;
             }
             Request::RepeatRead { delay_ms } => {
@@ -141,7 +151,8 @@ impl<'a> OperationClient<'a> {
             Ok::<_, ApiError>(())
         };
         if let Err(error) = transaction.await {
-            self.record_error(&error, is_commit_sent && error.may_be_applied());
+            let may_be_applied = is_commit_sent && error.may_be_applied();
+            self.reply.error = Some(OperationError { may_be_applied, ..error.into() });
             // Releases the write lock early. If this fails, the idle timeout releases it.
             stream.set_client(self.get_client(0));
             let _ = stream.close().await;
@@ -173,7 +184,12 @@ impl<'a> OperationClient<'a> {
         Err(unknown_outcome.expect("the first attempt had an unknown outcome"))
     }
 
-    fn get_client(&self, step_index: usize) -> &'a ApiClient {
+    /// Returns a client with the token of another tenant.
+    pub fn get_foreign_client(&self) -> &'a ApiClient {
+        &self.tenants[(self.tenant.index + 1) % self.tenants.len()].clients[self.url_index]
+    }
+
+    pub fn get_client(&self, step_index: usize) -> &'a ApiClient {
         &self.tenant.clients[(self.url_index + step_index) % self.tenant.clients.len()]
     }
 
@@ -181,22 +197,11 @@ impl<'a> OperationClient<'a> {
         create_snapshot_statement(self.known_length)
     }
 
-    fn record_snapshot(&mut self, result: &StatementResult) -> Result<()> {
+    pub fn record_snapshot(&mut self, result: &StatementResult) -> Result<()> {
         let (snapshot, markers) = parse_snapshot(result)?;
         self.reply.snapshots.push(snapshot);
         self.reply.markers.extend(markers);
         Ok(())
-    }
-
-    fn record_error(&mut self, error: &ApiError, may_be_applied: bool) {
-        let code = match error {
-            ApiError::Connect { .. } | ApiError::Transport(_) | ApiError::Timeout(_) => {
-                "no_response"
-            }
-            _ => error.get_code().unwrap_or("invalid_response"),
-        };
-        let (code, message) = (code.to_owned(), error.to_string());
-        self.reply.error = Some(OperationError { code, message, may_be_applied });
     }
 }
 

@@ -14,7 +14,7 @@ use clap::{
 };
 use futures_util::future::try_join_all;
 use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig};
-use pagefork_sdk::ApiClient;
+use pagefork_sdk::{ApiClient, Engine};
 use rand::{SeedableRng, rngs::StdRng};
 use tokio::{
     signal::ctrl_c,
@@ -37,7 +37,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
 Examples:
-  pagefork fault-test --seed 7 --log-nodes 5
+  pagefork fault-test --seed 7 --log-nodes 5 --engine sqlite,postgres
   pagefork fault-test --url http://10.0.0.1:7700,http://10.0.0.2:7700 --duration 1800 --history run.jsonl
   pagefork fault-test --check run.jsonl";
 
@@ -70,6 +70,9 @@ pub struct FaultTestCommand {
     /// The tenants that the test creates.
     #[arg(long, value_name = "N", default_value_t = 4, value_parser = value_parser!(u16).range(2..=1024))]
     tenants: u16,
+    /// sqlite, postgres, or a list that the tenants take in turn.
+    #[arg(long = "engine", value_name = "ENGINE", value_delimiter = ',', default_value = "sqlite")]
+    engines: Vec<Engine>,
     /// The tenants' retention. It is short so that garbage collection runs.
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     retention_seconds: u64,
@@ -131,7 +134,7 @@ impl FaultTestCommand {
             (&mut config.controller, "--segment-size 1MiB"),
             (&mut config.log, ""),
             (&mut config.storage, "--page-cache 8MiB --flush-age-ms 1000 --sweep-interval-ms 1000"),
-            (&mut config.query, "--page-cache 16MiB"),
+            (&mut config.query, "--page-cache 16MiB --postgres-idle-timeout-seconds 1"),
         ] {
             let arguments = arguments.split_whitespace().chain(["--worker-threads", "2"]);
             role_config.extra_arguments = arguments.map(str::to_owned).collect();
@@ -146,7 +149,9 @@ impl FaultTestCommand {
             admin_clients.iter().map(|client| client.with_timeout(SETUP_TIMEOUT)).collect();
         let mut tenants = Vec::new();
         for index in 0..self.tenants.into() {
-            let tenant = Tenant::create_with_schema(&setup_clients, index, retention_seconds).await;
+            let engine = self.engines[index % self.engines.len()];
+            let tenant =
+                Tenant::create_with_schema(&setup_clients, index, engine, retention_seconds).await;
             let mut tenant = tenant.context("cannot create a tenant")?;
             for client in &mut tenant.clients {
                 *client = client.with_timeout(REQUEST_TIMEOUT);
@@ -159,6 +164,7 @@ impl FaultTestCommand {
             urls: admin_clients.iter().map(|client| client.get_url().to_owned()).collect(),
             retention_seconds,
             markers: tenants.iter().map(|tenant| tenant.marker.clone()).collect(),
+            engines: tenants.iter().map(|tenant| tenant.engine).collect(),
         };
         Ok(Workload::new(tenants, HistoryWriter::create_file(path, header)?))
     }

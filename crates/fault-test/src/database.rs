@@ -13,7 +13,7 @@ pub const COUNTER_COUNT: u64 = 400;
 /// Their padding is about 1.3 MB and incompressible, so the commit is staged.
 pub const LARGE_COUNTER_COUNT: u64 = 330;
 /// The entries before the known length that a snapshot repeats.
-const SUFFIX_OVERLAP: u64 = 2;
+pub const SUFFIX_OVERLAP: u64 = 2;
 
 /// `marker` consists of ASCII letters, digits and hyphens.
 pub fn format_schema(marker: &str) -> String {

@@ -11,10 +11,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use pagefork_sdk::{ApiError, Engine};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
 /// Branches are numbered within their tenant. A child's number is greater than its parent's.
 pub const MAIN_BRANCH: u64 = 0;
 
@@ -45,6 +46,8 @@ pub struct Header {
     pub retention_seconds: u64,
     /// By tenant index. Every row of a tenant contains its marker.
     pub markers: Vec<String>,
+    /// By tenant index.
+    pub engines: Vec<Engine>,
 }
 
 /// One transaction or REST call, with its retries.
@@ -102,9 +105,10 @@ pub enum TransactionMode {
     Autocommit,
     /// Reads, appends and commits in one request.
     Batch,
-    /// `BEGIN IMMEDIATE`, with each step through another query node.
+    /// `BEGIN IMMEDIATE`, with each step through another query node. In PostgreSQL, a session that
+    /// first locks the list.
     Immediate,
-    /// The same with `BEGIN DEFERRED`.
+    /// The same with `BEGIN DEFERRED`, or with `REPEATABLE READ` and a later lock.
     Deferred,
 }
 
@@ -140,10 +144,26 @@ pub struct Snapshot {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OperationError {
-    /// The server's code, or `no_response` or `invalid_response`.
+    /// The server's code or SQLSTATE, or `no_response` or `invalid_response`.
     pub code: String,
     pub message: String,
     pub may_be_applied: bool,
+}
+
+impl From<ApiError> for OperationError {
+    fn from(error: ApiError) -> Self {
+        let code = match error {
+            ApiError::Connect { .. } | ApiError::Transport(_) | ApiError::Timeout(_) => {
+                "no_response"
+            }
+            _ => error.get_code().unwrap_or("invalid_response"),
+        };
+        Self {
+            code: code.into(),
+            message: error.to_string(),
+            may_be_applied: error.may_be_applied(),
+        }
+    }
 }
 
 impl Operation {
@@ -216,7 +236,7 @@ impl History {
                 Event::Operation(operation) => {
                     let Operation { id, tenant_index, .. } = operation;
                     ensure!(
-                        tenant_index < header.markers.len(),
+                        tenant_index < header.markers.len().min(header.engines.len()),
                         "operation {id} has the unknown tenant_index={tenant_index}"
                     );
                     operations.push(operation);

@@ -10,6 +10,7 @@ mod command;
 mod database;
 mod faults;
 mod history;
+mod postgres;
 mod tenant;
 mod workload;
 

@@ -11,11 +11,15 @@ use std::{
 };
 
 use anyhow::Result;
-use pagefork_sdk::{ApiClient, CreateTenantRequest};
+use pagefork_sdk::{ApiClient, CreateTenantRequest, Engine};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng, seq::IteratorRandom};
 
-use crate::{database::format_schema, history::MAIN_BRANCH};
+use crate::{
+    database,
+    history::MAIN_BRANCH,
+    postgres::{self, IdleSessions},
+};
 
 /// Together they span longer than the default retention, so some reads race garbage collection.
 const SAVED_POSITION_COUNT: usize = 16;
@@ -25,6 +29,7 @@ pub struct Tenant {
     pub index: usize,
     pub name: String,
     pub marker: String,
+    pub engine: Engine,
     /// One for each query node, with the tenant's token.
     pub clients: Vec<ApiClient>,
     /// The branches that certainly exist, by number.
@@ -38,6 +43,7 @@ pub struct Branch {
     pub fork_position: Option<Position>,
     /// The longest list that the history has for this branch.
     pub known_length: AtomicU64,
+    pub idle_sessions: IdleSessions,
     saved_positions: Mutex<VecDeque<(Instant, Position)>>,
 }
 
@@ -56,18 +62,41 @@ impl Tenant {
     pub async fn create_with_schema(
         admin_clients: &[ApiClient],
         index: usize,
+        engine: Engine,
         retention_seconds: u64,
     ) -> Result<Self> {
         let [name, marker] = ["fault-test", "marker"]
             .map(|prefix| format!("{prefix}-{:016x}", rand::random::<u64>()));
         let retention_seconds = Some(retention_seconds);
-        let request = CreateTenantRequest { retention_seconds, ..CreateTenantRequest::new(&name) };
-        let token = admin_clients[0].create_tenant(&request).await?.token;
-        admin_clients[0].execute_script(&name, "main", &format_schema(&marker)).await?;
+        let request = CreateTenantRequest {
+            engine: Some(engine),
+            retention_seconds,
+            ..CreateTenantRequest::new(&name)
+        };
+        let admin = &admin_clients[0];
+        let token = admin.create_tenant(&request).await?.token;
+        match engine {
+            Engine::Sqlite => {
+                admin.execute_script(&name, "main", &database::format_schema(&marker)).await?;
+            }
+            Engine::Postgres => {
+                let session =
+                    admin.connect_postgres(&admin.format_postgres_url(&name, "main")).await?;
+                session.batch_execute(&postgres::format_schema(&marker)).await?;
+            }
+        }
         let clients = admin_clients.iter().map(|client| client.with_token(&token));
         let clients = clients.collect::<Result<_, _>>()?;
         let branches = Mutex::new([(MAIN_BRANCH, Branch::new(MAIN_BRANCH, None))].into());
-        Ok(Self { index, name, marker, clients, branches, last_branch_number: MAIN_BRANCH.into() })
+        Ok(Self {
+            index,
+            name,
+            marker,
+            engine,
+            clients,
+            branches,
+            last_branch_number: MAIN_BRANCH.into(),
+        })
     }
 
     pub fn allocate_branch_number(&self) -> u64 {
@@ -89,7 +118,13 @@ impl Tenant {
 impl Branch {
     pub fn new(number: u64, fork_position: Option<Position>) -> Arc<Self> {
         let known_length = fork_position.map_or(0, |position| position.known_length).into();
-        Arc::new(Self { number, fork_position, known_length, saved_positions: Mutex::default() })
+        Arc::new(Self {
+            number,
+            fork_position,
+            known_length,
+            idle_sessions: IdleSessions::default(),
+            saved_positions: Mutex::default(),
+        })
     }
 
     pub fn get_known_length(&self) -> u64 {

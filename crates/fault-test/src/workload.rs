@@ -195,6 +195,7 @@ impl Workload {
             tenant,
             id,
             branch_name: format_branch_name(branch.number),
+            idle_sessions: &branch.idle_sessions,
             url_index,
             known_length,
             reply: Reply::default(),

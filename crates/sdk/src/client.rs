@@ -85,6 +85,10 @@ impl ApiClient {
         Self(Arc::new(ClientState { timeout, ..(*self.0).clone() }))
     }
 
+    pub fn get_timeout(&self) -> Duration {
+        self.0.timeout
+    }
+
     /// Returns a client that sends `key` as the `Idempotency-Key` of each request.
     pub fn with_idempotency_key(&self, key: &str) -> Result<Self> {
         let idempotency_key = Some(create_header_value("idempotency key", key)?);

@@ -1,4 +1,4 @@
-//! The demo and each PostgreSQL benchmark at a tiny scale. Asserts on correctness fields only.
+//! The demo, the fault test and each benchmark at a tiny scale. Asserts on correctness fields only.
 
 use std::{fs, os::unix::fs::PermissionsExt};
 
@@ -54,5 +54,13 @@ pub async fn run_pgbench(major_version: u8) -> TestResult {
     for system in ["pagefork", "local"] {
         assert!(report["systems"][system]["verified_writes"].as_u64() > Some(0), "{report}");
     }
+    Ok(())
+}
+
+pub async fn keep_guarantees_under_faults(major_version: u8) -> TestResult {
+    let arguments = "fault-test --engine postgres --duration 15 --clients 4 --tenants 2";
+    let statistics = &run_for_report(major_version, arguments).await?["statistics"];
+    assert!(statistics["acknowledged_counts"]["small_commit"].as_u64() > Some(0), "{statistics}");
+    assert!(statistics["fault_count"].as_u64() > Some(0), "{statistics}");
     Ok(())
 }

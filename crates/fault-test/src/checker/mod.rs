@@ -13,6 +13,7 @@ mod tests;
 
 use std::{collections::BTreeMap, fmt::Display};
 
+use pagefork_sdk::Engine;
 use serde::Serialize;
 
 use self::statistics::Statistics;
@@ -107,7 +108,11 @@ pub fn check_history(history: &History) -> Report {
     let mut statistics = Statistics::count_operations(history, &tenants);
     for (tenant_index, branches) in tenants.iter().enumerate() {
         let lists = lists::ListTree::build_and_check(branches, &mut violations);
-        let last_values = order::check_order(branches, &lists, &mut violations);
+        let mut last_values = order::check_order(branches, &lists, &mut violations);
+        if history.header.engines[tenant_index] == Engine::Postgres {
+            // A checkpoint changes pages and not the list, so only reads of one LSN must be equal.
+            last_values.clear();
+        }
         statistics.applied_unknown_commit_count += lists.count_unacknowledged_values();
         statistics.compared_page_count +=
             replies::check_pages(branches, &last_values, &mut violations);

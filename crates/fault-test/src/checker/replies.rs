@@ -2,13 +2,14 @@
 
 use std::collections::hash_map::Entry;
 
+use pagefork_sdk::Engine;
 use rustc_hash::FxHashMap;
 
 use super::{BranchHistory, TenantHistory, ViolationKind::*, Violations, order::LastValues};
 use crate::history::{Header, History, Operation, Request};
 
 /// The documented results of a fault or of contention.
-const TRANSIENT_ERROR_CODES: [&str; 8] = [
+const TRANSIENT_ERROR_CODES: [&str; 12] = [
     "no_response",
     "unavailable",
     "outcome_unknown",
@@ -17,7 +18,14 @@ const TRANSIENT_ERROR_CODES: [&str; 8] = [
     "SQLITE_BUSY",
     "TRANSACTION_ABORTED",
     "STREAM_EXPIRED",
+    // connection_failure, disk_full, too_many_connections and serialization_failure.
+    "08006",
+    "53100",
+    "53300",
+    "40001",
 ];
+/// The SQLSTATE for a tenant or branch that does not exist, or that the token cannot see.
+const INVALID_CATALOG_NAME: &str = "3D000";
 
 impl BranchHistory<'_> {
     /// Returns the deletion that was, or may have been, applied.
@@ -80,6 +88,9 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
                 Request::Fork { lsn: Some(lsn), .. } if reply.lsn != Some(lsn) => {
                     report(InexactFork, &format!("fork_lsn={:?}", reply.lsn));
                 }
+                // PostgreSQL's protocol has no position for a commit.
+                Request::Append { .. }
+                    if header.engines[operation.tenant_index] == Engine::Postgres => {}
                 Request::Append { .. } | Request::Read { .. } if reply.lsn.is_none() => {
                     report(LsnOrder, "the response has no Pagefork-Lsn");
                 }
@@ -96,9 +107,21 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
         });
         let violation = match (error.code.as_str(), get_requested_lsn(operation)) {
             (code, _) if TRANSIENT_ERROR_CODES.contains(&code) => None,
-            ("tenant_not_found", _) if operation.request == Request::ReadWithForeignToken => None,
-            ("branch_not_found" | "timeline_replaced", _) if may_be_absent => None,
-            ("branch_not_found" | "timeline_replaced" | "tenant_not_found", _) => Some(LostBranch),
+            ("tenant_not_found" | INVALID_CATALOG_NAME, _)
+                if operation.request == Request::ReadWithForeignToken =>
+            {
+                None
+            }
+            ("branch_not_found" | "timeline_replaced" | INVALID_CATALOG_NAME, _)
+                if may_be_absent =>
+            {
+                None
+            }
+            (
+                "branch_not_found" | "timeline_replaced" | "tenant_not_found"
+                | INVALID_CATALOG_NAME,
+                _,
+            ) => Some(LostBranch),
             ("position_not_retained", Some(lsn)) => (!may_be_absent
                 && branch.is_retained(lsn, operation.end_us, header.retention_seconds))
             .then_some(RetainedPositionRefused),

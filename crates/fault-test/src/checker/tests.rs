@@ -23,6 +23,7 @@ impl TestHistory {
             urls: vec!["http://query-1".into()],
             retention_seconds: 5,
             markers: vec!["own".into()],
+            engines: vec![Engine::Sqlite],
         };
         let (operations, node_exits) = Default::default();
         let mut history =
@@ -325,4 +326,19 @@ fn detect_missing_progress() {
     assert_eq!(check_history(&history.0).violations[&NoProgress].count, 1);
     history.add_read(0, HEAD_READ, &[10, 20, 40]);
     assert!(check_history(&history.0).violations.is_empty());
+}
+
+#[test]
+fn apply_postgres_rules_only_to_postgres_tenants() {
+    for (engine, expected_kinds) in
+        [(Engine::Postgres, vec![LostBranch]), (Engine::Sqlite, vec![LsnOrder, LostBranch])]
+    {
+        let mut history = TestHistory::new();
+        history.0.header.engines = vec![engine];
+        history.add_commit(0, &[10, 20], 40).reply.lsn = None;
+        let error =
+            OperationError { code: "3D000".into(), message: String::new(), may_be_applied: false };
+        history.add_operation(0, HEAD_READ).reply.error = Some(error);
+        history.assert_violations(&expected_kinds);
+    }
 }
