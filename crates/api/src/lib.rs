@@ -6,6 +6,7 @@
 mod audit;
 mod branch;
 mod cluster;
+mod database;
 mod history;
 mod keys;
 mod quota;
@@ -18,6 +19,7 @@ use std::fmt;
 pub use audit::*;
 pub use branch::*;
 pub use cluster::*;
+pub use database::*;
 pub use history::*;
 pub use keys::*;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};

@@ -9,7 +9,7 @@ use pagefork_protocol::{
     tenant::Engine,
 };
 use pagefork_scheduler::Priority;
-use pagefork_types::{Lsn, PageNumber, Result, SegmentKey, TenantId};
+use pagefork_types::{Lsn, PageNumber, PageRange, Result, SegmentKey, TenantId};
 
 use crate::{
     Client, TenantQuota, change_index::Resolution, storage_reader::get_zero_page,
@@ -152,6 +152,20 @@ impl Snapshot {
     pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
         self.get_quota().admit_work(Rate::ReadPages, 1, self.get_priority()).await?;
         Ok(self.read_from_storage(vec![page_number], self.0.info.lsn).await?.remove(0))
+    }
+
+    /// Reads the pages from storage nodes, bypassing the cache. The read quota only slows it.
+    pub async fn read_range_uncached(&self, range: PageRange) -> Result<Vec<Bytes>> {
+        self.get_quota().throttle_work(Rate::ReadPages, range.len() as u64, Priority::Low).await;
+        let (SnapshotInfo { layout, lsn, .. }, page_numbers) = (self.0.info, Vec::from_iter(range));
+        let reads = page_numbers
+            .chunk_by(|&left, &right| {
+                layout.get_segment_index(left) == layout.get_segment_index(right)
+            })
+            .flat_map(|page_numbers| page_numbers.chunks(MAX_PAGES_PER_READ));
+        let reads: Vec<_> =
+            reads.map(|numbers| self.read_from_storage(numbers.to_vec(), lsn)).collect();
+        Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
     /// Returns the page, or on a miss the position under which to cache it.

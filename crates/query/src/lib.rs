@@ -101,8 +101,9 @@ pub async fn start_query_node(
     };
     let postgres = PostgresService::new(postgres_config, router, &mut registry);
     let shutdown = ShutdownState::default();
+    let engine = SqliteEngine::new(client.clone(), engine_config)?;
     let hrana_config = HranaConfig {
-        engine: SqliteEngine::new(client.clone(), engine_config)?,
+        engine: engine.clone(),
         authenticator: authenticator.clone(),
         cluster: cluster.clone(),
         address: address.clone(),
@@ -127,6 +128,7 @@ pub async fn start_query_node(
         client,
         authenticator,
         audit_queue,
+        engine,
         postgres,
         public_url,
         url_prefix,

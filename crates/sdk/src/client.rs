@@ -2,13 +2,13 @@ use std::{path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
-use http_body_util::Full;
+use http_body_util::{Either, Full};
 use pagefork_api::{ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     ApiError, Result,
-    connection::{ConnectionPool, ResponseBody},
+    connection::{ConnectionPool, RequestBody, ResponseBody},
 };
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
@@ -142,8 +142,8 @@ impl ApiClient {
         method: Method,
         uri: &Uri,
         body: Bytes,
-    ) -> Request<Full<Bytes>> {
-        let mut request = Request::new(Full::new(body));
+    ) -> Request<RequestBody> {
+        let mut request = Request::new(Either::Left(Full::new(body)));
         (*request.method_mut(), *request.uri_mut()) = (method, uri.clone());
         let headers = request.headers_mut();
         headers.insert(header::HOST, self.0.pool.host_header.clone());
@@ -161,7 +161,7 @@ impl ApiClient {
         method: Method,
         uri: &Uri,
         body: &impl Serialize,
-    ) -> Request<Full<Bytes>> {
+    ) -> Request<RequestBody> {
         let mut buffer = Vec::with_capacity(512);
         serde_json::to_writer(&mut buffer, body).expect("request types have only string keys");
         let mut request = self.create_request(method, uri, buffer.into());
@@ -170,23 +170,27 @@ impl ApiClient {
         request
     }
 
-    pub(crate) async fn send_request(&self, request: Request<Full<Bytes>>) -> Result<RawResponse> {
-        self.run_with_timeout(async {
-            let (head, body) = self.0.pool.send_request(request).await?;
-            self.read_response(head, body).await
-        })
-        .await
+    pub(crate) async fn send_request(&self, request: Request<RequestBody>) -> Result<RawResponse> {
+        self.run_with_timeout(self.send_without_timeout(request)).await
     }
 
-    /// Returns the body of a 2xx response as soon as its headers have arrived.
+    pub(crate) async fn send_without_timeout(
+        &self,
+        request: Request<RequestBody>,
+    ) -> Result<RawResponse> {
+        let (head, body) = self.0.pool.send_request(request).await?;
+        self.read_response(head, body).await
+    }
+
+    /// Returns a 2xx response as soon as its headers have arrived.
     pub(crate) async fn open_response(
         &self,
-        request: Request<Full<Bytes>>,
-    ) -> Result<ResponseBody> {
+        request: Request<RequestBody>,
+    ) -> Result<(HeaderMap, ResponseBody)> {
         self.run_with_timeout(async {
             let (head, body) = self.0.pool.send_request(request).await?;
             if head.status.is_success() {
-                return Ok(body);
+                return Ok((head.headers, body));
             }
             let response = self.read_response(head, body).await?;
             Err(response.check_status().expect_err("the status is not 2xx"))
@@ -203,7 +207,10 @@ impl ApiClient {
         Ok(RawResponse { status: head.status, headers: head.headers, body })
     }
 
-    async fn run_with_timeout<T>(&self, future: impl Future<Output = Result<T>>) -> Result<T> {
+    pub(crate) async fn run_with_timeout<T>(
+        &self,
+        future: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         let timeout = self.0.timeout;
         tokio::time::timeout(timeout, future).await.unwrap_or(Err(ApiError::Timeout(timeout)))
     }

@@ -24,17 +24,18 @@ use tokio::net::TcpStream;
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
-use crate::{ApiError, Result};
+use crate::{ApiError, Result, transfer::StreamingBody};
 
 /// Less than the server's idle timeout, so that a request does not race the server's close.
 const MAX_IDLE_DURATION: Duration = Duration::from_secs(30);
 const MAX_IDLE_CONNECTIONS: usize = 4096;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
+pub(crate) type RequestBody = http_body_util::Either<Full<Bytes>, StreamingBody>;
 type Socket = TokioIo<Either<TcpStream, Box<TlsStream<TcpStream>>>>;
 
 /// Performs a connection's I/O. `None` once the connection has closed.
-struct Driver(Option<http1::Connection<Socket, Full<Bytes>>>);
+struct Driver(Option<http1::Connection<Socket, RequestBody>>);
 
 impl Driver {
     async fn run_until<F: Future>(&mut self, future: F) -> F::Output {
@@ -49,7 +50,7 @@ impl Driver {
 }
 
 struct Connection {
-    sender: http1::SendRequest<Full<Bytes>>,
+    sender: http1::SendRequest<RequestBody>,
     driver: Driver,
     last_used: Instant,
 }
@@ -102,7 +103,7 @@ impl ConnectionPool {
 
     pub async fn send_request(
         &self,
-        request: Request<Full<Bytes>>,
+        request: Request<RequestBody>,
     ) -> Result<(Parts, ResponseBody)> {
         let mut connection = self.acquire_connection().await?;
         let response = connection.sender.send_request(request);

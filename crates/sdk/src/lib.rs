@@ -12,6 +12,7 @@ mod hrana;
 mod postgres;
 mod rest;
 mod stream;
+mod transfer;
 mod value;
 
 pub use client::{ApiClient, RawResponse};
@@ -25,4 +26,5 @@ pub use http::{self, Method, StatusCode};
 pub use pagefork_api::*;
 pub use postgres::is_postgres_url;
 pub use stream::{PipelineResponse, SqlStream};
+pub use transfer::DatabaseExport;
 pub use value::Value;

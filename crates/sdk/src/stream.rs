@@ -154,7 +154,7 @@ impl SqlStream {
         let uri = self.create_uri("v3/cursor")?;
         let request = self.client.create_json_request(Method::POST, &uri, &body);
         let mut cursor =
-            Cursor::new(self.client.clone(), self.client.open_response(request).await?);
+            Cursor::new(self.client.clone(), self.client.open_response(request).await?.1);
         self.baton = cursor.read_baton().await?;
         Ok(cursor)
     }

@@ -13,15 +13,19 @@ use std::{ops::Range, sync::Arc, time::Duration};
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
-use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error};
+use pagefork_types::{
+    Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, sqlite_header::HEADER_BYTES,
+};
 use rusqlite::ffi;
 
 use crate::{
-    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, expensive_functions::EXPENSIVE_SCHEMA,
-    read_ahead::ReadAhead, spill_file::ScratchSpace,
+    SqlError, SqlResult, coroutine,
+    dirty_pages::DirtyPages,
+    expensive_functions::{EXPENSIVE_SCHEMA, TAG_FLAGS},
+    read_ahead::ReadAhead,
+    spill_file::ScratchSpace,
 };
 
-const HEADER_BYTES: usize = 100;
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
 /// schema format, default cache size, auto-vacuum and text encoding; incremental vacuum.
 const SCHEMA_HEADER_FIELDS: [Range<usize>; 3] = [16..21, 40..60, 64..68];
@@ -205,7 +209,7 @@ impl Transaction {
     }
 
     /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged.
-    pub fn commit(&mut self, may_change_schema: bool, expensive_schema_bits: u64) -> SqlResult<()> {
+    pub fn commit(&mut self, may_change_schema: bool, schema_flags: u64) -> SqlResult<()> {
         let base_attributes = self.get_info().attributes;
         if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
             return Ok(());
@@ -215,7 +219,7 @@ impl Transaction {
         let attributes = TimelineAttributes {
             page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
             engine_tag: if changes_schema {
-                generate_tag(base_attributes.engine_tag | expensive_schema_bits)
+                generate_tag(base_attributes.engine_tag & EXPENSIVE_SCHEMA | schema_flags)
             } else {
                 base_attributes.engine_tag
             },
@@ -294,12 +298,10 @@ pub(crate) fn check_timeline(snapshot: &SnapshotInfo, head: &SnapshotInfo) -> Sq
     Err(error!(TimelineReplaced, "the branch was reset or replaced during the transaction").into())
 }
 
-/// The tag has the [`EXPENSIVE_SCHEMA`] bits of `inherited_bits`.
 // Never inlined: the generator is thread-local.
 #[inline(never)]
-fn generate_tag(inherited_bits: u64) -> u64 {
-    rand::random_range(EXPENSIVE_SCHEMA + 1..=u64::MAX) & !EXPENSIVE_SCHEMA
-        | inherited_bits & EXPENSIVE_SCHEMA
+pub(crate) fn generate_tag(flags: u64) -> u64 {
+    rand::random_range(TAG_FLAGS + 1..=u64::MAX) & !TAG_FLAGS | flags
 }
 
 /// Returns, for each page that a byte range overlaps, the overlap within the page and within the

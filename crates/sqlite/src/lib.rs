@@ -31,6 +31,7 @@ mod spill_file;
 mod sql_text;
 mod statement;
 mod temporary_file;
+mod transfer;
 mod value;
 mod vfs;
 
@@ -40,4 +41,5 @@ pub use limiter::{Limit, Limiter, Permit};
 pub use scheduler::yield_before_work;
 pub use session::{Session, SessionState};
 pub use statement::{Row, RowVisitor};
+pub use transfer::DatabaseImport;
 pub use value::{Arguments, Column, ExecutionSummary, StatementDescription, Value};

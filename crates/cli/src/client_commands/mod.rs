@@ -5,6 +5,7 @@ mod branch;
 mod branch_run;
 mod branch_tree;
 pub mod confirmation;
+mod directory_import;
 pub mod duration;
 mod key;
 pub mod output;
@@ -13,9 +14,9 @@ mod postgres_splitter;
 mod postgres_sql;
 mod sql;
 mod sql_output;
-mod sql_splitter;
 mod tenant;
 mod token;
+mod transfer;
 
 use std::{env, fs, io, path::PathBuf, process::ExitCode};
 
@@ -24,8 +25,14 @@ use clap::{Args, Subcommand};
 use pagefork_sdk::{ApiClient, ApiError};
 
 use self::{
-    audit::AuditCommand, branch::BranchCommand, key::KeyCommand, output::Output, sql::SqlCommand,
-    tenant::TenantCommand, token::TokenCommand,
+    audit::AuditCommand,
+    branch::BranchCommand,
+    key::KeyCommand,
+    output::Output,
+    sql::SqlCommand,
+    tenant::TenantCommand,
+    token::TokenCommand,
+    transfer::{ExportCommand, ImportCommand},
 };
 
 /// What a shell reports for a process that SIGPIPE ended.
@@ -78,6 +85,22 @@ pub enum ClientCommand {
     Sql {
         #[command(flatten)]
         command: SqlCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Import a database file or an SQL dump into an empty branch, or a directory of them.
+    #[command(after_help = transfer::IMPORT_EXAMPLES)]
+    Import {
+        #[command(flatten)]
+        command: ImportCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Write a branch to a file, at its head or at an earlier position.
+    #[command(after_help = transfer::EXPORT_EXAMPLES)]
+    Export {
+        #[command(flatten)]
+        command: ExportCommand,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -183,6 +206,12 @@ impl ClientCommand {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Token { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Import { command, options } => {
+                options.run_command(async |client, output| command.run(client, output).await).await
+            }
+            Self::Export { command, options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
             Self::Sql { command, options } => {

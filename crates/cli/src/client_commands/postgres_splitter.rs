@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 
-use super::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES, ScriptStatement};
+use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES, ScriptStatement};
 
 #[derive(Default)]
 pub struct PostgresSplitter {

@@ -11,14 +11,10 @@ use pagefork_sdk::{
     ApiClient, ApiError, Batch, CursorEntry, SqlStream, StreamRequest, StreamResponse,
     is_postgres_url,
 };
+use pagefork_transfer::sql_splitter::{ScriptStatement, StatementSplitter};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::{
-    output::Output,
-    postgres_sql,
-    sql_output::ResultPrinter,
-    sql_splitter::{ScriptStatement, StatementSplitter},
-};
+use super::{output::Output, postgres_sql, sql_output::ResultPrinter};
 
 pub const EXAMPLES: &str = "\
 Outside BEGIN and COMMIT, each statement commits by itself.

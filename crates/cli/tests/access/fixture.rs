@@ -26,9 +26,10 @@ pub async fn run_pagefork(url: &str, token: &str, arguments: &[&str]) -> Result<
     capture_output(create_client_command(BINARY_PATH, url, token).args(arguments)).await
 }
 
-/// Creates a tenant whose branches `main` and `target` hold `marker`.
+/// Creates a tenant whose branches `main` and `target` hold `marker`, and whose branch `empty` holds nothing.
 pub async fn create_tenant(admin: &ApiClient, name: &str, marker: &str) -> CreatedTenant {
     let tenant = admin.create_tenant(&CreateTenantRequest::new(name)).await.unwrap();
+    create_branch(admin, name, "empty").await;
     let sql = format!("CREATE TABLE markers AS SELECT '{marker}' AS marker");
     admin.execute_sql(name, "main", sql).await.unwrap();
     create_branch(admin, name, "target").await;

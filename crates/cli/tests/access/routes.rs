@@ -26,7 +26,7 @@ pub struct Route {
     node_id: String,
 }
 
-/// In an order in which they all succeed, on the tenant `acme` with the branch `target`.
+/// In an order in which they all succeed, on the tenant `acme` with the branches `target` and `empty`.
 const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /healthz", Anyone, ""),
     ("GET /openapi.json", Anyone, ""),
@@ -55,6 +55,8 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("GET /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/history", Owner, ""),
     ("GET /v1/tenants/{tenant}/branches/{branch}/pages/{page_number}", Owner, ""),
+    ("GET /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
+    ("PUT /v1/tenants/{tenant}/branches/{branch}/database", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/reset", Owner, r#"{"source": "main"}"#),
     ("DELETE /v1/tenants/{tenant}/branches/{branch}", Owner, ""),
     ("POST /v1/tenants/{tenant}/branches/{branch}/undelete", Owner, ""),
@@ -107,7 +109,7 @@ impl Route {
         // Key 2 is a cluster's first signing key.
         [
             ("{tenant}", tenant),
-            ("{branch}", "target"),
+            ("{branch}", if self.method == "PUT" { "empty" } else { "target" }),
             ("{page_number}", "1"),
             ("keys/{id}", "keys/2"),
             ("nodes/{id}", &format!("nodes/{}", self.node_id)),
@@ -124,6 +126,13 @@ impl Route {
         token_id: &str,
     ) -> RawResponse {
         let path = self.format_path(tenant, token_id);
-        client.send_raw(parse_method(self.method), &path, &[], self.body).await.unwrap()
+        let body = if self.method == "PUT" { create_database_file() } else { self.body.into() };
+        client.send_raw(parse_method(self.method), &path, &[], body).await.unwrap()
     }
+}
+
+fn create_database_file() -> Vec<u8> {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    rusqlite::Connection::open(&file).unwrap().execute_batch("CREATE TABLE t (a)").unwrap();
+    std::fs::read(file).unwrap()
 }

@@ -226,7 +226,10 @@ fn check_name(name: String) -> Result<String> {
     validate_branch_name(&name).map(|()| name)
 }
 
-fn parse_position(lsn: Option<u64>, timestamp: Option<jiff::Timestamp>) -> Result<Position> {
+pub(super) fn parse_position(
+    lsn: Option<u64>,
+    timestamp: Option<jiff::Timestamp>,
+) -> Result<Position> {
     match (lsn, timestamp) {
         (None, None) => Ok(Position::Head),
         (Some(lsn), None) => Ok(Position::Lsn(Lsn(lsn))),

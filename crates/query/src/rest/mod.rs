@@ -16,6 +16,7 @@ mod routing;
 mod tenants;
 mod time;
 mod tokens;
+mod transfer;
 mod usage;
 mod verification;
 
@@ -33,6 +34,7 @@ use pagefork_client::Client;
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_postgres::PostgresService;
+use pagefork_sqlite::SqliteEngine;
 use prometheus_client::registry::Registry;
 use utoipa::{
     OpenApi,
@@ -56,6 +58,7 @@ pub(crate) struct RestState {
     pub client: Client,
     pub authenticator: Authenticator,
     pub audit_queue: AuditQueue,
+    pub engine: SqliteEngine,
     pub postgres: PostgresService,
     /// Without a trailing slash.
     pub public_url: Option<String>,
@@ -91,6 +94,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::reset_branch))
         .routes(routes!(branches::undelete_branch))
         .routes(routes!(branches::read_page))
+        .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))
         .routes(routes!(nodes::get_cluster_status))
         .routes(routes!(nodes::drain_node, nodes::cancel_drain))
@@ -141,7 +145,8 @@ fn add_common_definitions(document: &mut openapi::OpenApi) {
         for operation in [&mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten() {
             operation.parameters.get_or_insert_default().push(idempotency_key.clone().into());
         }
-        let operations = [&mut path.get, &mut path.post, &mut path.patch, &mut path.delete];
+        let operations =
+            [&mut path.get, &mut path.put, &mut path.post, &mut path.patch, &mut path.delete];
         for operation in operations.into_iter().flatten() {
             operation.responses.responses.insert("default".into(), error_response.clone().into());
         }

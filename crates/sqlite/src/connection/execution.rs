@@ -9,9 +9,11 @@ use rusqlite::ffi;
 
 use super::{Connection, DatabaseHandle};
 use crate::{
-    Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
+    Arguments, Column, Row, RowVisitor, SqlError, SqlResult, Value,
     coroutine::Runner,
-    expensive_functions::{EXPENSIVE_READS, EXPENSIVE_SCHEMA, classify_definition},
+    expensive_functions::{
+        EXPENSIVE_READS, EXPENSIVE_SCHEMA, UNCLASSIFIED_SCHEMA, classify_definition,
+    },
     sandbox::SqlSource,
     scheduler::{leave_runtime_thread, yield_before_work},
     sql_text::contains_statement,
@@ -84,11 +86,34 @@ impl Connection {
         Ok(statement)
     }
 
+    /// Finds the expensive functions in the snapshot's schema, unless its tag describes them.
+    pub(super) async fn classify_schema(&mut self, runner: &mut Runner<'_>) -> SqlResult<()> {
+        if self.get_snapshot_tag() & UNCLASSIFIED_SCHEMA == 0 {
+            return Ok(());
+        }
+        let mut classifier = SchemaClassifier(0);
+        let classify = async {
+            let sql = "SELECT CAST(sql AS TEXT) FROM main.sqlite_schema";
+            let mut statement = self.prepare_statement(runner, sql, SqlSource::Engine).await?;
+            self.run_statement(runner, &mut statement, Arguments::default(), &mut classifier).await
+        };
+        let bits = match classify.await {
+            Ok(()) => classifier.0,
+            // The tenant's statement reports a corrupt schema, or repairs it.
+            Err(SqlError::Sql { code: "SQLITE_CORRUPT" | "SQLITE_ERROR", .. }) => EXPENSIVE_SCHEMA,
+            Err(error) => return Err(error),
+        };
+        self.get_context().authorizer.expensive_schema_bits.update(|old_bits| old_bits | bits);
+        Ok(())
+    }
+
+    fn get_snapshot_tag(&self) -> u64 {
+        self.get_transaction().map_or(0, |transaction| transaction.get_info().attributes.engine_tag)
+    }
+
     fn may_call_expensive_function(&self, statement: &Statement) -> bool {
-        let engine_tag = self
-            .get_transaction()
-            .map_or(0, |transaction| transaction.get_info().attributes.engine_tag);
-        let bits = engine_tag | self.get_context().authorizer.expensive_schema_bits.get();
+        let bits =
+            self.get_snapshot_tag() | self.get_context().authorizer.expensive_schema_bits.get();
         let relevant_bits =
             if statement.is_read_only() { EXPENSIVE_READS } else { EXPENSIVE_SCHEMA };
         statement.calls_expensive_function || bits & relevant_bits != 0
@@ -197,6 +222,28 @@ impl Connection {
             self.get_context().file.borrow_mut().pager_position = None;
         }
         Some(error)
+    }
+}
+
+/// Collects the tag bits of the definitions in the first column.
+struct SchemaClassifier(u64);
+
+impl RowVisitor for SchemaClassifier {
+    fn visit_columns(&mut self, _columns: &[Column]) {}
+
+    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
+        self.0 |= match row.iter_values().next().unwrap_or(Value::Null) {
+            // The authorizer reports the functions of these.
+            Value::Text(sql)
+                if sql.starts_with("CREATE VIEW ") || sql.starts_with("CREATE TRIGGER ") =>
+            {
+                0
+            }
+            Value::Text(sql) => classify_definition(&sql),
+            Value::Null => 0,
+            _ => EXPENSIVE_SCHEMA,
+        };
+        Ok(())
     }
 }
 

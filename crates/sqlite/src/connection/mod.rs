@@ -96,6 +96,7 @@ impl Connection {
         for (name, value) in &settings.0 {
             connection.apply_setting(runner, name, value, false).await?;
         }
+        connection.classify_schema(runner).await?;
         Ok(connection)
     }
 
@@ -126,6 +127,7 @@ impl Connection {
             if let Some(value) = self.settings.0.get("writable_schema").cloned() {
                 self.apply_pragma(runner, "writable_schema", &value, true).await?;
             }
+            self.classify_schema(runner).await?;
             self.engine_tag = engine_tag;
         }
         Ok(())

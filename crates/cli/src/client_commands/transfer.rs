@@ -1,0 +1,131 @@
+//! `pagefork import` and `pagefork export`.
+
+use std::{
+    io::{self, IsTerminal},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytesize::ByteSize;
+use clap::Args;
+use pagefork_sdk::{ApiClient, ExportOptions, is_postgres_url};
+use pagefork_transfer::{
+    Import, ImportSource, TransferSummary, create_progress_bar, export_to_file, export_to_writer,
+};
+use tokio::signal::unix::{SignalKind, signal};
+
+use super::{branch::PositionOptions, directory_import::import_directory, output::Output};
+
+pub const IMPORT_EXAMPLES: &str = "\
+The import is one commit. It never writes to FILE, which may be in use.
+
+Examples:
+  pagefork import acme main app.db
+  pagefork import acme main dump.sql
+  pagefork import acme main - < dump.sql
+  pagefork import --directory /srv/customers";
+
+pub const EXPORT_EXAMPLES: &str = "\
+Examples:
+  pagefork export acme main app.db
+  pagefork export acme main before.db --timestamp 2027-01-06T08:00:00Z
+  pagefork export acme main - | gzip > app.db.gz";
+
+#[derive(Args)]
+pub struct ImportCommand {
+    #[arg(required_unless_present = "directory")]
+    tenant: Option<String>,
+    #[arg(required_unless_present = "directory")]
+    branch: Option<String>,
+    /// A database file or an SQL dump, or - for standard input.
+    #[arg(required_unless_present = "directory")]
+    file: Option<PathBuf>,
+    /// Import each database under this directory into a tenant named after its file. Requires the
+    /// admin token. Run it again to continue after an interruption.
+    #[arg(long, conflicts_with = "tenant")]
+    directory: Option<PathBuf>,
+    /// With --directory, the number of concurrent imports.
+    #[arg(long, conflicts_with = "tenant", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
+    jobs: u16,
+    /// Do not run SQLite's quick_check on the file first.
+    #[arg(long)]
+    skip_integrity_check: bool,
+}
+
+#[derive(Args)]
+pub struct ExportCommand {
+    tenant: String,
+    branch: String,
+    /// The file to create, or - for standard output.
+    file: PathBuf,
+    #[command(flatten)]
+    position: PositionOptions,
+    /// Replace FILE if it exists.
+    #[arg(long)]
+    force: bool,
+}
+
+impl ImportCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let checks_integrity = !self.skip_integrity_check;
+        if let Some(directory) = &self.directory {
+            let import = import_directory(client, directory, self.jobs, checks_integrity, output);
+            return run_until_signal(import).await;
+        }
+        let ((tenant, branch), file) =
+            self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
+        let url = client.get_branch(&tenant, &branch).await?.url;
+        ensure!(!is_postgres_url(&url), "tenant {tenant:?} is a PostgreSQL tenant; use pg_restore");
+
+        let source = match is_standard_stream(&file) {
+            true => ImportSource::StandardInput,
+            false => ImportSource::Path(file.clone()),
+        };
+        let import = async {
+            let import =
+                Import::prepare_source(source, checks_integrity, create_progress_bar()).await?;
+            import.upload_and_verify(client, &tenant, &branch).await
+        };
+        let summary =
+            run_until_signal(import).await.with_context(|| format!("cannot import {file:?}"))?;
+        print_summary("Imported and verified", &summary, output)
+    }
+}
+
+impl ExportCommand {
+    pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        let Self { tenant, branch, file, position: PositionOptions { lsn, timestamp }, force } =
+            self;
+        let options = ExportOptions { lsn, timestamp };
+        let export = client.export_database(&tenant, &branch, &options).await?;
+        let progress = create_progress_bar();
+        if is_standard_stream(&file) {
+            ensure!(!io::stdout().is_terminal(), "standard output is a terminal; redirect it");
+            return export_to_writer(export, &mut tokio::io::stdout(), &progress).await.map(drop);
+        }
+        let summary = (run_until_signal(export_to_file(export, &file, force, &progress)).await)
+            .with_context(|| format!("cannot export to {file:?}"))?;
+        progress.finish_and_clear();
+        print_summary("Exported", &summary, output)
+    }
+}
+
+fn is_standard_stream(file: &Path) -> bool {
+    file.as_os_str() == "-"
+}
+
+fn print_summary(verb: &str, summary: &TransferSummary, output: &mut Output) -> Result<()> {
+    let size = ByteSize(summary.size_bytes).display().si();
+    Ok(output.print_message(summary, &format!("{verb} {size} at lsn={}.", summary.lsn))?)
+}
+
+/// Drops `task` on SIGINT or SIGTERM, so that it removes its temporary files.
+async fn run_until_signal<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+    let (mut interrupt, mut terminate) =
+        (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    tokio::select! {
+        result = task => result,
+        _ = interrupt.recv() => bail!("interrupted by SIGINT"),
+        _ = terminate.recv() => bail!("interrupted by SIGTERM"),
+    }
+}

@@ -1,0 +1,176 @@
+use std::{
+    fs::{self, File},
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use pagefork_sdk::CreateBranchRequest;
+use pagefork_test_support::capture_output;
+
+use crate::fixture::*;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_fork_and_export_every_page_size() {
+    let fixture = Fixture::start().await;
+    for (page_size, auto_vacuum, encoding) in [
+        (512, "NONE", "UTF-8"),
+        (1024, "FULL", "UTF-16le"),
+        (4096, "INCREMENTAL", "UTF-16be"),
+        (65_536, "FULL", "UTF-8"),
+    ] {
+        let (tenant, file) = (&format!("size-{page_size}"), &format!("{page_size} ?#%é.db"));
+        let settings = format!(
+            "PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum};
+             PRAGMA encoding = '{encoding}'"
+        );
+        let local = fixture.create_database(file, &settings, 2001);
+        fixture.import_file(tenant, file).await.unwrap();
+        assert_eq!(fixture.summarize_branch(tenant, "main").await, summarize_database(&local));
+
+        let (client, original) =
+            (&fixture.cluster.client, fs::read(fixture.get_path(file)).unwrap());
+        client.create_branch(tenant, &CreateBranchRequest::new("child", "main")).await.unwrap();
+        let script = "DELETE FROM t WHERE id % 3 = 0; PRAGMA page_size = 8192; VACUUM;
+                      INSERT INTO t(data) VALUES ('new')";
+        client.execute_script(tenant, "child", script).await.unwrap();
+        local.execute_batch(script).unwrap();
+        fixture.run_pagefork(&["export", tenant, "child", "out.db", "--force"]).await.unwrap();
+        assert_eq!(fixture.summarize_file("out.db"), summarize_database(&local));
+        fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+        assert!(fs::read(fixture.get_path("out.db")).unwrap() == original, "{tenant}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_committed_state_without_changing_any_file() {
+    let fixture = Fixture::start().await;
+    let copy_files = |from: &str, to: &str, suffixes: &[&str]| {
+        for suffix in suffixes {
+            let paths = [from, to].map(|name| fixture.get_path(&format!("{name}{suffix}")));
+            // Another process copies them, so that this one keeps its locks.
+            assert!(std::process::Command::new("cp").args(paths).status().unwrap().success());
+        }
+    };
+    let uncommitted_write = "PRAGMA cache_size = 1; BEGIN; UPDATE t SET data = 'x' || data";
+    let wal_mode = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 0";
+    let expected_summary =
+        summarize_database(&fixture.create_database("closed-wal", wal_mode, 900));
+    let open_wal = fixture.create_database("open-wal", wal_mode, 900);
+    open_wal.execute_batch(uncommitted_write).unwrap();
+    copy_files("open-wal", "copied-wal", &["", "-wal"]);
+    copy_files("open-wal", "crashed-wal", &["", "-wal", "-shm"]);
+    std::os::unix::fs::symlink("open-wal", fixture.get_path("link")).unwrap();
+
+    let spilling_writer = fixture.create_database("spilled", "", 900);
+    spilling_writer.execute_batch(uncommitted_write).unwrap();
+    copy_files("spilled", "hot-journal", &["", "-journal"]);
+    let live_writer = fixture.create_database("live-journal", "", 900);
+    live_writer.execute_batch("BEGIN; DELETE FROM t WHERE id = 1").unwrap();
+    fixture.create_database("persistent-journal", "PRAGMA journal_mode = persist", 900);
+
+    fixture.create_database("preallocated", "", 900);
+    let mut bytes = fs::read(fixture.get_path("preallocated")).unwrap();
+    fs::write(fixture.get_path("preallocated"), [&bytes[..], &[0; 70_000]].concat()).unwrap();
+    // As SQLite before 3.7.0 leaves it: a stale page count, and no version for it.
+    bytes[28..32].copy_from_slice(&2_u32.to_be_bytes());
+    bytes[92..100].fill(0);
+    fs::write(fixture.get_path("legacy"), bytes).unwrap();
+
+    let files = list_files(fixture.directory.path());
+    for name in [
+        "closed-wal",
+        "open-wal",
+        "copied-wal",
+        "crashed-wal",
+        "link",
+        "hot-journal",
+        "live-journal",
+        "persistent-journal",
+        "preallocated",
+        "legacy",
+    ] {
+        fixture.import_file(name, name).await.unwrap();
+        assert_eq!(fixture.summarize_branch(name, "main").await, expected_summary, "{name}");
+        assert_eq!(list_files(fixture.directory.path()), files, "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_one_snapshot_during_commits_and_checkpoints() {
+    let fixture = Fixture::start().await;
+    let settings = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 50";
+    let writer = fixture.create_database("busy.db", settings, 1500);
+    let is_stopped = std::sync::Arc::new(AtomicBool::new(false));
+    let thread = std::thread::spawn({
+        let is_stopped = is_stopped.clone();
+        move || {
+            for version in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
+                let sql = "UPDATE t SET data = ?1 WHERE id % 100 = 0";
+                writer.execute(sql, [format!("{version:>3000}")]).unwrap();
+            }
+        }
+    });
+    for tenant in ["first", "second", "third"] {
+        fixture.import_file(tenant, "busy.db").await.unwrap();
+        fixture.summarize_branch(tenant, "main").await;
+        let sql = "SELECT count(DISTINCT data) || '' FROM t WHERE id % 100 = 0";
+        assert_eq!(fixture.query_text(tenant, "main", sql).await, "1");
+    }
+    is_stopped.store(true, Ordering::Relaxed);
+    thread.join().unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_dump_in_every_encoding_and_from_standard_input() {
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("source.db", "", 700);
+    let script = "CREATE TABLE child(parent_id REFERENCES later, note);
+                  CREATE TABLE later(id INTEGER PRIMARY KEY AUTOINCREMENT);
+                  INSERT INTO later VALUES (7);
+                  INSERT INTO child VALUES (7, 'a;' || char(13, 10) || 'b' || char(10) || '分');
+                  CREATE TRIGGER x AFTER DELETE ON later BEGIN
+                      DELETE FROM child; END;
+                  CREATE VIRTUAL TABLE documents USING fts5(body);
+                  INSERT INTO documents VALUES ('one word')";
+    local.execute_batch(script).unwrap();
+    let mut shell = tokio::process::Command::new("sqlite3");
+    let dump = capture_output(shell.arg(fixture.get_path("source.db")).arg(".dump")).await.unwrap();
+    let windows_dump = format!("\u{feff}{}", dump.replace('\n', "\r\n"));
+    let utf16_dump = windows_dump.encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let database = fs::read(fixture.get_path("source.db")).unwrap();
+    let sql = "SELECT (SELECT note FROM child) || (SELECT body FROM documents('word'))
+                   || (SELECT sql FROM sqlite_schema WHERE name = 'x')";
+    let expected_text: String = local.query_row(sql, [], |row| row.get(0)).unwrap();
+
+    for (name, content) in [
+        ("plain", dump.into_bytes()),
+        ("windows", windows_dump.into_bytes()),
+        ("utf16", utf16_dump),
+        ("database", database),
+    ] {
+        fs::write(fixture.get_path(name), content).unwrap();
+        fixture.import_file(name, name).await.unwrap();
+        let piped_tenant = format!("{name}-piped");
+        fixture.create_tenant(&piped_tenant).await;
+        let mut command = fixture.create_command(&["import", &piped_tenant, "main", "-"]);
+        capture_output(command.stdin(File::open(fixture.get_path(name)).unwrap())).await.unwrap();
+        for tenant in [name, &piped_tenant] {
+            assert_eq!(fixture.summarize_branch(tenant, "main").await, summarize_database(&local));
+            assert_eq!(fixture.query_text(tenant, "main", sql).await, expected_text, "{tenant}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_schema_that_needs_the_application() {
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("app.db", "", 10);
+    let script = "CREATE TABLE u(a TEXT COLLATE NOCASE UNIQUE CHECK (length(a) > 0), b AS (abs(a)));
+         INSERT INTO u VALUES ('a');
+         PRAGMA writable_schema = on;
+         UPDATE sqlite_schema SET sql = replace(replace(replace(sql, 'NOCASE', 'custom'),
+             'length(a)', 'custom(a)'), 'abs(a)', 'custom(a)') WHERE name = 'u';
+         INSERT INTO sqlite_schema VALUES ('table', 'v', 'v', 0, 'CREATE VIRTUAL TABLE v USING vec0(a)')";
+    local.execute_batch(script).unwrap();
+    fixture.import_file("app", "app.db").await.unwrap();
+    assert_eq!(fixture.query_text("app", "main", "SELECT max(id) || '' FROM t").await, "10");
+}

@@ -1,0 +1,151 @@
+//! A SQLite branch as one file.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use axum::{
+    Json,
+    body::{Body, Bytes, HttpBody},
+    extract::{FromRequest, Request, State},
+    http::header,
+    response::IntoResponse,
+};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use pagefork_api::{
+    DATABASE_CONTENT_TYPE, DatabaseChecksum, ExportOptions, ImportOptions, ImportedDatabase,
+    LSN_HEADER,
+};
+use pagefork_auth::Access;
+use pagefork_client::BranchAddress;
+use pagefork_types::{ErrorCode, Result, ensure, error, validate_branch_name};
+
+use super::{
+    RestState,
+    branches::parse_position,
+    error::RestResult,
+    request::{NoFields, RequestContext, RestRequest, get_bearer_token},
+};
+
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Import a SQLite database file into an empty branch
+///
+/// The file becomes one commit after its last byte has arrived. It must not have a `-wal` or
+/// `-journal` file.
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/database",
+    params(("tenant" = String, Path), ("branch" = String, Path), ImportOptions),
+    request_body(content_type = "application/vnd.sqlite3"),
+    responses((status = 200, description = "The commit", body = ImportedDatabase)))]
+pub(super) async fn import_database(
+    State(state): State<Arc<RestState>>,
+    request: Request,
+) -> Result<Json<ImportedDatabase>, impl IntoResponse> {
+    // The server closes a connection with an unread body, so the client must not use it again.
+    run_import(state, request).await.map_err(|error| ([(header::CONNECTION, "close")], error))
+}
+
+async fn run_import(
+    state: Arc<RestState>,
+    mut request: Request,
+) -> RestResult<Json<ImportedDatabase>> {
+    let body = std::mem::take(request.body_mut());
+    let RestRequest { context, path: (tenant, name), query, .. } =
+        RestRequest::<(String, String), NoFields, ImportOptions>::from_request(request, &state)
+            .await?;
+    validate_branch_name(&name)?;
+    let begin_import = |access| {
+        let (engine, branch) = (&state.engine, create_address(access, &name));
+        async move { Ok((access, engine.begin_import(&branch).await?)) }
+    };
+    let (access, import) = context.run_with_access(&tenant, begin_import).await?;
+    let file_bytes = body.size_hint().exact();
+    let chunks = supervise_stream(read_chunks(body, query.checksum), context, access, name);
+    let (lsn, size_bytes) = import.import_file(Box::pin(chunks), file_bytes).await?;
+    Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
+}
+
+/// Export a branch as a SQLite database file
+///
+/// The position stays retained until the response ends. After a failure the body is shorter than its
+/// `Content-Length`.
+#[utoipa::path(get, path = "/v1/tenants/{tenant}/branches/{branch}/database",
+    params(("tenant" = String, Path), ("branch" = String, Path), ExportOptions),
+    responses((status = 200, description = "The file", content_type = "application/vnd.sqlite3",
+        headers(("Pagefork-Lsn" = u64, description = "The position that was read")))))]
+pub(super) async fn export_database(
+    request: RestRequest<(String, String), NoFields, ExportOptions>,
+) -> RestResult<impl IntoResponse> {
+    let RestRequest { context, path: (tenant, name), query, .. } = request;
+    validate_branch_name(&name)?;
+    let position = parse_position(query.lsn, query.timestamp)?;
+    let open_snapshot = |access| {
+        let (client, branch) = (&context.state.client, create_address(access, &name));
+        async move { Ok((access, client.open_snapshot(&branch, position).await?)) }
+    };
+    let (access, snapshot) = context.run_with_access(&tenant, open_snapshot).await?;
+    let lsn = snapshot.get_info().lsn.0;
+    let (size_bytes, chunks) = context.state.engine.export_database(snapshot).await?;
+    let chunks = supervise_stream(chunks, context, access, name)
+        .inspect_err(move |error| tracing::warn!(tenant, lsn, %error, "an export failed"));
+    Ok((
+        [(header::CONTENT_TYPE, DATABASE_CONTENT_TYPE)],
+        [("content-length", size_bytes), (LSN_HEADER, lsn)],
+        Body::from_stream(chunks),
+    ))
+}
+
+fn create_address(Access { tenant_id, principal, .. }: Access, name: &str) -> BranchAddress {
+    BranchAddress { tenant_id, principal, name: name.to_owned() }
+}
+
+/// Ends with an error unless the body has `expected_checksum`.
+fn read_chunks(body: Body, expected_checksum: Option<String>) -> impl Stream<Item = Result<Bytes>> {
+    let state = (body.into_data_stream(), DatabaseChecksum::default(), expected_checksum);
+    stream::try_unfold(state, async |(mut body, mut checksum, expected_checksum)| {
+        let chunk = (body.try_next().await)
+            .map_err(|cause| error!(InvalidArgument, "cannot read the request body: {cause}"))?;
+        if let Some(chunk) = chunk {
+            checksum.add_bytes(&chunk);
+            return Ok(Some((chunk, (body, checksum, expected_checksum))));
+        }
+        if let Some(expected_checksum) = expected_checksum {
+            let checksum = checksum.format_value();
+            ensure!(
+                expected_checksum.eq_ignore_ascii_case(&checksum),
+                InvalidArgument,
+                "the file changed or was damaged in transit: it has checksum={checksum}, expected \
+                 {expected_checksum:.32}"
+            );
+        }
+        Ok(None)
+    })
+}
+
+/// Replaces a chunk by an error once the request's token has expired or is revoked.
+fn supervise_stream(
+    chunks: impl Stream<Item = Result<Bytes>> + Send,
+    context: RequestContext,
+    access: Access,
+    branch: String,
+) -> impl Stream<Item = Result<Bytes>> + Send {
+    let (target, mut checked_at) = (Arc::new((context, branch)), Instant::now());
+    chunks.then(move |chunk| {
+        let due_target = (checked_at.elapsed() >= TOKEN_CHECK_INTERVAL).then(|| {
+            checked_at = Instant::now();
+            target.clone()
+        });
+        async move {
+            if let Some((context, branch)) = due_target.as_deref() {
+                context.state.authenticator.check_token(get_bearer_token(&context.headers))?;
+                if let Err(error) = context.fetch_branch(access, branch).await
+                    && matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::TenantNotFound)
+                {
+                    return Err(error);
+                }
+            }
+            chunk
+        }
+    })
+}

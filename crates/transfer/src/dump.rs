@@ -1,0 +1,96 @@
+//! Builds a local database from an SQL script, so that its import is as atomic as that of a file.
+
+use std::{
+    io::{BufRead, BufReader, Read},
+    path::Path,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use encoding_rs_io::DecodeReaderBytesBuilder;
+use rusqlite::{
+    Connection,
+    hooks::{AuthAction, AuthContext, Authorization},
+};
+
+use crate::sql_splitter::StatementSplitter;
+
+const CHUNK_BYTES: usize = 256 * 1024;
+/// The `sqlite3` shell, for which dumps are written, does not enforce foreign keys.
+const SETTINGS: &str = "PRAGMA foreign_keys = off; PRAGMA synchronous = off;
+    PRAGMA locking_mode = exclusive; PRAGMA cache_size = -32768";
+const FOREIGN_DUMP_MARKERS: [&str; 3] = ["PostgreSQL database dump", "MySQL dump", "MariaDB dump"];
+
+pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
+    let mut connection = Connection::open(path)?;
+    connection.execute_batch(SETTINGS)?;
+    connection.authorizer(Some(|context: AuthContext<'_>| match context.action {
+        // VACUUM attaches a temporary database. A name that is not a literal is `Unknown`.
+        AuthAction::Attach { filename: "" } => Authorization::Allow,
+        AuthAction::Attach { .. } | AuthAction::Unknown { .. } => Authorization::Deny,
+        _ => Authorization::Allow,
+    }))?;
+
+    let mut decoder = DecodeReaderBytesBuilder::new();
+    let decoder = decoder.utf8_passthru(true).strip_bom(true).build(script);
+    let mut script = BufReader::with_capacity(CHUNK_BYTES, decoder);
+    let (mut splitter, mut has_crlf) = (StatementSplitter::default(), None);
+    let (mut chunk, mut is_first_chunk) = (Vec::new(), true);
+    loop {
+        chunk.clear();
+        script.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
+        if std::mem::take(&mut is_first_chunk) {
+            check_dialect(&chunk)?;
+        }
+        // A CRLF must not span two chunks.
+        if chunk.ends_with(b"\r") && script.fill_buf()?.starts_with(b"\n") {
+            chunk.push(b'\n');
+            script.consume(1);
+        }
+        has_crlf = has_crlf.or_else(|| {
+            let index = chunk.iter().position(|&byte| byte == b'\n')?;
+            Some(chunk[..index].ends_with(b"\r"))
+        });
+        splitter.add_input(&chunk);
+        while let Some(statement) = splitter.take_statement()? {
+            // Converting the file's line endings has changed those inside literals too.
+            let sql = match has_crlf {
+                Some(true) => statement.sql.replace("\r\n", "\n"),
+                _ => statement.sql,
+            };
+            run_statement(&connection, &sql).with_context(|| {
+                let is_truncated = chunk.is_empty() && !connection.is_autocommit();
+                let prefix = if is_truncated { "the dump is truncated at " } else { "" };
+                format!("{prefix}line {}", statement.line_number)
+            })?;
+        }
+        if chunk.is_empty() {
+            break;
+        }
+    }
+    ensure!(connection.is_autocommit(), "the dump is truncated: it ends without COMMIT");
+    let count_objects = "SELECT count(*) FROM sqlite_schema";
+    ensure!(
+        connection.query_row(count_objects, [], |row| row.get::<_, i64>(0))? > 0,
+        "the script creates no table or view, or ends with ROLLBACK, as a failed .dump does"
+    );
+    Ok(connection.close().map_err(|(_, error)| error)?)
+}
+
+fn check_dialect(first_chunk: &[u8]) -> Result<()> {
+    let prefix = String::from_utf8_lossy(&first_chunk[..first_chunk.len().min(256)]);
+    match FOREIGN_DUMP_MARKERS.iter().find(|marker| prefix.contains(&format!("-- {marker}"))) {
+        Some(marker) => bail!("the file is a {marker}, which SQLite cannot run"),
+        None => Ok(()),
+    }
+}
+
+fn run_statement(connection: &Connection, sql: &str) -> Result<()> {
+    let mut statement = connection.prepare(sql).map_err(|error| match error {
+        // Its message would repeat the whole statement.
+        rusqlite::Error::SqlInputError { msg, .. } => anyhow::anyhow!("{msg:.200}"),
+        error => anyhow::anyhow!("{error}"),
+    })?;
+    let mut rows = statement.raw_query();
+    while rows.next().map_err(|error| anyhow::anyhow!("{error}"))?.is_some() {}
+    Ok(())
+}

@@ -1,0 +1,149 @@
+//! Checks a source, uploads it, and compares what the storage nodes then return with it.
+
+use std::{io, path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use indicatif::ProgressBar;
+use pagefork_sdk::{ApiClient, DatabaseChecksum, DatabaseExport, ExportOptions, ImportOptions};
+use serde::Serialize;
+use tempfile::TempDir;
+use tokio::{sync::mpsc, task::spawn_blocking};
+
+use crate::{
+    progress::begin_phase,
+    source::{DatabaseFile, DatabaseLock, SourceReader},
+};
+
+const MAX_QUEUED_CHUNKS: usize = 2;
+
+#[derive(Clone, Debug)]
+pub enum ImportSource {
+    Path(PathBuf),
+    StandardInput,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct TransferSummary {
+    pub lsn: u64,
+    pub size_bytes: u64,
+    /// The CRC-64/NVME of the database file as the branch stores it.
+    pub checksum: String,
+}
+
+/// A source that is ready for upload. In rollback-journal mode, its writers wait until it is dropped.
+pub struct Import {
+    _lock: DatabaseLock,
+    file: Arc<DatabaseFile>,
+    checksum: String,
+    progress: ProgressBar,
+    _temporary_directory: TempDir,
+}
+
+impl Import {
+    /// Reads a database file or an SQL script. Sends nothing.
+    pub async fn prepare_source(
+        source: ImportSource,
+        checks_integrity: bool,
+        progress: ProgressBar,
+    ) -> Result<Self> {
+        // Owned by the future, so that cancelling it removes the directory.
+        let directory = TempDir::with_prefix("pagefork-import-")?;
+        let (directory_path, task_progress) = (directory.path().to_owned(), progress.clone());
+        let prepare = move || {
+            let progress = &task_progress;
+            let reader = SourceReader { temporary_directory: &directory_path, progress };
+            let (file, lock) = match source {
+                ImportSource::Path(path) => reader.open_path(&path)?,
+                ImportSource::StandardInput => reader.open_stream(io::stdin(), None)?,
+            };
+            begin_phase(progress, "Checking", Some(file.size_bytes));
+            // The sequential pass also prefetches for the integrity check.
+            let checksum = std::thread::scope(|scope| {
+                let thread = scope.spawn(|| compute_checksum(&file, progress));
+                let result = if checks_integrity { lock.check_integrity() } else { Ok(()) };
+                let checksum = thread.join().expect("computing a checksum does not panic")?;
+                result.map(|()| checksum)
+            })?;
+            anyhow::Ok((file, lock, checksum))
+        };
+        let (file, _lock, checksum) = spawn_blocking(prepare).await??;
+        Ok(Self {
+            _lock,
+            file: Arc::new(file),
+            checksum,
+            progress,
+            _temporary_directory: directory,
+        })
+    }
+
+    pub async fn upload_and_verify(
+        self,
+        client: &ApiClient,
+        tenant: &str,
+        branch: &str,
+    ) -> Result<TransferSummary> {
+        let (file, progress, size_bytes) =
+            (self.file.clone(), self.progress.clone(), self.file.size_bytes);
+        begin_phase(&progress, "Uploading", Some(size_bytes));
+        let (sender, receiver) = mpsc::channel(MAX_QUEUED_CHUNKS);
+        let reader = spawn_blocking(move || {
+            for chunk in file.read_chunks() {
+                let chunk = chunk?;
+                progress.inc(chunk.len() as u64);
+                if sender.blocking_send(chunk.into()).is_err() {
+                    break;
+                }
+            }
+            anyhow::Ok(())
+        });
+        let options = ImportOptions { checksum: Some(self.checksum.clone()) };
+        let result = client.import_database(tenant, branch, &options, size_bytes, receiver).await;
+        reader.await??;
+        let (lsn, checksum, progress) = (result?.lsn, self.checksum, self.progress);
+        drop((self._lock, self.file, self._temporary_directory));
+
+        let verify = async {
+            let options = ExportOptions { lsn: Some(lsn), timestamp: None };
+            let export = client.export_database(tenant, branch, &options).await?;
+            let stored_checksum = read_checksum(export, &progress).await?;
+            ensure!(
+                stored_checksum == checksum,
+                "it has checksum={stored_checksum}, expected {checksum}"
+            );
+            Ok(())
+        };
+        verify
+            .await
+            .with_context(|| format!("committed at lsn={lsn}, but reading it back failed"))?;
+        Ok(TransferSummary { lsn, size_bytes, checksum })
+    }
+
+    /// Returns `None` unless the head of the branch is byte for byte what an upload would store.
+    pub async fn find_stored_copy(
+        &mut self,
+        client: &ApiClient,
+        tenant: &str,
+        branch: &str,
+    ) -> Result<Option<TransferSummary>> {
+        let export = client.export_database(tenant, branch, &ExportOptions::default()).await?;
+        let (lsn, size_bytes) = (export.lsn, export.size_bytes);
+        let is_equal = size_bytes == self.file.size_bytes
+            && read_checksum(export, &self.progress).await? == self.checksum;
+        Ok(is_equal.then(|| TransferSummary { lsn, size_bytes, checksum: self.checksum.clone() }))
+    }
+}
+
+fn compute_checksum(file: &DatabaseFile, progress: &ProgressBar) -> Result<String> {
+    let mut checksum = DatabaseChecksum::default();
+    for chunk in file.read_chunks() {
+        let chunk = chunk?;
+        checksum.add_bytes(&chunk);
+        progress.inc(chunk.len() as u64);
+    }
+    Ok(checksum.format_value())
+}
+
+async fn read_checksum(export: DatabaseExport, progress: &ProgressBar) -> Result<String> {
+    begin_phase(progress, "Verifying", Some(export.size_bytes));
+    Ok(crate::export::copy_export(export, &mut tokio::io::sink(), progress).await?.checksum)
+}

@@ -1,0 +1,16 @@
+//! The client side of import and export for SQLite.
+//!
+//! Invariants:
+//! - An import writes to none of the user's files, and creates none beside them.
+//! - An exported file has its final name only once it is complete and synced.
+
+mod dump;
+mod export;
+mod import;
+mod progress;
+mod source;
+pub mod sql_splitter;
+
+pub use export::{export_to_file, export_to_writer};
+pub use import::{Import, ImportSource, TransferSummary};
+pub use progress::create_progress_bar;

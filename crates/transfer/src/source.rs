@@ -1,0 +1,298 @@
+//! Turns what a user names into one consistent database file, without writing to the user's files.
+//!
+//! | Files beside the database | Method |
+//! |---|---|
+//! | None, or the journal of a live writer | Read in place, under SQLite's shared lock |
+//! | `-wal` and `-shm` | SQLite's backup of one read transaction, with `-shm` mapped read-only |
+//! | `-wal` alone, or a hot journal | Copy them, and let SQLite recover the copy |
+
+use std::{
+    fs::{self, File},
+    io::{self, Cursor, Read},
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use indicatif::ProgressBar;
+use pagefork_sdk::encode_path_segment;
+use pagefork_types::sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format};
+use rusqlite::{
+    Connection, ErrorCode, OpenFlags,
+    backup::{Backup, StepResult},
+    config::DbConfig,
+    ffi,
+};
+
+use crate::{dump::build_database, progress::begin_phase};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const PREFIX_BYTES: u64 = 4096;
+const BACKUP_STEP_PAGES: i32 = 1024;
+const BUSY_TIMEOUT: Duration = Duration::from_secs(30);
+const COPY_NAME: &str = "database";
+const CHANGE_MESSAGE: &str = "the file changed while it was read; try again";
+
+/// A database file that needs no other file.
+pub(crate) struct DatabaseFile {
+    /// Open for as long as the lock is needed: closing any descriptor of a file releases its locks.
+    file: File,
+    modified_at: SystemTime,
+    header: SqliteHeader,
+    pub size_bytes: u64,
+}
+
+/// Holds a read transaction on a [`DatabaseFile`].
+pub(crate) struct DatabaseLock(Connection);
+
+pub(crate) struct SourceReader<'a> {
+    /// An empty directory for copies.
+    pub temporary_directory: &'a Path,
+    pub progress: &'a ProgressBar,
+}
+
+impl SourceReader<'_> {
+    pub fn open_path(&self, path: &Path) -> Result<(DatabaseFile, DatabaseLock)> {
+        let mut file = File::open(path)?;
+        let metadata = file.metadata()?;
+        ensure!(!metadata.is_dir(), "it is a directory; --directory imports the files in one");
+        let prefix = read_prefix(&mut file)?;
+        if metadata.is_file() && prefix.starts_with(MAGIC) {
+            // SQLite looks for the other files beside the target of a symbolic link.
+            return self.open_database(file, &fs::canonicalize(path)?, &prefix);
+        }
+        self.open_stream(
+            Cursor::new(prefix).chain(file),
+            metadata.is_file().then_some(metadata.len()),
+        )
+    }
+
+    pub fn open_stream(
+        &self,
+        mut input: impl Read,
+        size_bytes: Option<u64>,
+    ) -> Result<(DatabaseFile, DatabaseLock)> {
+        let (prefix, path) = (read_prefix(&mut input)?, self.temporary_directory.join(COPY_NAME));
+        begin_phase(self.progress, "Reading", size_bytes);
+        let mut input = self.progress.wrap_read(prefix.as_slice().chain(input));
+        if is_script(&prefix) {
+            build_database(input, &path)?;
+        } else {
+            SqliteHeader::parse(&prefix)?;
+            io::copy(&mut input, &mut File::create(&path)?)
+                .with_context(|| self.describe_copy())?;
+        }
+        self.open_copy()
+    }
+
+    fn open_database(
+        &self,
+        file: File,
+        path: &Path,
+        prefix: &[u8],
+    ) -> Result<(DatabaseFile, DatabaseLock)> {
+        let header = SqliteHeader::parse(prefix)?;
+        let modified_at = file.metadata()?.modified()?;
+        if add_suffix(path, "-wal").try_exists()? {
+            if !add_suffix(path, "-shm").try_exists()? {
+                return self.recover_copy(path, "-wal");
+            }
+            self.back_up_database(&begin_read(path, "readonly_shm=1").map_err(convert_error)?)?;
+            return self.open_copy();
+        }
+        // To lock a database in WAL mode, SQLite would create `-wal` and `-shm`.
+        let parameter = if header.is_wal_mode() { "immutable=1" } else { "mode=ro" };
+        match begin_read(path, parameter) {
+            Ok(connection) => {
+                let database = DatabaseFile::new(file)?;
+                let is_unchanged = database.modified_at == modified_at;
+                ensure!(is_unchanged || !header.is_wal_mode(), CHANGE_MESSAGE);
+                Ok((database, DatabaseLock(connection)))
+            }
+            Err(error)
+                if error.sqlite_extended_error_code() == Some(ffi::SQLITE_READONLY_ROLLBACK) =>
+            {
+                self.recover_copy(path, "-journal")
+            }
+            // Truncation is the more precise cause.
+            Err(error) => Err(DatabaseFile::new(file).err().unwrap_or(convert_error(error))),
+        }
+    }
+
+    fn back_up_database(&self, source: &Connection) -> Result<()> {
+        let page_size: u32 = source.pragma_query_value(None, "page_size", |row| row.get(0))?;
+        let mut copy = Connection::open(self.temporary_directory.join(COPY_NAME))?;
+        copy.execute_batch("PRAGMA journal_mode = off; PRAGMA synchronous = off")?;
+        let backup = Backup::new(source, &mut copy)?;
+        begin_phase(self.progress, "Copying", None);
+        loop {
+            match backup.step(BACKUP_STEP_PAGES).with_context(|| self.describe_copy())? {
+                StepResult::Done => return Ok(()),
+                StepResult::More => {}
+                result => bail!("SQLite's backup returned {result:?}"),
+            }
+            self.progress.set_length(backup.progress().pagecount as u64 * u64::from(page_size));
+            self.progress.inc(BACKUP_STEP_PAGES as u64 * u64::from(page_size));
+        }
+    }
+
+    fn recover_copy(&self, path: &Path, suffix: &str) -> Result<(DatabaseFile, DatabaseLock)> {
+        let copy_path = self.temporary_directory.join(COPY_NAME);
+        let get_versions = || {
+            ["", suffix].map(|suffix| {
+                let metadata = fs::metadata(add_suffix(path, suffix)).ok()?;
+                Some((metadata.len(), metadata.modified().ok()))
+            })
+        };
+        let versions = get_versions();
+        for suffix in ["", suffix] {
+            let mut file = File::open(add_suffix(path, suffix))?;
+            begin_phase(self.progress, "Copying", Some(file.metadata()?.len()));
+            let mut copy = File::create(add_suffix(&copy_path, suffix))?;
+            loop {
+                let mut part = file.by_ref().take(64 * CHUNK_BYTES);
+                match io::copy(&mut part, &mut copy).with_context(|| self.describe_copy())? {
+                    0 => break,
+                    copied_bytes => self.progress.inc(copied_bytes),
+                }
+            }
+        }
+        ensure!(versions == get_versions(), CHANGE_MESSAGE);
+        let connection = Connection::open(&copy_path)?;
+        let recover =
+            "PRAGMA writable_schema = on; PRAGMA synchronous = off; PRAGMA journal_mode = delete";
+        connection.execute_batch(recover).map_err(convert_error)?;
+        drop(connection);
+        self.open_copy()
+    }
+
+    fn open_copy(&self) -> Result<(DatabaseFile, DatabaseLock)> {
+        let path = self.temporary_directory.join(COPY_NAME);
+        let database = DatabaseFile::new(File::open(&path)?)?;
+        Ok((database, DatabaseLock(begin_read(&path, "immutable=1").map_err(convert_error)?)))
+    }
+
+    fn describe_copy(&self) -> String {
+        format!("cannot copy it to {:?} (TMPDIR selects the directory)", self.temporary_directory)
+    }
+}
+
+impl DatabaseFile {
+    fn new(file: File) -> Result<Self> {
+        let metadata = file.metadata()?;
+        let mut prefix = vec![0; HEADER_BYTES.min(metadata.len() as usize)];
+        file.read_exact_at(&mut prefix, 0)?;
+        let mut header = SqliteHeader::parse(&prefix)?;
+        let size_bytes = header.normalize(Some(metadata.len()))?;
+        Ok(Self { file, modified_at: metadata.modified()?, header, size_bytes })
+    }
+
+    /// Returns the content as a branch stores it. The last chunk is an error if the file has changed.
+    pub fn read_chunks(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
+        (0..self.size_bytes).step_by(CHUNK_BYTES as usize).map(|offset| {
+            let mut chunk = vec![0; CHUNK_BYTES.min(self.size_bytes - offset) as usize];
+            self.file.read_exact_at(&mut chunk, offset)?;
+            ensure!(self.file.metadata()?.modified()? == self.modified_at, CHANGE_MESSAGE);
+            if offset == 0 {
+                chunk[..HEADER_BYTES].copy_from_slice(self.header.as_bytes());
+            }
+            Ok(chunk)
+        })
+    }
+}
+
+impl DatabaseLock {
+    /// Checks the structure of every page, but not that indexes match their tables.
+    pub fn check_integrity(&self) -> Result<()> {
+        // A constraint may call a function that only the application defines.
+        self.0.execute_batch("PRAGMA ignore_check_constraints = on")?;
+        match self.find_corruption().map_err(convert_error)? {
+            Some(text) => bail!(
+                "the file is corrupt (--skip-integrity-check imports it as it is): {}",
+                text.trim_start_matches("*** in database main ***\n")
+            ),
+            None => Ok(()),
+        }
+    }
+
+    /// Skips the tables that need a collation, a function or a module of the application.
+    fn find_corruption(&self) -> rusqlite::Result<Option<String>> {
+        let check = |argument: &str| {
+            let sql = format!("PRAGMA quick_check({argument})");
+            match self.0.query_row(&sql, [], |row| row.get::<_, String>(0)) {
+                Err(error) if is_sql_error(&error) => Ok(None),
+                Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => {
+                    Ok(Some(error.to_string()))
+                }
+                result => result.map(Some),
+            }
+        };
+        let is_problem = |text: &String| text != "ok";
+        if let Some(text) = check("1")? {
+            return Ok(Some(text).filter(is_problem));
+        }
+        let mut tables =
+            self.0.prepare("SELECT quote(name) FROM sqlite_schema WHERE type = 'table'")?;
+        for name in tables.query_map([], |row| row.get::<_, String>(0))? {
+            if let Some(text) = check(&name?)?.filter(is_problem) {
+                return Ok(Some(text));
+            }
+        }
+        Ok(None)
+    }
+}
+
+fn is_sql_error(error: &rusqlite::Error) -> bool {
+    matches!(error, rusqlite::Error::SqlInputError { .. })
+        || error
+            .sqlite_error()
+            .is_some_and(|error| error.extended_code.get() & 0xff == ffi::SQLITE_ERROR)
+}
+
+fn begin_read(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
+    let path = path.to_str().ok_or_else(|| rusqlite::Error::InvalidPath(path.to_owned()))?;
+    let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
+        | OpenFlags::SQLITE_OPEN_URI
+        | OpenFlags::SQLITE_OPEN_NO_MUTEX;
+    let uri = format!("file:{}?{parameter}", encode_path_segment(path));
+    let connection = Connection::open_with_flags(uri, flags)?;
+    connection.busy_timeout(BUSY_TIMEOUT)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    connection.execute_batch("BEGIN")?;
+    connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
+    Ok(connection)
+}
+
+fn convert_error(error: rusqlite::Error) -> anyhow::Error {
+    match error.sqlite_error_code() {
+        Some(ErrorCode::DatabaseBusy) => {
+            anyhow!("another process has locked it for {BUSY_TIMEOUT:?}")
+        }
+        Some(ErrorCode::DatabaseCorrupt | ErrorCode::NotADatabase) => {
+            anyhow!("the file is corrupt, truncated or encrypted: {error}")
+        }
+        _ => anyhow!("SQLite cannot read the file: {error}"),
+    }
+}
+
+fn read_prefix(input: &mut impl Read) -> io::Result<Vec<u8>> {
+    let mut prefix = Vec::new();
+    input.take(PREFIX_BYTES).read_to_end(&mut prefix).map(|_| prefix)
+}
+
+/// Ciphertext has control characters in its first line, and can begin with a UTF-16 byte order mark.
+fn is_script(prefix: &[u8]) -> bool {
+    let is_text = |byte: &u8| !byte.is_ascii_control() || byte.is_ascii_whitespace();
+    match prefix {
+        _ if MAGIC.starts_with(prefix) || describe_foreign_format(prefix).is_some() => false,
+        [0xff, 0xfe, _, 0, ..] | [0xfe, 0xff, 0, ..] => true,
+        _ => prefix.iter().take(128).all(is_text),
+    }
+}
+
+pub(crate) fn add_suffix(path: &Path, suffix: &str) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(suffix);
+    name.into()
+}
