@@ -316,3 +316,47 @@ fn fuzz_commands_and_snapshots() {
         codec::decode::<ControllerState>(&bytes).is_ok()
     });
 }
+
+#[test]
+fn reproduce_the_map_from_the_changes_since_any_earlier_version() {
+    let mut fixture = Fixture::new(3, None);
+    let mut maps = vec![ClusterMap::default()];
+    for index in 0..90 {
+        let role = [NodeRole::Log, NodeRole::Storage, NodeRole::Query][index % 3];
+        fixture.register_node(role, &index.to_string(), &(index / 30).to_string()).unwrap();
+        maps.push(fixture.get_map().clone());
+    }
+    let node = fixture.get_map().nodes[2].clone();
+    fixture.apply_command(Command::RemoveNode { node_id: node.id, version: node.version }).unwrap();
+    maps.push(fixture.get_map().clone());
+    fixture.apply_command(Command::MarkUnreachable(vec![NodeId(1)])).unwrap();
+
+    let create_update = |map: &ClusterMap| fixture.state.membership.create_map_update(map.version);
+    for map in &maps {
+        assert_eq!(create_update(map).unwrap().apply_to(map), *fixture.get_map());
+    }
+    let changes = create_update(maps.last().unwrap()).unwrap().changes;
+    assert_eq!((changes.nodes.len(), changes.partitions.len()), (1, 0));
+    assert!(create_update(fixture.get_map()).is_none());
+}
+
+#[test]
+fn give_every_cell_each_failure_domain_when_they_join_one_after_another() {
+    let mut fixture = Fixture::new(1, Some(40));
+    fixture.add_log_nodes(&["a"]);
+    for index in 0..120 {
+        let domain = (index / 40).to_string();
+        fixture.register_node(NodeRole::Storage, &index.to_string(), &domain).unwrap();
+    }
+    let map = fixture.get_map();
+    let mut cells = std::collections::BTreeMap::<_, Vec<_>>::new();
+    for node in map.list_nodes(NodeRole::Storage) {
+        cells.entry(node.assignment.cell_id).or_default().push(&node.descriptor.failure_domain);
+    }
+    for (cell_id, mut domains) in cells {
+        assert!((12..24).contains(&domains.len()), "{domains:?}");
+        assert!(map.partitions.iter().any(|partition| partition.cell_id == cell_id));
+        domains.dedup();
+        assert_eq!(domains, ["0", "1", "2"]);
+    }
+}

@@ -2,6 +2,7 @@
 //! and traffic. `docs/testing.md` explains how to run the larger sizes.
 
 mod cluster;
+mod growth;
 mod network;
 
 use std::{collections::BTreeMap, time::Duration};
