@@ -36,6 +36,8 @@ impl Runtime {
             node_address: service.address.clone(),
             memory_budget_bytes: service.volume_memory_bytes,
         };
+        // Precedes the mount, which starts a process.
+        let own_cgroup = Cgroup::find_own_cgroup();
         let mount = Mount::new(service.client.clone(), mount_config)?;
         let warn_about_cgroups = |cause: &anyhow::Error| {
             tracing::warn!(
@@ -44,7 +46,7 @@ impl Runtime {
                  or alone in a delegated cgroup (systemd: Delegate=yes)"
             );
         };
-        let cgroup = Cgroup::create_root().inspect_err(warn_about_cgroups).ok();
+        let cgroup = own_cgroup.and_then(Cgroup::create_root).inspect_err(warn_about_cgroups).ok();
         let spawner_config = SpawnerConfig {
             root_directory,
             read_only_paths: list_sandbox_paths(&installations),

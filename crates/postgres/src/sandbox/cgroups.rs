@@ -35,9 +35,8 @@ pub struct Cgroup {
 
 impl Cgroup {
     /// Creates the parent of the node's tenants.
-    pub fn create_root() -> Result<Self> {
-        let root =
-            Self::find_own_cgroup()?.create_child(&format!("pagefork-{}", std::process::id()))?;
+    pub fn create_root(self) -> Result<Self> {
+        let root = self.create_child(&format!("pagefork-{}", std::process::id()))?;
         root.set_up_root()?;
         Ok(root)
     }
@@ -53,7 +52,8 @@ impl Cgroup {
         }
     }
 
-    fn find_own_cgroup() -> Result<Self> {
+    /// On cgroup v2 it moves the node into a leaf, which requires that it has no child process yet.
+    pub fn find_own_cgroup() -> Result<Self> {
         let process = Process::myself()?;
         let (memberships, mounts) = (process.cgroups()?.0, process.mountinfo()?.0);
         // `None` selects the unified hierarchy.
