@@ -95,6 +95,10 @@ impl ApiClient {
         Ok(Self(Arc::new(ClientState { idempotency_key, ..(*self.0).clone() })))
     }
 
+    pub(crate) fn get_ca_file(&self) -> Option<&Path> {
+        self.0.pool.ca_file.as_deref()
+    }
+
     pub(crate) fn get_tls_connector(&self) -> Option<&tokio_rustls::TlsConnector> {
         self.0.pool.tls_connector.as_ref()
     }

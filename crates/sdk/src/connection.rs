@@ -7,7 +7,7 @@ use std::{
     error::Error,
     future::poll_fn,
     io,
-    path::Path,
+    path::{Path, PathBuf},
     pin::{Pin, pin},
     sync::Arc,
     time::{Duration, Instant},
@@ -64,6 +64,7 @@ pub(crate) struct ConnectionPool {
     pub host: String,
     pub port: u16,
     pub tls_connector: Option<TlsConnector>,
+    pub ca_file: Option<PathBuf>,
     /// The most recently used is last. Boxed, because a connection is large and moves on each use.
     #[expect(clippy::vec_box)]
     idle_connections: Mutex<Vec<Box<Connection>>>,
@@ -97,6 +98,7 @@ impl ConnectionPool {
             host: authority.host().trim_matches(['[', ']']).to_owned(),
             port: port.filter(|_| uri.query().is_none()).ok_or_else(create_error)?,
             tls_connector,
+            ca_file: ca_file.map(Path::to_owned),
             idle_connections: Mutex::default(),
         })
     }

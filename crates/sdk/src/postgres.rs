@@ -1,5 +1,7 @@
 //! Connections to the branches of PostgreSQL tenants.
 
+use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, process::Command};
+
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
@@ -17,6 +19,16 @@ impl ApiClient {
         let (host, branch) = (encode_path_segment(host), encode_path_segment(&branch));
         let query = if self.get_tls_connector().is_some() { "?sslmode=require" } else { "" };
         format!("postgresql://{tenant}~{branch}@{host}:{port}/postgres{query}")
+    }
+
+    /// Makes a program such as `pg_dump` connect like [`Self::connect_postgres`]. The token stays out
+    /// of its arguments, which other users can read.
+    pub fn set_libpq_target(&self, command: &mut Command, url: &str) {
+        command.env("PGPASSWORD", OsStr::from_bytes(self.get_token()));
+        command
+            .arg(format!("--dbname={}", url.replace("?sslmode=require", "?sslmode=verify-full")));
+        let ca_file = self.get_ca_file().map(Path::to_owned).or(openssl_probe::probe().cert_file);
+        command.envs(ca_file.map(|path| ("PGSSLROOTCERT", path)));
     }
 
     /// Connects to a branch's `url` with this client's token and trusted certificates. A spawned task

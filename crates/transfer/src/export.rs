@@ -12,19 +12,28 @@ use crate::{TransferSummary, progress::begin_phase, source::add_suffix};
 
 const WRITE_BUFFER_BYTES: usize = 2 << 20;
 
-/// Writes a temporary file beside `path`, and renames it once it is synced.
 pub async fn export_to_file(
     export: DatabaseExport,
     path: &Path,
     may_overwrite: bool,
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
+    for path in ["-wal", "-journal"].map(|suffix| add_suffix(path, suffix)) {
+        ensure!(!path.try_exists()?, "SQLite would apply {path:?} to it; choose another name");
+    }
+    let write = async |file: &mut File| export_to_writer(export, file, progress).await;
+    write_output_file(path, may_overwrite, write).await
+}
+
+/// Lets `write` fill a temporary file beside `path`, and renames it once it is synced.
+pub async fn write_output_file<T>(
+    path: &Path,
+    may_overwrite: bool,
+    write: impl AsyncFnOnce(&mut File) -> Result<T>,
+) -> Result<T> {
     if let Ok(metadata) = path.symlink_metadata() {
         ensure!(metadata.is_file(), "it is not a regular file; the name - selects standard output");
         ensure!(may_overwrite, "the file exists; pass --force to replace it");
-    }
-    for path in ["-wal", "-journal"].map(|suffix| add_suffix(path, suffix)) {
-        ensure!(!path.try_exists()?, "SQLite would apply {path:?} to it; choose another name");
     }
     let absolute_path = std::path::absolute(path)?;
     let directory = absolute_path.parent().context("it has no directory")?;
@@ -32,14 +41,14 @@ pub async fn export_to_file(
     let (file, temporary_path) =
         builder.prefix(".pagefork-export-").tempfile_in(directory)?.into_parts();
     let mut file = File::from_std(file);
-    let summary = export_to_writer(export, &mut file, progress).await?;
+    let result = write(&mut file).await?;
     file.sync_all().await?;
     match may_overwrite {
         true => temporary_path.persist(path)?,
         false => temporary_path.persist_noclobber(path)?,
     }
     File::open(directory).await?.sync_all().await?;
-    Ok(summary)
+    Ok(result)
 }
 
 pub async fn export_to_writer(

@@ -11,6 +11,6 @@ mod progress;
 mod source;
 pub mod sql_splitter;
 
-pub use export::{export_to_file, export_to_writer};
+pub use export::{export_to_file, export_to_writer, write_output_file};
 pub use import::{Import, ImportSource, TransferSummary};
 pub use progress::create_progress_bar;

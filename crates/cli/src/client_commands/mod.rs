@@ -10,6 +10,8 @@ pub mod duration;
 mod key;
 pub mod output;
 mod paging;
+mod postgres_export;
+mod postgres_import;
 mod postgres_splitter;
 mod postgres_sql;
 mod sql;

@@ -36,12 +36,17 @@ impl PostgresSplitter {
         self.is_input_complete = chunk.is_empty();
     }
 
+    /// Returns whether all input so far has been scanned and belongs to no open statement.
+    pub fn is_between_statements(&self) -> bool {
+        self.statement.is_none() && self.offset == self.buffer.len()
+    }
+
     /// Returns `None` if the next statement needs more input, or after the last one.
     pub fn take_statement(&mut self) -> Result<Option<ScriptStatement>> {
         while let rest @ [first_byte, ..] = &self.buffer[self.offset..] {
             let length = match measure_token(rest) {
-                // Any token but these may continue in the next chunk.
-                Some(length) if length < rest.len() || b";\n".contains(first_byte) => length,
+                // A token that ends otherwise may continue in the next chunk.
+                Some(length) if length < rest.len() || b";\n".contains(&rest[length - 1]) => length,
                 _ if self.is_input_complete => rest.len(),
                 _ => {
                     let size_bytes = self.buffer.len();

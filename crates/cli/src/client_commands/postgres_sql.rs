@@ -96,7 +96,7 @@ fn parse_value(text: Option<&str>, value_type: Option<&Type>) -> Value {
     number.unwrap_or_else(|| Value::Text(text.to_owned()))
 }
 
-fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
+pub fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {
     match error.as_db_error() {
         Some(error) => anyhow!("{error}"),
         None => error.into(),

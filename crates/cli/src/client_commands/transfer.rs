@@ -12,9 +12,17 @@ use pagefork_sdk::{ApiClient, ExportOptions, is_postgres_url};
 use pagefork_transfer::{
     Import, ImportSource, TransferSummary, create_progress_bar, export_to_file, export_to_writer,
 };
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::{branch::PositionOptions, directory_import::import_directory, output::Output};
+use super::{
+    branch::PositionOptions,
+    directory_import::import_directory,
+    output::Output,
+    postgres_export::{export_dump, run_at_position, select_database},
+    postgres_import::import_dump,
+    postgres_sql::convert_error,
+};
 
 pub const IMPORT_EXAMPLES: &str = "\
 The import is one commit. It never writes to FILE, which may be in use.
@@ -23,12 +31,14 @@ Examples:
   pagefork import acme main app.db
   pagefork import acme main dump.sql
   pagefork import acme main - < dump.sql
+  pagefork import shop main shop.dump      # PostgreSQL: any format of pg_dump
   pagefork import --directory /srv/customers";
 
 pub const EXPORT_EXAMPLES: &str = "\
 Examples:
   pagefork export acme main app.db
   pagefork export acme main before.db --timestamp 2027-01-06T08:00:00Z
+  pagefork export shop main shop.dump      # PostgreSQL: an archive, or a script for .sql and -
   pagefork export acme main - | gzip > app.db.gz";
 
 #[derive(Args)]
@@ -50,6 +60,9 @@ pub struct ImportCommand {
     /// Do not run SQLite's quick_check on the file first.
     #[arg(long)]
     skip_integrity_check: bool,
+    /// PostgreSQL: the existing database to import into [default: postgres].
+    #[arg(long, value_name = "NAME", conflicts_with = "directory")]
+    database: Option<String>,
 }
 
 #[derive(Args)]
@@ -63,6 +76,9 @@ pub struct ExportCommand {
     /// Replace FILE if it exists.
     #[arg(long)]
     force: bool,
+    /// PostgreSQL: the database to export [default: postgres].
+    #[arg(long, value_name = "NAME")]
+    database: Option<String>,
 }
 
 impl ImportCommand {
@@ -75,7 +91,18 @@ impl ImportCommand {
         let ((tenant, branch), file) =
             self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
         let url = client.get_branch(&tenant, &branch).await?.url;
-        ensure!(!is_postgres_url(&url), "tenant {tenant:?} is a PostgreSQL tenant; use pg_restore");
+        if is_postgres_url(&url) {
+            let url = select_database(&url, self.database.as_deref());
+            let connection = client.connect_postgres(&url).await.map_err(convert_error)?;
+            let import = import_dump(&connection, (!is_standard_stream(&file)).then_some(&file));
+            let lsn = run_until_signal(import)
+                .await
+                .with_context(|| format!("cannot import {file:?}"))?;
+            return Ok(
+                output.print_message(&json!({ "lsn": lsn }), &format!("Imported at lsn={lsn}."))?
+            );
+        }
+        ensure!(self.database.is_none(), "--database applies only to a PostgreSQL tenant");
 
         let source = match is_standard_stream(&file) {
             true => ImportSource::StandardInput,
@@ -94,8 +121,23 @@ impl ImportCommand {
 
 impl ExportCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
-        let Self { tenant, branch, file, position: PositionOptions { lsn, timestamp }, force } =
-            self;
+        let Self { tenant, branch, file, position, force, database } = self;
+        let description = client.get_branch(&tenant, &branch).await?;
+        if is_postgres_url(&description.url) {
+            let path = (!is_standard_stream(&file)).then_some(file.as_path());
+            let export = async |url: &str| {
+                let url = select_database(url, database.as_deref());
+                run_until_signal(export_dump(client, &url, path, force)).await
+            };
+            (run_at_position(client, &tenant, description, position, export).await)
+                .with_context(|| format!("cannot export to {file:?}"))?;
+            let Some(path) = path else { return Ok(()) };
+            let size_bytes = path.metadata()?.len();
+            let message = format!("Exported {}.", ByteSize(size_bytes).display().si());
+            return Ok(output.print_message(&json!({ "size_bytes": size_bytes }), &message)?);
+        }
+        ensure!(database.is_none(), "--database applies only to a PostgreSQL tenant");
+        let PositionOptions { lsn, timestamp } = position;
         let options = ExportOptions { lsn, timestamp };
         let export = client.export_database(&tenant, &branch, &options).await?;
         let progress = create_progress_bar();

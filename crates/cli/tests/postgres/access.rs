@@ -147,6 +147,11 @@ pub async fn require_tls(major_version: u8) -> TestResult {
 
     let mut command = fixture.create_pagefork_command(&["sql", TENANT, "fork", "SELECT 41 + 1"]);
     assert_contains(&run_command(command.args(["--ca-file", &certificate_path])).await, "42");
+    let mut command = fixture.create_pagefork_command(&["export", TENANT, "fork", "-"]);
+    assert_contains(
+        &run_command(command.args(["--ca-file", &certificate_path])).await,
+        "dump complete",
+    );
     Ok(())
 }
 

@@ -1,4 +1,7 @@
+use std::fs;
+
 use serde_json::{Value, json};
+use tempfile::TempDir;
 
 use crate::fixture::*;
 
@@ -37,5 +40,84 @@ pub async fn run_command_on_fork(major_version: u8) -> TestResult {
     assert_eq!(run_command(&mut command).await, "DELETE 1\n0\n");
     assert_eq!(run_query(&client, "SELECT count(*) FROM items").await, "1");
     assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
+    Ok(())
+}
+
+const SCHEMA: &str = r#"
+    CREATE EXTENSION citext;
+    CREATE TABLE items (id serial PRIMARY KEY, name citext, data bytea);
+    INSERT INTO items (name, data) SELECT E'größe\n\\.\n;' || id, '\x00ff' FROM generate_series(1, 5000) id;
+    INSERT INTO items (name) VALUES (repeat('x', 1000000));
+    CREATE FUNCTION count_items() RETURNS bigint LANGUAGE plpgsql
+        AS E'BEGIN\n-- PostgreSQL database dump complete\nRETURN count(*) FROM items;\nEND';
+    CREATE ROLE "Report Reader";
+    GRANT SELECT ON items TO "Report Reader";
+    CREATE POLICY visible ON items TO "Report Reader" USING (id > 1);
+    SELECT lo_from_bytea(7, 'large')"#;
+const SUMMARIZE: &str =
+    "SELECT concat_ws(' ', count_items(), md5(string_agg(items::text, '' ORDER BY id)),
+    nextval('items_id_seq') > max(id), lo_get(7), (SELECT roles FROM pg_policies),
+    has_table_privilege('Report Reader', 'items', 'SELECT')) FROM items";
+
+pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let directory = TempDir::new().unwrap();
+    let get_path = |name: &str| directory.path().join(name).to_str().unwrap().to_owned();
+    let run_pagefork = async |arguments: &[&str]| {
+        try_command(&mut fixture.create_pagefork_command(arguments)).await
+    };
+    let url = fixture.fork_branch("main", "source", None).await;
+    let source = fixture.connect(0, "source").await;
+    run_query(&source, SCHEMA).await;
+    let expected_summary = run_query(&source, SUMMARIZE).await;
+
+    for (format, name) in [("-Fd", "directory"), ("-Ft", "tar")] {
+        run_command(fixture.create_command("pg_dump").args([format, "-f", &get_path(name), &url]))
+            .await;
+    }
+    run_pagefork(&["export", TENANT, "source", &get_path("script.sql")]).await.unwrap();
+    let lsn = run_query(&source, "SELECT pagefork_lsn()").await;
+    run_query(&source, "DELETE FROM items").await;
+    let export_arguments = ["export", TENANT, "source", &get_path("archive"), "--lsn", &lsn];
+    run_pagefork(&export_arguments).await.unwrap();
+    assert_contains(&run_pagefork(&export_arguments).await.unwrap_err(), "--force");
+    assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 2);
+    // As another server's dump, saved on Windows.
+    let script = fs::read_to_string(get_path("script.sql")).unwrap();
+    let foreign_script = script.replace("OWNER TO postgres", "OWNER TO app").replace('\n', "\r\n");
+    fs::write(get_path("foreign"), format!("\u{feff}{foreign_script}")).unwrap();
+
+    for name in ["directory", "tar", "script.sql", "archive", "foreign"] {
+        fixture.fork_branch("main", name, None).await;
+        run_pagefork(&["import", TENANT, name, &get_path(name)]).await.unwrap();
+        assert_eq!(
+            run_query(&fixture.connect(0, name).await, SUMMARIZE).await,
+            expected_summary,
+            "{name}"
+        );
+    }
+
+    let main = fixture.connect(0, "main").await;
+    let archive = fs::read(get_path("archive")).unwrap();
+    let shell_script = format!("CREATE TABLE items ();\n\\! touch {}\n", get_path("created"));
+    for (bytes, expected_text) in [
+        (&script.as_bytes()[..script.len() / 2], "truncated"),
+        (&script.as_bytes()[..script.find("GRANT SELECT").unwrap()], "truncated"),
+        (&archive[..archive.len() - 20], "pg_restore"),
+        (b"CREATE TABLE items ();\nCOMMIT;\nSELECT 1 / 0;", "line 3: ERROR: division by zero"),
+        (shell_script.as_bytes(), "not supported"),
+    ] {
+        fs::write(get_path("bad"), bytes).unwrap();
+        let result = run_pagefork(&["import", TENANT, "main", &get_path("bad")]).await;
+        assert_contains(&result.unwrap_err(), expected_text);
+        assert_eq!(run_query(&main, "SELECT to_regclass('items') IS NULL").await, "t");
+    }
+
+    run_query(&main, "CREATE DATABASE \"größe 2\"").await;
+    let mut command =
+        fixture.create_pagefork_command(&["import", TENANT, "main", "-", "--database=größe 2"]);
+    run_command(command.stdin(fs::File::open(get_path("archive")).unwrap())).await;
+    let dump = run_pagefork(&["export", TENANT, "main", "-", "--database=größe 2"]).await.unwrap();
+    assert_contains(&dump, "CREATE POLICY visible");
     Ok(())
 }

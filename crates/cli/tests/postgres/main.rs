@@ -62,6 +62,7 @@ fn main() -> ExitCode {
         clients::run_psycopg: [15, 18],
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15],
+        commands::import_and_export_dumps: [15, 18],
         commands::run_sql_command: [15],
         commands::run_command_on_fork: [15],
         failover::keep_commits_of_killed_owner: [15, 18],

@@ -1,0 +1,92 @@
+//! `pagefork export` of a branch of a PostgreSQL tenant, with `pg_dump`.
+
+use std::{
+    os::fd::AsFd,
+    path::{Path, PathBuf},
+    process::Stdio,
+};
+
+use anyhow::{Context, Result, ensure};
+use pagefork_postgres::find_installations;
+use pagefork_sdk::{ApiClient, Branch, CreateBranchRequest};
+use pagefork_transfer::write_output_file;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::{fs::File, process::Command};
+
+use super::{branch::PositionOptions, postgres_sql::convert_error};
+
+/// Removes the temporary fork of an export that was killed.
+const FORK_TTL_SECONDS: u64 = 24 * 60 * 60;
+
+/// Returns a branch's `url` for another of its databases.
+pub fn select_database(url: &str, database: Option<&str>) -> String {
+    let (base, query) = url.split_at(url.find('?').unwrap_or(url.len()));
+    match base.rsplit_once('/').zip(database) {
+        Some(((server, _), name)) => {
+            format!("{server}/{}{query}", utf8_percent_encode(name, NON_ALPHANUMERIC))
+        }
+        None => url.to_owned(),
+    }
+}
+
+/// Returns the command of a client program: that of `major_version` if it is installed, else the
+/// newest, else the one on `PATH`.
+pub fn create_tool_command(name: &str, major_version: Option<u8>) -> Command {
+    let installations = find_installations(&[]).unwrap_or_default().into_iter();
+    let installation =
+        installations.max_by_key(|it| (Some(it.major_version) == major_version, it.major_version));
+    let directory = installation.map_or_else(PathBuf::new, |it| it.bin_directory);
+    let mut command = Command::new(directory.join(name));
+    command.stdin(Stdio::null()).kill_on_drop(true);
+    command
+}
+
+/// Runs `export` on the URL of a temporary fork at `position`, or without a position on `branch`'s.
+pub async fn run_at_position(
+    client: &ApiClient,
+    tenant: &str,
+    branch: Branch,
+    PositionOptions { lsn, timestamp }: PositionOptions,
+    export: impl AsyncFnOnce(&str) -> Result<()>,
+) -> Result<()> {
+    if lsn.is_none() && timestamp.is_none() {
+        return export(&branch.url).await;
+    }
+    let (parent, ttl_seconds) = (Some(branch.name), Some(FORK_TTL_SECONDS));
+    let request = CreateBranchRequest { parent, lsn, timestamp, ttl_seconds, ..Default::default() };
+    let fork = client.create_branch(tenant, &request).await;
+    let fork = fork.context("cannot fork at the position")?;
+    let result = export(&fork.url).await;
+    let deletion = client.delete_branch(tenant, &fork.name, true).await;
+    result
+        .and(deletion.with_context(|| format!("cannot delete the temporary fork {:?}", fork.name)))
+}
+
+/// Writes an archive if `path` does not end in `.sql`, else a script. `None` is standard output.
+pub async fn export_dump(
+    client: &ApiClient,
+    url: &str,
+    path: Option<&Path>,
+    may_overwrite: bool,
+) -> Result<()> {
+    let connection = client.connect_postgres(url).await.map_err(convert_error)?;
+    let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
+    let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
+    drop(connection);
+    let is_script =
+        path.is_none_or(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql")));
+    let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
+    command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
+    // pg_dump appends to its standard output, and so could not write an archive's offsets.
+    command.args(path.map(|_| ["--file=/dev/stdout", "--no-sync"]).into_iter().flatten());
+    client.set_libpq_target(command.as_std_mut(), url);
+    let mut run_dump = async |output: Stdio| {
+        let status = command.stdout(output).status().await;
+        let status = status.context("cannot run pg_dump; install postgresql-client")?;
+        ensure!(status.success(), "pg_dump failed with {status}");
+        Ok(())
+    };
+    let Some(path) = path else { return run_dump(Stdio::inherit()).await };
+    let write = async |file: &mut File| run_dump(file.as_fd().try_clone_to_owned()?.into()).await;
+    write_output_file(path, may_overwrite, write).await
+}

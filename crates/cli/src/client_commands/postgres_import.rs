@@ -1,0 +1,211 @@
+//! `pagefork import` into a branch of a PostgreSQL tenant, from any of `pg_dump`'s formats.
+//!
+//! `pg_restore` converts an archive to a script, and this module runs the script. Unlike `psql`, it
+//! executes no shell command that a script contains.
+//!
+//! Invariant: the import is one transaction, which commits only if the whole dump has been read.
+
+use std::{path::Path, pin::pin, process::Stdio};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::Bytes;
+use futures_util::SinkExt;
+use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, ScriptStatement};
+use tokio::{
+    fs::File,
+    io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
+};
+use tokio_postgres::{Client, error::SqlState};
+
+use super::{
+    postgres_export::create_tool_command, postgres_splitter::PostgresSplitter,
+    postgres_sql::convert_error, sql::INPUT_CHUNK_BYTES,
+};
+
+const TAR_MAGIC_OFFSET: usize = 257;
+const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
+const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
+/// The script's own transactions, statements that need a superuser, and a setting that servers before
+/// version 17 lack. Each is a prefix, in `pg_dump`'s spelling.
+const SKIPPED_STATEMENTS: [&str; 6] = [
+    "BEGIN;",
+    "COMMIT",
+    "COMMENT ON EXTENSION ",
+    "SET SESSION AUTHORIZATION ",
+    "RESET SESSION AUTHORIZATION",
+    "SET transaction_timeout ",
+];
+const STATEMENTS_WITH_ROLES: [&str; 4] =
+    ["GRANT ", "REVOKE ", "CREATE POLICY ", "ALTER DEFAULT PRIVILEGES "];
+
+/// `path` is `None` for standard input. Returns a position that contains the import.
+pub async fn import_dump(client: &Client, path: Option<&Path>) -> Result<u64> {
+    client.batch_execute("BEGIN").await.map_err(convert_error)?;
+    match path {
+        Some(path) if path.is_dir() => run_archive(client, path).await?,
+        Some(path) => {
+            run_stream(client, File::open(path).await?, path.is_file().then_some(path)).await?
+        }
+        None => run_stream(client, io::stdin(), None).await?,
+    }
+    let commit = client.batch_execute("COMMIT").await;
+    commit.map_err(convert_error).context("the commit failed; check whether it was applied")?;
+    // A dump has no planner statistics before version 18.
+    client
+        .batch_execute("ANALYZE")
+        .await
+        .map_err(convert_error)
+        .context("the import was committed")?;
+    let row = client.query_one("SELECT pg_catalog.pagefork_lsn()", &[]).await?;
+    Ok(row.try_get::<_, i64>(0)?.try_into()?)
+}
+
+/// `file_path` names the input if it can be opened again.
+async fn run_stream(
+    client: &Client,
+    mut input: impl AsyncRead + Unpin,
+    file_path: Option<&Path>,
+) -> Result<()> {
+    let mut prefix = Vec::new();
+    (&mut input).take(512).read_to_end(&mut prefix).await?;
+    let is_tar = prefix.get(TAR_MAGIC_OFFSET..).is_some_and(|bytes| bytes.starts_with(b"ustar"));
+    let mut input = prefix.as_slice().chain(input);
+    match (&prefix[..], file_path) {
+        ([], _) => bail!("it is empty"),
+        ([0x1f, 0x8b, ..], _) => bail!("it is compressed; pipe it through gunzip, and import -"),
+        _ if prefix.starts_with(b"SQLite format") => bail!("it is a SQLite database, not a dump"),
+        _ if !is_tar && !prefix.starts_with(b"PGDMP") => run_script(client, input).await,
+        (_, Some(path)) => run_archive(client, path).await,
+        (_, None) => {
+            let (file, path) = tempfile::NamedTempFile::new()?.into_parts();
+            // `copy` also flushes.
+            io::copy(&mut input, &mut File::from_std(file)).await?;
+            run_archive(client, &path).await
+        }
+    }
+}
+
+async fn run_archive(client: &Client, path: &Path) -> Result<()> {
+    let mut command = create_tool_command("pg_restore", None);
+    command.args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());
+    let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
+    run_script(client, child.stdout.take().expect("it is piped")).await?;
+    ensure!(child.wait().await?.success(), "pg_restore cannot read it");
+    Ok(())
+}
+
+/// Returns a long line in parts, and nothing at the end of the input.
+async fn read_line(input: &mut (impl AsyncBufRead + Unpin), line: &mut Vec<u8>) -> Result<usize> {
+    Ok(input.take(INPUT_CHUNK_BYTES as u64).read_until(b'\n', line).await?)
+}
+
+async fn run_script(client: &Client, input: impl AsyncRead + Unpin) -> Result<()> {
+    let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
+    let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
+    let (mut is_complete, mut data_line_count) = (true, 0);
+    loop {
+        line.clear();
+        read_line(&mut input, &mut line).await?;
+        if splitter.is_between_statements() {
+            match line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii() {
+                DUMP_HEADER => is_complete = false,
+                DUMP_TRAILER => is_complete = true,
+                text if text.starts_with(b"\\restrict ") || text.starts_with(b"\\unrestrict ") => {
+                    line = b"\n".into();
+                }
+                text @ [b'\\', ..] => bail!(
+                    "psql's command {:.40} is not supported; use pg_dump without --create",
+                    String::from_utf8_lossy(text)
+                ),
+                _ => {}
+            }
+        }
+        splitter.add_input(&line);
+        while let Some(ScriptStatement { sql, line_number }) = splitter.take_statement()? {
+            let line_number = line_number + data_line_count;
+            let result = run_statement(client, &sql, &mut input).await;
+            data_line_count += result.with_context(|| format!("line {line_number}"))?;
+        }
+        if line.is_empty() {
+            ensure!(is_complete, "the dump is truncated");
+            return Ok(());
+        }
+    }
+}
+
+/// Returns the number of lines that it has read from `input`.
+async fn run_statement(
+    client: &Client,
+    sql: &str,
+    input: &mut (impl AsyncBufRead + Unpin),
+) -> Result<usize> {
+    let has_prefix = |prefixes: &[&str]| {
+        let get_prefix = |length| sql.get(..length).unwrap_or_default();
+        prefixes.iter().any(|prefix| get_prefix(prefix.len()).eq_ignore_ascii_case(prefix))
+    };
+    if has_prefix(&["COPY "]) {
+        return copy_rows(client, sql, input).await;
+    }
+    ensure!(
+        !has_prefix(&["ROLLBACK;", "ABORT", "END"]),
+        "the script ends the import's transaction"
+    );
+    if has_prefix(&STATEMENTS_WITH_ROLES) {
+        run_with_roles(client, sql).await?;
+    } else if !has_prefix(&SKIPPED_STATEMENTS) && !is_owner_change(sql) {
+        client.batch_execute(sql).await.map_err(convert_error)?;
+    }
+    Ok(0)
+}
+
+/// The tenant's role must own every object, because no other role can log in.
+fn is_owner_change(sql: &str) -> bool {
+    let role_name = sql.rsplit_once(" OWNER TO ").and_then(|(_, rest)| rest.strip_suffix(';'));
+    let is_identifier = |name: &str| {
+        name.starts_with('"') && name.ends_with('"')
+            || name.chars().all(|character| character.is_alphanumeric() || "_$".contains(character))
+    };
+    sql.starts_with("ALTER ") && role_name.is_some_and(is_identifier)
+}
+
+/// A dump names roles without defining them, so this creates each that is missing.
+async fn run_with_roles(client: &Client, sql: &str) -> Result<()> {
+    while let Err(error) = client.batch_execute(&format!("SAVEPOINT s; {sql}\n; RELEASE s")).await {
+        let server_error =
+            error.as_db_error().filter(|it| *it.code() == SqlState::UNDEFINED_OBJECT);
+        let role_name = server_error.and_then(|error| {
+            error.message().strip_prefix("role \"")?.strip_suffix("\" does not exist")
+        });
+        let Some(role_name) = role_name else { return Err(convert_error(error)) };
+        let role = format!("\"{}\"", role_name.replace('"', "\"\""));
+        let create_role = format!("ROLLBACK TO s; RELEASE s; CREATE ROLE {role} ROLE CURRENT_USER");
+        client.batch_execute(&create_role).await.map_err(convert_error)?;
+    }
+    Ok(())
+}
+
+/// Sends the lines up to `\.`, and returns their number.
+async fn copy_rows(
+    client: &Client,
+    sql: &str,
+    input: &mut (impl AsyncBufRead + Unpin),
+) -> Result<usize> {
+    let mut sink = pin!(client.copy_in::<_, Bytes>(sql).await.map_err(convert_error)?);
+    let (mut chunk, mut line_count, mut is_line_start) = (Vec::new(), 0, true);
+    loop {
+        let start = chunk.len();
+        ensure!(read_line(input, &mut chunk).await? > 0, "the dump is truncated");
+        let is_end = is_line_start && chunk[start..].trim_ascii_end() == b"\\.";
+        is_line_start = chunk.ends_with(b"\n");
+        line_count += usize::from(is_line_start);
+        if is_end {
+            chunk.truncate(start);
+        }
+        if is_end || chunk.len() >= INPUT_CHUNK_BYTES {
+            sink.send(std::mem::take(&mut chunk).into()).await.map_err(convert_error)?;
+        }
+        if is_end {
+            return sink.finish().await.map(|_| line_count).map_err(convert_error);
+        }
+    }
+}
