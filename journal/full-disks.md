@@ -45,3 +45,10 @@ If another process takes all free space at once during a bulk load, the writes o
 allocated WAL. A storage node with no free space at all cannot rewrite layers, so a deletion frees only whole files.
 Forks that are refused on full log disks would have been harmless to storage, but at 5,000 a second they would use the
 reserve within a second.
+
+## A reboot with no free space
+
+A rebooted replica enabled its elections only after it had rewritten its identity file, which needs a new block. With no free
+space on a majority, no leader was elected, so not even reads worked (`read_and_delete_after_a_reboot_with_no_free_space`).
+That write only lets a later restart in the same boot skip the verification. The replica now counts as verified at once, and
+retries the write in the background. A file rewritten in place, or a ballast file, was therefore not needed.

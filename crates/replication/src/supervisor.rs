@@ -1,10 +1,12 @@
 //! Runs a group's replica on this node, and restarts or replaces it.
 
 use std::{
+    pin::pin,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
+use futures_util::{FutureExt, future::Fuse};
 use openraft::async_runtime::WatchReceiver;
 use pagefork_types::{Error, Result};
 use tokio::{sync::mpsc, time};
@@ -26,6 +28,9 @@ use crate::{
 
 const REMOVAL_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
+/// A verified replica then takes part while its identity is still being written, which on a full disk
+/// can take for ever. Without that write, its next process only repeats the verification.
+const VERIFICATION_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a follower checks that its Raft instance is running.
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -171,17 +176,23 @@ impl Supervisor {
         self.wait_for_admission(replica).await;
         let raft = replica.start_raft(applied).await?;
         let enable_elections = async {
+            let mut identity_write = pin!(Fuse::terminated());
             if replica.get_trust() == Trust::Unverified {
                 admission::wait_for_catch_up(group, replica).await;
                 let boot_token = group.node.wal.boot_token;
-                group
-                    .update_identity(replica, |identity| identity.verified_boot_token = boot_token)
-                    .await;
+                let mark_verified =
+                    move |identity: &mut Identity| identity.verified_boot_token = boot_token;
+                identity_write.set(group.update_identity(replica, mark_verified).fuse());
+                let _ = time::timeout(VERIFICATION_WRITE_TIMEOUT, &mut identity_write).await;
+                mark_verified(&mut replica.identity.lock());
                 replica.fence.lock().take();
             }
-            self.campaign_if_preferred(replica, &raft).await?;
-            raft.runtime_config().elect(true);
-            convergence::converge_on_members(group, replica, &raft).await
+            let take_part = async {
+                self.campaign_if_preferred(replica, &raft).await?;
+                raft.runtime_config().elect(true);
+                convergence::converge_on_members(group, replica, &raft).await
+            };
+            tokio::try_join!(biased; identity_write.map(Ok), take_part)
         };
         tokio::try_join!(biased; self.maintain_leadership(replica, &raft), enable_elections)
             .map(drop)

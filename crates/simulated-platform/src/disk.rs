@@ -295,7 +295,14 @@ impl DiskState {
 
     fn check_space(&mut self, inode: &Inode, length: u64) -> io::Result<()> {
         let added_bytes = length.saturating_sub(inode.lock().get_length());
-        if added_bytes > 0 && self.get_used_bytes() + added_bytes > self.capacity_bytes {
+        let is_in_tmpfs = || {
+            (self.files.iter())
+                .any(|(path, file)| path.starts_with(TMPFS_DIRECTORY) && Arc::ptr_eq(file, inode))
+        };
+        if added_bytes > 0
+            && self.get_used_bytes() + added_bytes > self.capacity_bytes
+            && !is_in_tmpfs()
+        {
             self.has_returned_injected_error = true;
             return Err(io::Error::new(ErrorKind::StorageFull, "no space left on device"));
         }

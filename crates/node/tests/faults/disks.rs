@@ -91,6 +91,36 @@ fn refuse_only_writes_while_most_log_disks_are_full() {
 }
 
 #[test]
+fn read_and_delete_after_a_reboot_with_no_free_space() {
+    for role_count in 1..=3 {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..PAGES_PER_COMMIT, 0).await.unwrap();
+            let roles = [&cluster.log_nodes[..], &cluster.controllers, &cluster.storage_nodes];
+            let full_nodes = roles[..role_count].concat();
+            let names = ["first", "second"];
+            for name in names {
+                tenant.fork_branch(name).await.unwrap();
+            }
+            for name in names {
+                for node in &full_nodes {
+                    node.host.get_disk().lose_power();
+                    node.host.get_disk().set_capacity(node.host.get_disk().get_used_bytes());
+                    node.start_process();
+                }
+                tenant.verify_pages().await;
+                tenant.delete_branch(name).await.unwrap();
+            }
+            full_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+            time::sleep(MAX_RESUMPTION_DELAY).await;
+            tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
+            tenant.verify_pages().await;
+        });
+    }
+}
+
+#[test]
 fn refuse_only_writes_while_most_storage_disks_are_full() {
     for (node_count, free_bytes) in [(3, 0), (2, 0), (3, 12 * MIB)] {
         run_simulation(1, async |simulation| {
