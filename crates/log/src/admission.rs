@@ -4,10 +4,11 @@
 use std::time::Duration;
 
 use pagefork_catalog::RecordCommand;
+use pagefork_protocol::{record::Record, tenant::Engine};
 use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, QueueLimits, SemaphoreConfig,
 };
-use pagefork_types::{Result, error};
+use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time;
 
 use crate::partition::PartitionMachine;
@@ -34,7 +35,7 @@ impl Admission {
         }))
     }
 
-    /// Fails with `Unavailable`, which keeps a client aware of an earlier attempt that may be applied.
+    /// Refuses new work with `Overloaded`, and the rest with `Unavailable`, which the client retries.
     pub async fn admit_record(
         &self,
         machine: &PartitionMachine,
@@ -48,13 +49,25 @@ impl Admission {
         if let Some(permit) = self.0.try_acquire_permit(request) {
             return Ok(permit);
         }
-        let is_protected = (machine.0.read().catalog.get_tenant(tenant_id))
-            .is_some_and(|tenant| tenant.is_protected_write(record));
+        let (is_protected, is_postgres) =
+            machine.0.read().catalog.get_tenant(tenant_id).map_or((false, false), |tenant| {
+                (tenant.is_protected_write(record), tenant.get_info().engine != Engine::Sqlite)
+            });
         let request =
             PermitRequest { priority: Priority::from_protection(is_protected), ..request };
-        let permit = Box::pin(time::timeout(WAIT_TIMEOUT, self.0.acquire_permit(request))).await;
-        Ok(permit.map_err(|_| {
-            error!(Unavailable, "the log is overloaded, and the record waited {WAIT_TIMEOUT:?}")
-        })??)
+        let message =
+            match Box::pin(time::timeout(WAIT_TIMEOUT, self.0.acquire_permit(request))).await {
+                Ok(Ok(permit)) => return Ok(permit),
+                Ok(Err(cause)) => Error::from(cause).message,
+                Err(_) => format!("the log is overloaded, and the record waited {WAIT_TIMEOUT:?}"),
+            };
+        let is_new_work = match record {
+            // PostgreSQL stops when a write fails.
+            Record::Commit(commit) => commit.stage_id.is_none() && !is_postgres,
+            Record::BeginStage { .. } => !is_postgres,
+            record => record.is_branch_operation(),
+        };
+        let code = if is_new_work { ErrorCode::Overloaded } else { ErrorCode::Unavailable };
+        Err(Error::new(code, message))
     }
 }

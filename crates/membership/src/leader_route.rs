@@ -96,6 +96,9 @@ impl LeaderRoute {
                     Err(error) if error.code == ErrorCode::Internal && is_outcome_open => {
                         return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
                     }
+                    Err(error) if error.code == ErrorCode::Overloaded => {
+                        return Err(Error::new(ErrorCode::Unavailable, error.message));
+                    }
                     result => {
                         if known_leader.as_ref() != Some(&address) {
                             *self.leader_address.write() = Some(address);
@@ -116,11 +119,12 @@ impl LeaderRoute {
     }
 }
 
-/// `StorageFull` refuses only one attempt, so it is final only if no other attempt can be applied.
+/// `StorageFull` and `Overloaded` refuse only one attempt, so they are final only if no other attempt
+/// can be applied.
 fn is_retryable(error: &Error, is_outcome_open: bool) -> bool {
     match error.code {
         ErrorCode::NotLeader { .. } | ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => true,
-        ErrorCode::StorageFull => is_outcome_open,
+        ErrorCode::StorageFull | ErrorCode::Overloaded => is_outcome_open,
         _ => false,
     }
 }

@@ -55,6 +55,9 @@ pub enum ErrorCode {
     /// A disk has no free space.
     StorageFull,
     Internal,
+    /// A leader's queue refused this attempt. The caller gets `Unavailable` without a retry, unless
+    /// another attempt may be applied.
+    Overloaded,
 }
 
 impl Error {

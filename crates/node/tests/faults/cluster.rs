@@ -14,6 +14,7 @@ use pagefork_protocol::{
     lookup::GetTenant,
     tenant::{Engine, Principal, TenantSettings},
 };
+use pagefork_scheduler::Isolation;
 use pagefork_simulated_platform::{Host, Simulation};
 use pagefork_storage::{StorageConfig, start_storage_node};
 use pagefork_types::{ErrorCode, Result, TenantId};
@@ -91,10 +92,19 @@ pub struct TestCluster {
 
 impl TestCluster {
     pub async fn start(simulation: &Simulation) -> Self {
+        Self::start_with_isolation(simulation, Isolation::Enabled).await
+    }
+
+    /// `isolation` applies to every node but the query node.
+    pub async fn start_with_isolation(simulation: &Simulation, isolation: Isolation) -> Self {
+        let create_node = |role, index| {
+            let mut node = TestNode::new(simulation, role, index);
+            node.config.isolation = isolation;
+            node
+        };
         let [controllers, log_nodes, storage_nodes] =
-            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage].map(|role| {
-                (0..3).map(|index| TestNode::new(simulation, role, index)).collect::<Vec<_>>()
-            });
+            [NodeRole::Controller, NodeRole::Log, NodeRole::Storage]
+                .map(|role| (0..3).map(|index| create_node(role, index)).collect::<Vec<_>>());
         join_all(
             [&controllers, &log_nodes, &storage_nodes]
                 .into_iter()

@@ -1,5 +1,6 @@
 //! Runs whole clusters of real nodes in virtual time, with specific faults.
 
+mod admission;
 mod cluster;
 mod controllers;
 mod disks;
