@@ -71,8 +71,10 @@ pub struct ListOptions {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct DeleteOptions {
-    /// Deletes permanently, so that it cannot be restored.
+    /// Deletes permanently. If no live tenant has the name, purges the last deleted one.
     pub purge: bool,
+    /// With `purge`, purges this entry of the list of deleted tenants, and no live tenant.
+    pub id: Option<u64>,
 }
 
 /// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).

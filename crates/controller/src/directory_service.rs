@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_protocol::{
     directory::{
         CreateTenant, DeleteTenant, DirectoryChanges, DirectoryEntry, DirectoryRequestKey,
-        ListTenants, ResolveTenant, RestoreTenant, WatchDirectory,
+        ListTenants, PurgeTenant, ResolveTenant, RestoreTenant, WatchDirectory,
     },
     record::{AppendRecord, RecordOutcome},
     tenant::Principal,
@@ -36,6 +36,11 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let DeleteTenant { request_key, name, purge } = request;
         let change = DirectoryChange::Delete { purge };
+        controller.change_directory(request_key, name, change).await.map(drop)
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let PurgeTenant { request_key, name, tenant_id } = request;
+        let change = DirectoryChange::Purge { tenant_id };
         controller.change_directory(request_key, name, change).await.map(drop)
     });
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {

@@ -37,6 +37,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<cluster::GetPartitionStatus>();
     fuzz_request::<directory::CreateTenant>();
     fuzz_request::<directory::DeleteTenant>();
+    fuzz_request::<directory::PurgeTenant>();
     fuzz_request::<directory::RestoreTenant>();
     fuzz_request::<directory::ResolveTenant>();
     fuzz_request::<directory::ListTenants>();

@@ -43,6 +43,16 @@ pub struct DeleteTenant {
 }
 define_request!(111, DeleteTenant => ());
 
+/// Permanently deletes the deleted tenant with `tenant_id`, or else the live tenant called `name`, or
+/// else the last deleted one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeTenant {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    pub tenant_id: Option<TenantId>,
+}
+define_request!(119, PurgeTenant => ());
+
 /// Restores the tenant with `tenant_id`, or else the last deleted tenant called `name`. A tenant
 /// keeps its name for life, because tokens and directory mirrors pair the name with the ID.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -43,6 +43,12 @@ impl ApiClient {
         self.send_delete(&format_tenant_path(tenant, get_purge_query(purge))).await
     }
 
+    /// Purges one of the deleted tenants called `tenant`.
+    pub async fn purge_deleted_tenant(&self, tenant: &str, id: u64) -> Result<()> {
+        let options = DeleteOptions { purge: true, id: Some(id) };
+        self.send_delete(&add_query(&format_tenant_path(tenant, ""), &options)).await
+    }
+
     pub async fn undelete_tenant(
         &self,
         tenant: &str,

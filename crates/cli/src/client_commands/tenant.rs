@@ -129,9 +129,12 @@ pub enum TenantCommand {
     /// Delete a tenant. It can be restored for its retention period.
     Delete {
         tenant: String,
-        /// Delete it permanently.
+        /// Delete it permanently. If no live tenant has the name, purge the last deleted one.
         #[arg(long)]
         purge: bool,
+        /// Purge this entry of `tenant list --deleted`, and no live tenant.
+        #[arg(long, requires = "purge")]
+        id: Option<u64>,
     },
     /// Restore a deleted tenant with its branches and tokens.
     Undelete {
@@ -195,10 +198,13 @@ impl TenantCommand {
             Self::Usage { tenant } => {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
             }
-            Self::Delete { tenant, purge } => {
+            Self::Delete { tenant, purge, id } => {
                 let action = format!("Delete tenant {tenant} and all its branches");
                 output.confirm_action(&action, Consequence::of_deletion(purge))?;
-                client.delete_tenant(&tenant, purge).await?;
+                match id {
+                    Some(id) => client.purge_deleted_tenant(&tenant, id).await?,
+                    None => client.delete_tenant(&tenant, purge).await?,
+                }
                 let message = format!("Deleted tenant {tenant}.");
                 output.print_message(&json!({ "name": tenant, "deleted": true }), &message)?;
             }

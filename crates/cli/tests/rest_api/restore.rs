@@ -140,6 +140,29 @@ async fn restore_deleted_tenant() {
 }
 
 #[tokio::test]
+async fn purge_deleted_tenants() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.admins;
+    let mut ids = vec![fixture.tenant.tenant.id];
+    for _ in 0..3 {
+        first.delete_tenant(TENANT, false).await.unwrap();
+        ids.push(create_tenant(first, TENANT).await.tenant.id);
+    }
+    assert_rejected(second.purge_deleted_tenant(TENANT, ids[3]).await, 404, "tenant_not_found");
+    second.purge_deleted_tenant(TENANT, ids[1]).await.unwrap();
+    assert_eq!(second.get_tenant(TENANT).await.unwrap().id, ids[3]);
+    // The live tenant goes first, and then the last deleted one.
+    for expected_ids in [&[ids[0], ids[2]][..], &[ids[0]], &[]] {
+        second.delete_tenant(TENANT, true).await.unwrap();
+        let deleted = first.list_all_tenants(true).await.unwrap();
+        let mut deleted_ids: Vec<_> = deleted.iter().map(|tenant| tenant.id).collect();
+        deleted_ids.sort_by_key(|id| ids.iter().position(|other_id| other_id == id));
+        assert_eq!(deleted_ids, expected_ids);
+    }
+    assert_rejected(second.delete_tenant(TENANT, true).await, 404, "tenant_not_found");
+}
+
+#[tokio::test]
 async fn forget_deletions_after_retention_period() {
     let fixture = Fixture::start().await;
     let [first, second] = &fixture.admins;

@@ -36,9 +36,21 @@ const MAX_LISTED_TENANTS: usize = 10_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum DirectoryChange {
-    Create { engine: Engine, layout: TenantLayout, settings: TenantSettings },
-    Delete { purge: bool },
-    Restore { tenant_id: Option<TenantId> },
+    Create {
+        engine: Engine,
+        layout: TenantLayout,
+        settings: TenantSettings,
+    },
+    Delete {
+        purge: bool,
+    },
+    Restore {
+        tenant_id: Option<TenantId>,
+    },
+    /// In an [`Operation`], applies to a deleted tenant.
+    Purge {
+        tenant_id: Option<TenantId>,
+    },
 }
 
 /// A partition's final answer to a record. For a deletion, the value is `restorable_until`.
@@ -61,6 +73,9 @@ impl Operation {
             }
             DirectoryChange::Delete { purge } => Record::DeleteTenant { directory_version, purge },
             DirectoryChange::Restore { .. } => Record::RestoreTenant { directory_version },
+            DirectoryChange::Purge { .. } => {
+                Record::DeleteTenant { directory_version, purge: true }
+            }
         }
     }
 }
@@ -184,16 +199,29 @@ impl Directory {
             Unavailable,
             "{MAX_OPERATIONS} changes to tenants are in progress"
         );
+        let change = match change {
+            DirectoryChange::Purge { tenant_id: None } if self.live_tenants.contains_key(&name) => {
+                DirectoryChange::Delete { purge: true }
+            }
+            change => change,
+        };
         let entry = match &change {
             DirectoryChange::Create { engine, .. } => {
                 membership.check_tenants_can_be_placed()?;
                 self.allocate_tenant(&name, *engine, membership, now)
             }
             DirectoryChange::Delete { .. } => self.resolve_tenant(&name),
-            DirectoryChange::Restore { tenant_id } => self.begin_restore(&name, *tenant_id),
+            DirectoryChange::Restore { tenant_id } => self
+                .find_deleted_tenant(&name, *tenant_id)
+                .and_then(|entry| self.check_name_is_free(&name).map(|()| entry)),
+            DirectoryChange::Purge { tenant_id } => self.find_deleted_tenant(&name, *tenant_id),
         };
         match entry {
             Ok(entry) => {
+                // From here on, a deleted tenant's partition decides whether it has expired.
+                if let Some(deadline) = get_expiry_deadline(&entry) {
+                    self.deadlines.remove(&deadline);
+                }
                 self.last_operation_id += 1;
                 self.operations
                     .insert(self.last_operation_id, Operation { request_key, entry, change });
@@ -242,12 +270,13 @@ impl Directory {
                     None => self.release_tenant(entry.id),
                 }
             }
-            (DirectoryChange::Restore { .. }, Err(error))
+            (DirectoryChange::Restore { .. } | DirectoryChange::Purge { .. }, Err(error))
                 if error.code != ErrorCode::TenantNotFound =>
             {
                 self.deadlines.extend(get_expiry_deadline(&entry));
             }
-            (DirectoryChange::Create { .. } | DirectoryChange::Restore { .. }, Err(_)) => {
+            (DirectoryChange::Create { .. } | DirectoryChange::Restore { .. }, Err(_))
+            | (DirectoryChange::Purge { .. }, _) => {
                 self.deleted_tenants.remove(&key);
                 self.release_tenant(entry.id);
             }
@@ -281,18 +310,18 @@ impl Directory {
         })
     }
 
-    /// Suspends the tenant's expiry: from here on, its partition decides whether it is too late.
-    fn begin_restore(&mut self, name: &str, tenant_id: Option<TenantId>) -> Result<DirectoryEntry> {
+    fn find_deleted_tenant(
+        &self,
+        name: &str,
+        tenant_id: Option<TenantId>,
+    ) -> Result<DirectoryEntry> {
         let first_key = (name.to_owned(), tenant_id.unwrap_or(TenantId(0)));
         let last_key = (name.to_owned(), tenant_id.unwrap_or(TenantId(u64::MAX)));
         let tenants = self.deleted_tenants.range(first_key..=last_key).map(|(_, tenant)| tenant);
-        let entry = tenants
+        tenants
             .max_by_key(|tenant| tenant.deletion_operation_id)
             .map(|tenant| tenant.entry.clone())
-            .ok_or_else(|| error!(TenantNotFound, "no deleted tenant {name:?} can be restored"))?;
-        self.check_name_is_free(name)?;
-        self.deadlines.remove(&get_expiry_deadline(&entry).expect("a deleted tenant expires"));
-        Ok(entry)
+            .ok_or_else(|| error!(TenantNotFound, "no deleted tenant {name:?} exists"))
     }
 
     fn check_name_is_free(&self, name: &str) -> Result<()> {

@@ -6,7 +6,7 @@ use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
 use pagefork_protocol::{
     cluster::{NodeRole, NodeState},
-    directory::{DeleteTenant, ListTenants, ResolveTenant, RestoreTenant},
+    directory::{DeleteTenant, ListTenants, PurgeTenant, ResolveTenant, RestoreTenant},
 };
 use pagefork_simulated_platform::{SeededRandom, run_simulation};
 use pagefork_types::{ErrorCode, TenantId};
@@ -28,7 +28,7 @@ async fn change_name_randomly(cluster: TestCluster, name: String, seed: u64) -> 
     let (mut random, mut model) = (SeededRandom::seed_from_u64(seed), NameModel::default());
     for _ in 0..100 {
         let (request_key, name) = (random.random(), name.clone());
-        match random.random_range(0..3) {
+        match random.random_range(0..4) {
             0 => match cluster.submit_request(&create_request(request_key, &name)).await {
                 Ok(entry) => {
                     assert_eq!(model.live_id.replace(entry.id), None);
@@ -45,6 +45,12 @@ async fn change_name_randomly(cluster: TestCluster, name: String, seed: u64) -> 
                     cluster.submit_request(&DeleteTenant { request_key, name, purge }).await;
                 assert_eq!(result, model.live_id.map(drop).ok_or(ErrorCode::TenantNotFound));
                 model.restorable_ids.extend(model.live_id.take().filter(|_| !purge));
+            }
+            2 => {
+                let request = PurgeTenant { request_key, name, tenant_id: None };
+                let purged_id = model.live_id.take().or_else(|| model.restorable_ids.pop());
+                let expected_result = purged_id.map(drop).ok_or(ErrorCode::TenantNotFound);
+                assert_eq!(cluster.submit_request(&request).await, expected_result);
             }
             _ => {
                 let result = cluster

@@ -5,7 +5,9 @@ use pagefork_api::{
 };
 use pagefork_auth::Access;
 use pagefork_protocol::{
-    directory::{CreateTenant, DeleteTenant, DirectoryEntry, ListTenants, RestoreTenant},
+    directory::{
+        CreateTenant, DeleteTenant, DirectoryEntry, ListTenants, PurgeTenant, RestoreTenant,
+    },
     quota::Quota,
     record::{Record, RecordOutcome},
     tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
@@ -129,9 +131,17 @@ pub(super) async fn delete_tenant(
 ) -> RestResult<StatusCode> {
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
-    let request_key = create_request_key(&context, &("delete", &name, query.purge))?;
-    let request = DeleteTenant { request_key, name, purge: query.purge };
-    context.state.cluster.submit_to_controller(&request).await?;
+    let request_key = create_request_key(&context, &("delete", &name, query.purge, query.id))?;
+    let cluster = &context.state.cluster;
+    match (query.purge, query.id.map(TenantId)) {
+        (true, tenant_id) => {
+            cluster.submit_to_controller(&PurgeTenant { request_key, name, tenant_id }).await?
+        }
+        (false, None) => {
+            cluster.submit_to_controller(&DeleteTenant { request_key, name, purge: false }).await?
+        }
+        (false, Some(_)) => return Err(error!(InvalidArgument, "id requires purge=true").into()),
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
