@@ -25,7 +25,14 @@ node while the controller is down.
 
 The wait for the log nodes is bounded at 3 s, and then the rotation succeeds regardless. Returning an error would lose the new
 admin token after the old one has ended. So a gap remains: a whole partition's majority misses the rotation, a query node misses
-it too, and the controllers then go down. The rotating node logs a warning in that case.
+it too, and that node cannot reach a controller. One network partition is enough for that, and at first the caller was told
+nothing: only the node's log had a warning. The options were reasoned about:
+
+| Option | Verdict |
+|---|---|
+| Refuse to rotate while a partition is unreachable | Blocks the response to a leak during any outage |
+| Take the lease from every partition instead of any one | Without a controller, one partition's outage would stop all tenants |
+| Rotate, and say that it is not confirmed | **Chosen.** A rotation returns `confirmed: false`, and a retirement, which can be repeated, fails until it is confirmed |
 
 A token that names a newer key than the node knows makes it refresh before it refuses, so a new token works at once on every
 node. Refreshes are at least 20 ms apart, which bounds what forged key IDs can cause.

@@ -205,8 +205,9 @@ impl Authenticator {
         Ok(self.get_signer().get_keys().clone())
     }
 
-    /// Returns the keys after `change`. Every query node uses them within five seconds.
-    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<TokenKeys> {
+    /// Returns the keys after `change`, and whether every query node is certain to use them within five
+    /// seconds.
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(TokenKeys, bool)> {
         self.0.keys.change_keys(change).await
     }
 

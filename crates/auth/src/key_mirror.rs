@@ -3,7 +3,7 @@
 //! Invariants:
 //! - The copy's version never decreases.
 //! - The copy counts as current only for [`LEASE_DURATION`] after the start of a read from the
-//!   controller, or from a majority of a log partition. A change is acknowledged once those have it,
+//!   controller, or from a majority of a log partition. A change is confirmed once those have it,
 //!   so a node that was down, paused or cut off cannot go on accepting a retired key.
 
 use std::{
@@ -101,18 +101,21 @@ impl KeyMirror {
         })
     }
 
-    /// Applies `change`, and waits for a bounded time until every log partition has it.
-    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<TokenKeys> {
+    /// Applies `change`, and waits for a bounded time until every log partition has it. Also returns
+    /// whether they all do.
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(TokenKeys, bool)> {
         let keys = self.cluster.submit_to_controller(change).await?;
         self.install_keys(keys.clone());
         let (partitions, version) = (&self.cluster.get_map().partitions, keys.version);
         let propagation = self.read_from_log_nodes(|versions| {
             partitions.iter().all(|partition| has_majority(partition, versions, version))
         });
-        if partitions.is_empty() || time::timeout(READ_TIMEOUT, propagation).await.is_err() {
+        let is_confirmed =
+            !partitions.is_empty() && time::timeout(READ_TIMEOUT, propagation).await.is_ok();
+        if !is_confirmed {
             tracing::warn!(version, "not every log partition has the new token keys");
         }
-        Ok(keys)
+        Ok((keys, is_confirmed))
     }
 
     fn convert_to_millis(&self, time: Instant) -> u64 {

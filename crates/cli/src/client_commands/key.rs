@@ -75,6 +75,12 @@ impl ApiKeyCommand {
                 let key =
                     client.rotate_key(&RotateKeyRequest { kind, overlap_seconds: overlap }).await?;
                 output.print_object(&key, &[&["id", "kind"], extra_fields].concat())?;
+                if !key.confirmed {
+                    eprintln!(
+                        "warning: a log partition is unreachable, and query nodes that are cut off \
+                         with it still use the old key; `key retire` succeeds once none can"
+                    );
+                }
             }
             Self::Retire { id } => {
                 output.confirm_action(

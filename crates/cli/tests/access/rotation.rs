@@ -136,6 +136,22 @@ async fn refuse_token_that_was_rotated_while_node_was_away() {
 }
 
 #[tokio::test]
+async fn confirm_no_rotation_that_a_log_partition_has_missed() {
+    let cluster = start_cluster().await;
+    let admin = &cluster.client;
+    let request = RotateKeyRequest { kind: KeyKind::Signing, overlap_seconds: None };
+    let old_key = admin.rotate_key(&request).await.unwrap();
+    let node_ids = &cluster.list_node_ids(NodeRole::Log);
+    cluster.kill_nodes(node_ids).await;
+    assert!(!admin.rotate_key(&request).await.unwrap().confirmed);
+    assert_eq!(admin.retire_key(old_key.key.id).await.unwrap_err().get_status(), Some(503));
+    for &node_id in node_ids {
+        cluster.restart_node(node_id).await.unwrap();
+    }
+    wait_until(async || admin.retire_key(old_key.key.id).await.is_ok(), TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
 async fn revoke_leaked_tenant_token_and_all_that_it_created() {
     let cluster = start_cluster().await;
     let leaked_token = create_tenant(&cluster.client, "acme", "content").await.token;

@@ -42,13 +42,16 @@ pub(super) async fn rotate_key(
     let request_key = create_request_key(&context, &("rotate", kind, overlap_seconds))?;
     let (salt, overlap) = (generate_random_key(&context), overlap_seconds.map(Duration::from_secs));
     let authenticator = &context.state.authenticator;
-    let keys = authenticator
+    let (keys, confirmed) = authenticator
         .change_keys(&ChangeTokenKeys::Rotate { request_key, kind, salt, overlap })
         .await?;
     let key = keys.get_current_key(kind);
     let admin_token =
         (kind == keys::KeyKind::Admin).then(|| authenticator.get_signer().create_admin_token());
-    Ok((StatusCode::CREATED, Json(RotatedKey { key: describe_key(key, &keys), admin_token })))
+    Ok((
+        StatusCode::CREATED,
+        Json(RotatedKey { key: describe_key(key, &keys), admin_token, confirmed }),
+    ))
 }
 
 /// Retire a replaced key, which invalidates every token that it signed (admin)
@@ -59,7 +62,16 @@ pub(super) async fn retire_key(
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
     let key_id = id.parse().map_err(|_| error!(InvalidArgument, "a key's id is an integer"))?;
-    context.state.authenticator.change_keys(&ChangeTokenKeys::Retire { key_id }).await?;
+    let change = ChangeTokenKeys::Retire { key_id };
+    let (_, is_confirmed) = context.state.authenticator.change_keys(&change).await?;
+    if !is_confirmed {
+        return Err(error!(
+            OutcomeUnknown,
+            "key {key_id} is retired, but a log partition is unreachable, and query nodes that are \
+             cut off with it may still accept the key; repeat the request until it succeeds"
+        )
+        .into());
+    }
     Ok(StatusCode::NO_CONTENT)
 }
 
