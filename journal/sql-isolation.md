@@ -46,9 +46,21 @@ The authorizer does not see functions in constraints, defaults, indexes and gene
 `EXPLAIN` on each new statement, or scanning each new schema, would cost every branch job. Two bits of the
 engine tag cost nothing, but are never cleared.
 
-One call of a quadratic function still cannot be stopped: in the run above, the `LIKE` calls kept three or four
-cores busy at low priority after their clients had left. Replacing `LIKE` disables SQLite's index
-optimization for it, and replacing only the others leaves the same attack.
+One call of a quadratic function could not be stopped: in the run above, the `LIKE` calls kept three or four
+cores busy at low priority after their clients had left. `instr` and `replace` now use `memchr`'s linear
+search, and `trim` and `unhex` yield. Random arguments compare them with stock SQLite in all three encodings.
+For `LIKE` and `GLOB`, the options were reasoned about:
+
+| Option | Why, or why not |
+|---|---|
+| Replace them | SQLite uses an index only for its own function, and no API sets that flag |
+| Patch the function pointer in SQLite's private structure | Breaks silently with a new version |
+| Lower the pattern limit while the connection holds a large value | The same statement would fail depending on unrelated values |
+| Limit patterns to 1,024 bytes instead of 50,000 | Chosen. The worst call is 49 times shorter, and a `GLOB` that checks 64 hexadecimal digits, 704 bytes, still fits |
+
+This does not close the whole kind. `json_patch` is quadratic too, and SQLite calls the progress handler only
+at jumps, so one row's expressions can repeat a linear function thousands of times. With a value just
+under 128 KiB, such a statement was not even moved off the runtime's thread. Now every program over 64 KiB is.
 
 Reading the source for shared state found two more problems. `randomblob` holds the mutex of SQLite's
 generator for the whole blob, and every journal header needs that mutex. `fts3_tokenizer` was refused only

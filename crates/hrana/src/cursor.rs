@@ -12,7 +12,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    limits::TRANSACTION_IDLE_TIMEOUT,
+    limits::{LOCK_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::Output,
     request::{Batch, StepOutcome},
     sql_store::SqlStore,
@@ -76,6 +76,7 @@ impl Cursor {
             checkpoint: Checkpoint::default(),
             step_index: 0,
             returns_rows: true,
+            has_released_lock: false,
         };
         let wait_for_interrupt = async {
             self.sender.closed().await;
@@ -101,6 +102,7 @@ struct EntryWriter<'a, 'b> {
     checkpoint: Checkpoint,
     step_index: usize,
     returns_rows: bool,
+    has_released_lock: bool,
 }
 
 impl EntryWriter<'_, '_> {
@@ -127,6 +129,9 @@ impl EntryWriter<'_, '_> {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(error.into()),
             };
+            if std::mem::take(&mut self.has_released_lock) {
+                stream.release_lock();
+            }
             let json = &mut self.output.json;
             match result {
                 Ok(summary) => {
@@ -146,14 +151,21 @@ impl EntryWriter<'_, '_> {
         }
     }
 
-    async fn send_chunk(&mut self) -> Result<()> {
+    async fn send_chunk(&mut self, row: &mut Row<'_>) -> Result<()> {
         let stop_waiting = self
             .stop_waiting
             .get_or_insert_with(|| (self.begin_streaming)(std::mem::take(&mut self.checkpoint)));
         if stop_waiting.is_cancelled() && !self.sender.is_closed() {
             return Ok(());
         }
-        let reservation = time::timeout(TRANSACTION_IDLE_TIMEOUT, self.sender.reserve());
+        let reservation = time::timeout(TRANSACTION_IDLE_TIMEOUT, async {
+            if let Ok(result) = time::timeout(LOCK_IDLE_TIMEOUT, self.sender.reserve()).await {
+                return result;
+            }
+            row.release_lock();
+            self.has_released_lock = true;
+            self.sender.reserve().await
+        });
         let permit = tokio::select! {
             biased;
             result = reservation => result.ok().and_then(Result::ok),
@@ -180,16 +192,16 @@ impl RowVisitor for EntryWriter<'_, '_> {
         json.write_raw("}\n");
     }
 
-    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
         if !self.returns_rows {
             return Ok(());
         }
         let start_length = self.output.get_length();
         self.output.json.write_raw(r#"{"type":"row","row":"#);
-        self.output.write_row(row).inspect_err(|_| self.output.truncate_to(start_length))?;
+        self.output.write_row(&mut row).inspect_err(|_| self.output.truncate_to(start_length))?;
         self.output.json.write_raw("}\n");
         if self.output.get_length() >= CHUNK_BYTES {
-            self.send_chunk().await?;
+            self.send_chunk(&mut row).await?;
         }
         Ok(())
     }

@@ -35,9 +35,9 @@ pub const PINNED_STREAM_IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 /// makes the memory limit bound the number of requests too.
 pub const REQUEST_OVERHEAD_BYTES: usize = 16 * 1024;
 
-/// The three quarters that heavy tenants can fill stay below the engine's 16,384 running statements.
-pub const STREAM_LIMIT: Limit =
-    Limit { unit: "open streams and WebSockets", per_tenant: 4096, per_node: 20_480 };
+/// A tenant can have a stream on each of its default `max_connections`. The three quarters that heavy
+/// tenants can fill stay below the engine's 16,384 running statements.
+pub const STREAM_LIMIT: Limit = Limit { unit: "open streams", per_tenant: 8192, per_node: 20_480 };
 
 /// At any budget, a tenant can hold the largest request together with the largest response.
 pub fn create_memory_limit(memory_budget_bytes: u64) -> Limit {

@@ -180,7 +180,7 @@ impl Output {
     }
 
     /// After an error the output ends in a partial row.
-    pub fn write_row(&mut self, mut row: Row<'_>) -> Result<()> {
+    pub fn write_row(&mut self, row: &mut Row<'_>) -> Result<()> {
         self.json.write_raw("[");
         for value in row.iter_values() {
             match &value {

@@ -348,11 +348,11 @@ impl RowVisitor for ResultWriter<'_> {
         self.output.json.write_raw(r#","rows":["#);
     }
 
-    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
         self.row_count += 1;
         if self.returns_rows {
             self.output.json.write_separator();
-            self.output.write_row(row)?;
+            self.output.write_row(&mut row)?;
         }
         Ok(())
     }

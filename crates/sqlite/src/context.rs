@@ -30,6 +30,14 @@ impl Context {
     pub fn record_error(&self, error: SqlError) {
         self.error.borrow_mut().get_or_insert(error);
     }
+
+    pub fn release_lock(&self) {
+        if let Some(transaction) = &mut self.file.borrow_mut().transaction
+            && let Some(access) = &mut transaction.write_access
+        {
+            access.lock = None;
+        }
+    }
 }
 
 /// The address of a heap-allocated [`Context`], which its connection frees.

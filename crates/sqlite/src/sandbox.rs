@@ -19,6 +19,9 @@ use crate::{
 
 pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
 pub(crate) const MAX_VALUE_BYTES: c_int = 64 << 20;
+/// One LIKE or GLOB cannot yield, and takes the product of its pattern's and its text's lengths. A
+/// replacement would disable SQLite's use of indexes for them.
+const MAX_PATTERN_BYTES: c_int = 1024;
 const MAX_PRAGMA_VALUE_BYTES: usize = 32;
 /// Virtual machine instructions between two checks of the time slice.
 const PROGRESS_INTERVAL: c_int = 512;
@@ -55,6 +58,7 @@ pub(crate) unsafe fn install_sandbox(database: *mut ffi::sqlite3, context: Conte
     unsafe {
         ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_LENGTH, MAX_VALUE_BYTES);
         ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_SQL_LENGTH, MAX_SQL_BYTES as c_int);
+        ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_LIKE_PATTERN_LENGTH, MAX_PATTERN_BYTES);
         ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_WORKER_THREADS, 0);
         configure_option(database, ffi::SQLITE_DBCONFIG_ENABLE_FKEY, Some(true));
         configure_option(database, ffi::SQLITE_DBCONFIG_DEFENSIVE, Some(true));

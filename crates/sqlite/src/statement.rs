@@ -8,7 +8,9 @@ use std::{
 
 use rusqlite::ffi;
 
-use crate::{Arguments, Column, SqlError, SqlResult, StatementDescription, Value};
+use crate::{
+    Arguments, Column, SqlError, SqlResult, StatementDescription, Value, context::ContextPointer,
+};
 
 /// Receives the result of a statement.
 pub trait RowVisitor: Send {
@@ -40,9 +42,15 @@ impl RowVisitor for Vec<Vec<Value<'_>>> {
 }
 
 /// A result row, borrowed from SQLite.
-pub struct Row<'a>(pub(crate) &'a mut Statement);
+pub struct Row<'a>(pub(crate) &'a mut Statement, pub(crate) ContextPointer);
 
 impl Row<'_> {
+    /// Like [`crate::Session::release_lock`], for a visitor that waits for its client.
+    pub fn release_lock(&mut self) {
+        // SAFETY: the context lives as long as the statement's connection.
+        unsafe { &*self.1.as_ptr() }.release_lock();
+    }
+
     pub fn iter_values(&mut self) -> impl ExactSizeIterator<Item = Value<'_>> {
         let statement = self.0.handle;
         (0..self.0.columns.len() as c_int).map(move |index| {
@@ -97,6 +105,8 @@ pub(crate) struct Statement {
     columns: Vec<Column>,
     /// The statement's recompilation count when `columns` was read.
     columns_version: Option<c_int>,
+    /// A recompilation count, and the bytes of the program at that count.
+    program_size: Option<(c_int, c_int)>,
 }
 
 impl Drop for Statement {
@@ -109,7 +119,24 @@ impl Drop for Statement {
 
 impl Statement {
     pub fn new(handle: StatementHandle) -> Self {
-        Self { handle, calls_expensive_function: false, columns: Vec::new(), columns_version: None }
+        Self {
+            handle,
+            calls_expensive_function: false,
+            columns: Vec::new(),
+            columns_version: None,
+            program_size: None,
+        }
+    }
+
+    /// SQLite calls the progress handler only at jumps, so a large program can run long without it.
+    pub fn has_large_program(&mut self) -> bool {
+        const MAX_SMALL_PROGRAM_BYTES: c_int = 64 << 10;
+        // SAFETY: the handle is live.
+        let get_status = |name| unsafe { ffi::sqlite3_stmt_status(self.handle.as_ptr(), name, 0) };
+        let version = get_status(ffi::SQLITE_STMTSTATUS_REPREPARE);
+        self.program_size.take_if(|(measured_version, _)| *measured_version != version);
+        let measure_program = || (version, get_status(ffi::SQLITE_STMTSTATUS_MEMUSED));
+        self.program_size.get_or_insert_with(measure_program).1 > MAX_SMALL_PROGRAM_BYTES
     }
 
     pub fn is_read_only(&self) -> bool {

@@ -122,14 +122,13 @@ async fn refuse_requests_past_a_limit() {
 #[tokio::test]
 async fn limit_streams_per_socket_and_per_tenant() {
     const MAX_STREAMS_PER_SOCKET: i32 = 256;
-    const MAX_STREAMS_PER_TENANT: usize = 4096;
+    const MAX_STREAMS_PER_TENANT: usize = 8192;
     let fixture = Fixture::start().await;
     let client = &fixture.clients[1];
     let (mut sockets, mut stream_count) = (Vec::new(), 0);
     while stream_count < MAX_STREAMS_PER_TENANT {
         let mut socket = Socket::open(client, &fixture.token).await;
-        // The socket itself counts too.
-        stream_count += 2;
+        stream_count += 1;
         for stream_id in 2..=MAX_STREAMS_PER_SOCKET + 1 {
             let response = socket.call_stream(stream_id, json!({"type": "open_stream"})).await;
             if stream_id > MAX_STREAMS_PER_SOCKET || stream_count == MAX_STREAMS_PER_TENANT {

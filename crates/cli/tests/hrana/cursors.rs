@@ -139,3 +139,23 @@ async fn continue_transaction_beside_an_unread_or_abandoned_cursor() {
     stream.query_rows(&fixture.clients[1], "COMMIT").await;
     assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["4"]]));
 }
+
+#[tokio::test]
+async fn let_writers_pass_a_transaction_whose_cursor_is_not_read() {
+    const ROW_COUNT: u64 = 25_000;
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let (mut stream, mut writer) = (HttpStream::new(MAIN_PATH), HttpStream::new(MAIN_PATH));
+    let statements =
+        ["BEGIN", "INSERT INTO items (id) VALUES (1)", &create_series_query(ROW_COUNT)];
+    let mut reader = CursorReader::open(&fixture, first, &mut stream, &statements).await;
+    writer.query_rows(second, "PRAGMA busy_timeout = 60000").await;
+    writer.query_rows(second, "INSERT INTO items (id) VALUES (2)").await;
+
+    for entry_type in ["step_begin", "step_end", "step_begin", "step_end"] {
+        assert_eq!(reader.read_entry().await.unwrap()["type"], entry_type);
+    }
+    reader.check_series(ROW_COUNT).await;
+    assert_eq!(stream.execute_sql(first, "COMMIT").await["error"]["code"], "TRANSACTION_ABORTED");
+    assert_eq!(fixture.query_rows("SELECT id FROM items").await, json!([["2"]]));
+}

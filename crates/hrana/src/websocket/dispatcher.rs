@@ -19,7 +19,7 @@ use super::{
 use crate::{
     Service, Target,
     cursor::Cursor,
-    limits::{MAX_STREAMS_PER_SOCKET, Permit, REQUEST_OVERHEAD_BYTES},
+    limits::{MAX_STREAMS_PER_SOCKET, REQUEST_OVERHEAD_BYTES},
     output::Output,
     sql_store::SqlStore,
     stream::Stream,
@@ -33,7 +33,6 @@ pub struct Dispatcher {
     store: Arc<SqlStore>,
     streams: FxHashMap<i32, StreamHandle>,
     tasks: JoinSet<()>,
-    _permit: Permit,
     _connection_permit: ConnectionPermit,
 }
 
@@ -53,7 +52,6 @@ impl Dispatcher {
     pub async fn new(service: Arc<Service>, target: Arc<Target>) -> Result<Self> {
         Ok(Self {
             _connection_permit: target.quota.acquire_connection().await?,
-            _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
             service,
             target,
             store: Arc::default(),

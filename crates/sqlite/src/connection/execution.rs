@@ -143,7 +143,7 @@ impl Connection {
         statement: &mut Statement,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
-        if self.may_call_expensive_function(statement) {
+        if self.may_call_expensive_function(statement) || statement.has_large_program() {
             leave_runtime_thread().await;
         }
         let mut code = self.step_statement(runner, statement.handle).await;
@@ -159,7 +159,7 @@ impl Connection {
             let error = self.get_context().error.borrow().clone();
             let result = match error {
                 Some(error) => Err(error),
-                None => visitor.visit_row(Row(statement)).await,
+                None => visitor.visit_row(Row(statement, self.context)).await,
             };
             if let Err(error) = result {
                 // A reset alone would keep the changes of a statement with a RETURNING clause.

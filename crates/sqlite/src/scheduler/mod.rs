@@ -22,7 +22,9 @@ use pagefork_scheduler::{Isolation, Priority};
 use pagefork_types::TenantId;
 
 pub use self::time_slice::yield_before_work;
-pub(crate) use self::time_slice::{check_expiry, leave_runtime_thread, request_sql_thread};
+pub(crate) use self::time_slice::{
+    check_expiry, leave_runtime_thread, request_sql_thread, set_task_priority,
+};
 use self::{runtime_gate::RuntimeGate, sql_threads::SqlThreads, time_slice::run_slice};
 
 const RUNTIME_SLICE: Duration = Duration::from_millis(1);
@@ -65,18 +67,20 @@ impl Scheduler {
     ) -> F::Output {
         let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
         let (mut uses_sql_thread, mut needs_sql_thread) = (false, false);
+        // Whether the branch is protected is known only after its lookup.
+        let mut priority = Priority::High;
         loop {
             if uses_sql_thread || account.uncharged_time >= RUNTIME_SLICE {
                 let micros = account.take_micros();
-                Box::pin(quota.throttle_work(Rate::SqlCpuMicros, micros, Priority::High)).await;
+                Box::pin(quota.throttle_work(Rate::SqlCpuMicros, micros, priority)).await;
             }
             let (slice, wakeup) = if uses_sql_thread {
                 let (returned_task, slice, wakeup) =
-                    Box::pin(self.sql_threads.poll_task(tenant_id, quota, task)).await;
+                    Box::pin(self.sql_threads.poll_task(tenant_id, priority, quota, task)).await;
                 task = returned_task;
                 (slice, Some(wakeup))
             } else {
-                let turn = RuntimeGate::wait_for_turn(self.isolation, tenant_id).await;
+                let turn = RuntimeGate::wait_for_turn(self.isolation, tenant_id, priority).await;
                 let start = Instant::now();
                 let slice = poll_fn(|context| {
                     let poll_task = || task.as_mut().poll(context);
@@ -91,6 +95,7 @@ impl Scheduler {
             if let Poll::Ready(output) = slice.output {
                 return output;
             }
+            priority = slice.priority.unwrap_or(priority);
             needs_sql_thread |= slice.needs_sql_thread;
             uses_sql_thread = needs_sql_thread || slice.has_yielded;
             match wakeup {

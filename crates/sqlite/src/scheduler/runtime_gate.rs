@@ -42,7 +42,11 @@ pub(super) struct Turn {
 }
 
 impl RuntimeGate {
-    pub async fn wait_for_turn(isolation: Isolation, tenant_id: TenantId) -> Turn {
+    pub async fn wait_for_turn(
+        isolation: Isolation,
+        tenant_id: TenantId,
+        priority: Priority,
+    ) -> Turn {
         let create_gate = || {
             let semaphore =
                 FairSemaphore::new(SemaphoreConfig::new(isolation, 1, MAX_WAITER_COUNT));
@@ -53,7 +57,7 @@ impl RuntimeGate {
         let mut turn = Turn { gate, is_queued, permit: None };
         if is_queued {
             turn.gate.queued_count.fetch_add(1, Relaxed);
-            let request = PermitRequest::new(tenant_id, Priority::High, 0);
+            let request = PermitRequest::new(tenant_id, priority, 0);
             turn.permit = turn.gate.semaphore.acquire_permit(request).await.ok();
             if turn.gate.is_io_due() {
                 // Tokio polls its sockets and timers before it resumes a task that yielded.

@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use rustix::time::{ClockId, clock_gettime};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
-    sync::{Notify, Semaphore, oneshot},
+    sync::{Notify, oneshot},
     time,
 };
 
@@ -51,8 +51,8 @@ static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
 
 pub(super) struct SqlThreads {
     cores: FairSemaphore,
-    max_tenant_thread_count: usize,
-    tenant_threads: Mutex<FxHashMap<TenantId, Weak<Semaphore>>>,
+    tenant_thread_config: SemaphoreConfig,
+    tenant_threads: Mutex<FxHashMap<TenantId, Weak<FairSemaphore>>>,
 }
 
 /// Keeps a wake that arrives before the task has returned from its thread.
@@ -83,18 +83,20 @@ impl SqlThreads {
             max_light_cost: MAX_LIGHT_COST_MICROS,
             ..SemaphoreConfig::new(isolation, core_count as u64, MAX_WAITER_COUNT)
         };
+        // One more than the cores, so that a tenant keeps its position in their queue.
+        let thread_count = if isolation.is_enabled() { core_count + 1 } else { MAX_WAITER_COUNT };
         Self {
             cores: FairSemaphore::new(config),
-            // One more than the cores, so that a tenant keeps its position in their queue.
-            max_tenant_thread_count: match isolation {
-                Isolation::Enabled => core_count + 1,
-                Isolation::Disabled => Semaphore::MAX_PERMITS,
-            },
+            tenant_thread_config: SemaphoreConfig::new(
+                isolation,
+                thread_count as u64,
+                MAX_WAITER_COUNT,
+            ),
             tenant_threads: Mutex::default(),
         }
     }
 
-    fn get_tenant_threads(&self, tenant_id: TenantId) -> Arc<Semaphore> {
+    fn get_tenant_threads(&self, tenant_id: TenantId) -> Arc<FairSemaphore> {
         let mut semaphores = self.tenant_threads.lock();
         if let Some(semaphore) = semaphores.get(&tenant_id).and_then(Weak::upgrade) {
             return semaphore;
@@ -102,7 +104,7 @@ impl SqlThreads {
         if semaphores.len() == semaphores.capacity() {
             semaphores.retain(|_, semaphore| semaphore.strong_count() > 0);
         }
-        let semaphore = Arc::new(Semaphore::new(self.max_tenant_thread_count));
+        let semaphore = Arc::new(FairSemaphore::new(self.tenant_thread_config));
         semaphores.insert(tenant_id, Arc::downgrade(&semaphore));
         semaphore
     }
@@ -111,11 +113,13 @@ impl SqlThreads {
     pub async fn poll_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         tenant_id: TenantId,
+        priority: Priority,
         quota: &TenantQuota,
         mut task: Pin<Box<F>>,
     ) -> (Pin<Box<F>>, SliceResult<Poll<F::Output>>, Arc<Wakeup>) {
-        let thread_permit = self.get_tenant_threads(tenant_id).acquire_owned().await;
-        let request = PermitRequest::new(tenant_id, Priority::High, SWITCH_COST_MICROS);
+        let request = PermitRequest::new(tenant_id, priority, SWITCH_COST_MICROS);
+        let threads = self.get_tenant_threads(tenant_id);
+        let thread_permit = threads.acquire_permit(request).await;
         let core_permit = self.cores.acquire_permit(request).await;
         let (runtime, quota, cores) = (Handle::current(), quota.clone(), self.cores.clone());
         let (sender, mut receiver) = oneshot::channel();
@@ -130,7 +134,7 @@ impl SqlThreads {
             quota.charge_work(Rate::SqlCpuMicros, used_micros);
             // An overrun ran beside the other tenants' slices, and not in their place.
             cores.charge_tenant(tenant_id, used_micros.min(OVERRUN_TIMEOUT.as_micros() as u64));
-            drop(thread_permit);
+            drop((thread_permit, threads));
             let _ = sender.send((task, slice, wakeup));
         });
         let result = time::timeout(OVERRUN_TIMEOUT, &mut receiver).await;

@@ -4,6 +4,7 @@
 
 use std::{cell::Cell, time::Instant};
 
+use pagefork_scheduler::Priority;
 use tokio::task;
 
 use super::RUNTIME_SLICE;
@@ -18,6 +19,7 @@ struct SliceState {
     can_change_thread: bool,
     has_yielded: bool,
     needs_sql_thread: bool,
+    priority: Option<Priority>,
 }
 
 const NO_SLICE: SliceState = SliceState {
@@ -25,6 +27,7 @@ const NO_SLICE: SliceState = SliceState {
     can_change_thread: false,
     has_yielded: false,
     needs_sql_thread: false,
+    priority: None,
 };
 
 thread_local! {
@@ -37,6 +40,8 @@ pub(super) struct SliceResult<T> {
     pub has_yielded: bool,
     /// Whether the rest of the task may do long work that cannot yield.
     pub needs_sql_thread: bool,
+    /// Present if the task has accessed its branch in this slice.
+    pub priority: Option<Priority>,
 }
 
 pub(super) fn run_slice<T>(
@@ -46,8 +51,14 @@ pub(super) fn run_slice<T>(
 ) -> SliceResult<T> {
     SLICE.set(SliceState { deadline: Some(deadline), can_change_thread, ..NO_SLICE });
     let output = poll_task();
-    let SliceState { has_yielded, needs_sql_thread, .. } = SLICE.replace(NO_SLICE);
-    SliceResult { output, has_yielded, needs_sql_thread }
+    let SliceState { has_yielded, needs_sql_thread, priority, .. } = SLICE.replace(NO_SLICE);
+    SliceResult { output, has_yielded, needs_sql_thread, priority }
+}
+
+/// Sets the order of the task's later slices among those of its tenant.
+#[inline(never)]
+pub(crate) fn set_task_priority(priority: Priority) {
+    SLICE.set(SliceState { priority: Some(priority), ..SLICE.get() });
 }
 
 /// Returns whether the slice has expired. The caller must then yield.

@@ -1,5 +1,6 @@
 //! Takes one statement through scheduling, retries, compilation and execution.
 
+use pagefork_scheduler::Priority;
 use rusqlite::ffi;
 
 use super::{Session, TransactionState};
@@ -8,7 +9,7 @@ use crate::{
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
-    scheduler::yield_before_work,
+    scheduler::{set_task_priority, yield_before_work},
     sql_text::{StatementKind, may_add_data},
     statement::Statement,
 };
@@ -99,6 +100,9 @@ impl Session {
         action: &mut Action<'_, V>,
     ) -> SqlResult<()> {
         let connection = self.connection.as_mut().expect("a connection was attached");
+        if let Some(transaction) = connection.get_transaction() {
+            set_task_priority(Priority::from_protection(transaction.get_info().is_protected));
+        }
         let (cached_sql, mut statement) = match kind
             .is_cacheable()
             .then(|| connection.statements.take_statement(sql))

@@ -12,11 +12,8 @@ use crate::{
 impl Session {
     /// Lets other writers proceed. If one commits, this session's transaction cannot.
     pub fn release_lock(&mut self) {
-        if let Some(connection) = &self.connection
-            && let Some(mut transaction) = connection.get_transaction()
-            && let Some(access) = &mut transaction.write_access
-        {
-            access.lock = None;
+        if let Some(connection) = &self.connection {
+            connection.get_context().release_lock();
         }
     }
 

@@ -2,6 +2,7 @@
 //! local SQLite on a real cluster.
 
 mod execution;
+mod functions;
 mod pooling;
 mod sandbox;
 mod scheduling;

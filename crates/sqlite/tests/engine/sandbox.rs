@@ -184,7 +184,7 @@ async fn survive_deeply_nested_sql() {
         get_error_code(&mut session, &format!("CREATE TABLE t({columns} c1000)")).await,
         "SQLITE_NOMEM"
     );
-    let pattern = format!("SELECT '{}' LIKE '{}'", "a".repeat(25_000), "%a".repeat(25_000));
+    let pattern = format!("SELECT '{}' LIKE '{}'", "a".repeat(512), "%a".repeat(512));
     assert_eq!(query(&mut session, &pattern).await, "1");
     assert_eq!(query(&mut session, &format!("SELECT 0{}", " + 1".repeat(900))).await, "900");
 }

@@ -86,6 +86,33 @@ async fn divide_cpu_by_tenant_and_not_by_statement() {
 }
 
 #[tokio::test]
+async fn prefer_a_protected_branch_to_the_other_branches_of_its_tenant() {
+    const ROW_COUNT: u64 = 2_000_000;
+    let store = TestStore::start().await;
+    store.fork_branch("throwaway", "main");
+    let engine = store.create_engine(|config| config.core_count = 1);
+    let (row_counts, mut queries) = ([(); 2].map(|()| Counter::default()), JoinSet::new());
+    let started_count = Counter::default();
+    for index in [0; 200].into_iter().chain([1; 4]) {
+        let mut session =
+            engine.open_session(create_address(["throwaway", "main"][index]), Position::Head);
+        let (mut rows, mut started) = (row_counts[index].clone(), started_count.clone());
+        queries.spawn(run_task(engine.clone(), 1, async move {
+            session.execute("SELECT 'a' LIKE 'a'", Arguments::default(), &mut started).await?;
+            session.execute(ENDLESS_QUERY, Arguments::default(), &mut rows).await
+        }));
+    }
+    wait_until(async || started_count.get_count() == 204, TEST_TIMEOUT).await;
+    let initial_counts = row_counts.each_ref().map(Counter::get_count);
+    let get_progress = |index: usize| row_counts[index].get_count() - initial_counts[index];
+    wait_until(async || get_progress(0) + get_progress(1) >= ROW_COUNT, TEST_TIMEOUT).await;
+    // In the order of arrival, `main` would get a 50th of the rows.
+    let progress = [0, 1].map(get_progress);
+    assert!(progress[1] > progress[0], "{progress:?}");
+    queries.shutdown().await;
+}
+
+#[tokio::test]
 async fn poll_a_light_task_ahead_of_thousands_of_runnable_ones() {
     const LIGHT_POLL_COUNT: u64 = 20;
     let store = TestStore::start().await;
@@ -132,6 +159,8 @@ impl RowVisitor for ThreadObserver {
 async fn run_work_that_cannot_yield_on_a_sql_thread() {
     const RUN_COUNT: usize = 20;
     let long_sql = format!("SELECT 1 -- {}", "a".repeat(40_000));
+    let columns = vec![["length(a)"; 20].join(" + "); 50].join(", ");
+    let wide_view = format!("CREATE TABLE t(a); CREATE VIEW v AS SELECT {columns} FROM t");
     for (schema, sql, is_expensive) in [
         ("CREATE TABLE t(a CHECK (a LIKE 'a%'))", "SELECT count(*) FROM t", false),
         ("CREATE TABLE t(a CHECK (a LIKE 'a%'))", "INSERT INTO t VALUES ('a')", true),
@@ -141,6 +170,7 @@ async fn run_work_that_cannot_yield_on_a_sql_thread() {
         ("CREATE VIEW v AS SELECT replace('a', 'b', 'c')", "SELECT * FROM v", true),
         ("CREATE TABLE t(a)", "SELECT length(hex(zeroblob(70000)))", true),
         ("CREATE TABLE t(a)", &long_sql, true),
+        (&wide_view, "SELECT * FROM v", true),
     ] {
         let store = TestStore::start().await;
         run_script(&mut store.open_session("main"), schema).await;

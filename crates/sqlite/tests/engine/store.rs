@@ -150,7 +150,7 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
         timeline,
         lsn,
         attributes: state.versions[&lsn].attributes,
-        is_protected: false,
+        is_protected: request.branch == "main",
         is_writable,
     };
     Ok(SnapshotResponse { snapshot, update: state.get_update(request.known_lsn) })

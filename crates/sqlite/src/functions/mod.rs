@@ -1,5 +1,7 @@
 //! Replaces the built-in functions through which one connection could affect another.
 
+mod search;
+
 use std::{ffi::c_int, ptr, slice};
 
 use rusqlite::ffi;
@@ -16,13 +18,19 @@ pub(crate) unsafe fn replace_functions(database: *mut ffi::sqlite3) {
         unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
     // `fts3_tokenizer` returns and accepts memory addresses. The authorizer alone cannot refuse it,
     // because it does not see the expressions of a schema.
-    let functions: [(_, c_int, Option<Function>); 3] = [
-        (c"fts3_tokenizer", 1, None),
-        (c"fts3_tokenizer", 2, None),
-        (c"randomblob", 1, Some(return_random_blob)),
+    let functions: [(_, c_int, c_int, Option<Function>); 9] = [
+        (c"fts3_tokenizer", 1, 0, None),
+        (c"fts3_tokenizer", 2, 0, None),
+        (c"randomblob", 1, 0, Some(return_random_blob)),
+        (c"instr", 2, ffi::SQLITE_DETERMINISTIC, Some(search::return_position)),
+        (c"replace", 3, ffi::SQLITE_DETERMINISTIC, Some(search::return_replaced_text)),
+        (c"ltrim", 2, ffi::SQLITE_DETERMINISTIC, Some(search::return_trimmed_text::<true, false>)),
+        (c"rtrim", 2, ffi::SQLITE_DETERMINISTIC, Some(search::return_trimmed_text::<false, true>)),
+        (c"trim", 2, ffi::SQLITE_DETERMINISTIC, Some(search::return_trimmed_text::<true, true>)),
+        (c"unhex", 2, ffi::SQLITE_DETERMINISTIC, Some(search::return_decoded_blob)),
     ];
-    for (name, argument_count, function) in functions {
-        let flags = ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
+    for (name, argument_count, flags, function) in functions {
+        let flags = flags | ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS;
         // SAFETY: by this function's contract.
         unsafe {
             ffi::sqlite3_create_function_v2(
