@@ -27,11 +27,12 @@ The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faul
 | 16 | A leader serves a stale read after a pause | replication `refuse_reads_on_a_leader_that_was_paused_and_replaced`, `stay_linearizable_and_converge_under_random_faults` |
 | 17 | A power loss, or corruption on a minority, loses commits | replication `keep_commits_through_repeated_cluster_power_loss_under_load`, `repair_a_preferred_leader_with_a_damaged_file`; process `repair_corruption_that_no_read_touches` |
 | 18 | A failed write or sync advances the durable position | node `serve_every_commit_from_a_storage_node_whose_writes_or_syncs_failed`; storage `claim_nothing_durable_while_writes_or_syncs_fail`; replication `acknowledge_nothing_while_the_disk_fails_and_resume_afterwards` |
-| 19 | A full disk breaks reads or deletions | node `refuse_only_writes_while_most_log_disks_are_full`, `refuse_only_writes_while_most_storage_disks_are_full`, `keep_writing_while_one_log_disk_and_one_storage_disk_are_full`, `refuse_only_the_tenant_that_would_fill_the_storage_disks` |
+| 19 | A full disk breaks reads or deletions | node `refuse_only_writes_while_most_log_disks_are_full`, `refuse_only_writes_while_most_storage_disks_are_full`, `read_and_delete_after_a_reboot_with_no_free_space`, `keep_writing_while_one_log_disk_and_one_storage_disk_are_full`, `refuse_only_the_tenant_that_would_fill_the_storage_disks` |
 | 20 | One tenant's reads dominate a node | storage `keep_quiet_reads_fast_during_floods_of_large_and_small_reads`, `keep_the_indexes_of_others_cached_during_a_scan` |
 | 21 | One tenant's branches or long jobs starve background work | storage `collect_one_tenants_garbage_while_another_has_many_branches_and_long_jobs`, `flush_during_a_long_compaction_and_slow_only_the_indebted_tenant` |
-| 22 | A bulk load leaves compaction debt, or takes a node's memory | storage `slow_a_bulk_load_on_a_capped_disk_and_keep_all_reads_fast`, `leave_memory_to_others_when_a_tenant_writes_many_segments` |
-| 24 | An idle session expires, inside or outside a transaction, also across a restart | process `keep_idle_clients_working` (`@libsql/client` over HTTP and WebSocket, Python `libsql`), `let_writers_pass_an_idle_transaction`, `abort_whole_transaction_when_its_node_is_lost` |
+| 22 | A bulk load leaves compaction debt, or takes a node's memory | storage `slow_a_bulk_load_on_a_capped_disk_and_keep_all_reads_fast`, `leave_memory_to_others_when_a_tenant_writes_many_segments`; node `commit_ahead_of_a_bulk_load_and_a_branch_storm` |
+| 23 | A restored or recreated tenant sees another's data, or an empty ID selects shared data | process `never_show_marker_of_another_tenant`, `refuse_empty_names_and_ids`, `purge_deleted_tenants` |
+| 24 | An idle session expires, inside or outside a transaction, also across a restart | process `keep_idle_clients_working` (`@libsql/client` over HTTP and WebSocket, Python `libsql`), `let_writers_pass_an_idle_transaction`, `let_writers_pass_a_transaction_whose_cursor_is_not_read`, `abort_whole_transaction_when_its_node_is_lost` |
 
 `node` is `crates/node/tests/faults/`, and `replication` is `crates/replication/tests/groups/`. Rows 18 and 19 use
 simulated disks only.

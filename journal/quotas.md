@@ -64,3 +64,18 @@ estimate (2 MiB take 7 ms at 300 MB/s). Neither their gain in latency nor their 
 itself.
 
 `--no-isolation` is off by default because it gains nothing. It shows that a benchmark's load would hurt without isolation.
+
+## The defaults under the branch job
+
+One tenant of 200 MB with the default quotas ran `bench branch-jobs --tenants 1 --rate 500`, in the dev profile, on a machine
+at a load average above 100. Its usage counters over 16 s, in intervals of 4 s:
+
+| Quota | Used per second | Default |
+|---|---|---|
+| Branch operations | 540 to 820, rising towards 1,000 as jobs end | 2,500 |
+| Page reads | 6,700 to 8,800 | 250,000 |
+| Written bytes | 10 MB | 256 MiB |
+| SQL CPU | 2,300 to 3,300 ms | 16,000 |
+
+No quota delayed or refused anything. Later in the run the generator fell behind and dropped 2,759 jobs, still with no
+throttling, while the load average rose to 136.

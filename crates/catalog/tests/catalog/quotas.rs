@@ -4,9 +4,9 @@ use pagefork_catalog::{Command, UsageUpdate};
 use pagefork_protocol::{
     quota::Quota,
     record::{Commit, Fork, Record, RecordOutcome},
-    tenant::{Position, TenantSettingsUpdate},
+    tenant::{Engine, Position, TenantSettingsUpdate},
 };
-use pagefork_types::{ErrorCode, TenantId};
+use pagefork_types::{ErrorCode, TenantId, TenantLayout};
 
 use crate::fixture::{Fixture, create_fork, create_pages, get_error_code};
 
@@ -36,6 +36,23 @@ fn limit_live_branches_on_fork_and_restore() {
     fixture.fork_branch("b", "main").unwrap();
     let restore = Record::RestoreBranch { name: "a".into(), timeline_id: None, new_name: None };
     assert_eq!(get_error_code(fixture.append_record(restore)), ErrorCode::QuotaExceeded);
+}
+
+#[test]
+fn admit_a_database_of_one_tebibyte_by_default() {
+    const TEBIBYTE_PAGE_COUNT: u32 = 1 << 28;
+    let mut fixture = Fixture::new();
+    fixture.tenant_id = TenantId(2);
+    let layout = TenantLayout { page_size: 4096, pages_per_segment: 1 << 18 };
+    let settings = Default::default();
+    apply_record(&mut fixture, Record::CreateTenant { engine: Engine::Sqlite, layout, settings });
+    fixture.write_branch("main", TEBIBYTE_PAGE_COUNT).unwrap();
+    for name in ["a", "b", "c", "d", "e"] {
+        fixture.fork_branch(name, "main").unwrap();
+        fixture.write_branch(name, TEBIBYTE_PAGE_COUNT + 1).unwrap();
+    }
+    let result = fixture.write_branch("main", 5 * TEBIBYTE_PAGE_COUNT);
+    assert_eq!(get_error_code(result), ErrorCode::StorageQuotaExceeded);
 }
 
 #[test]
