@@ -23,6 +23,10 @@ impl Tenant {
         self.last_lsn
     }
 
+    pub fn get_timeline_id(&self, branch: &str) -> Option<TimelineId> {
+        self.live_branches.get(branch).copied()
+    }
+
     pub fn open_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
         let is_head = request.position == Position::Head;
         ensure!(

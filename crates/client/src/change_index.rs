@@ -233,6 +233,10 @@ impl ChangeIndex {
         self.insert_timeline(link.id, changes);
     }
 
+    pub fn get_last_change_lsn(&self, timeline_id: TimelineId) -> Option<Lsn> {
+        Some(self.timelines.get(&timeline_id)?.end_lsn)
+    }
+
     fn add_parent_shortcut(&mut self, link: TimelineLink) {
         let create_shortcut = || {
             let parent =

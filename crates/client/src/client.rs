@@ -3,7 +3,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    lookup::{LockRequest, OpenSnapshot},
+    lookup::{LockAndAppend, LockRequest, OpenSnapshot},
     quota::Rate,
     record::{AppendRecord, AppendResponse, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
@@ -19,6 +19,7 @@ use crate::{
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
+    recent_heads::RecentHeads,
     renewal::Renewals,
     request_ids::RequestIds,
     snapshot::SnapshotState,
@@ -51,6 +52,7 @@ pub(crate) struct ClientState {
     pub cache: PageCache,
     pub views: TenantViews,
     pub storage_reader: StorageReader,
+    pub recent_heads: RecentHeads,
     pub renewals: Arc<Renewals>,
     quotas: Quotas,
     request_ids: Mutex<FxHashMap<PartitionId, Arc<RequestIds>>>,
@@ -77,6 +79,7 @@ impl Client {
             runtime: tokio::runtime::Handle::current(),
             cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
+            recent_heads: RecentHeads::new(),
             renewals,
             request_ids: Mutex::default(),
         }))
@@ -104,7 +107,7 @@ impl Client {
         branch: &BranchAddress,
         timeout: Duration,
     ) -> Result<(Snapshot, BranchLock)> {
-        let lock = BranchLock::new(self.clone(), branch.tenant_id);
+        let lock = BranchLock::new(self.clone(), branch.clone(), false);
         self.0.renewals.add_lock(&lock.0);
         let request = LockRequest { owner: lock.0.owner, timeout };
         let snapshot = self.request_snapshot(branch, Position::Head, Some(request)).await?;
@@ -162,11 +165,15 @@ impl Client {
             release_lock: None,
             known_lsn: None,
         };
-        Ok(self.send_append(request).await?.outcome)
+        Ok(self.send_append(request, None).await?.outcome)
     }
 
-    /// Assigns the request its ID and sends it.
-    pub(crate) async fn send_append(&self, mut request: AppendRecord) -> Result<AppendResponse> {
+    /// Assigns the request its ID and sends it. With `deferred_lock`, the leader takes that lock first.
+    pub(crate) async fn send_append(
+        &self,
+        mut request: AppendRecord,
+        deferred_lock: Option<&BranchLock>,
+    ) -> Result<AppendResponse> {
         let partition_id = request.tenant_id.get_partition_id();
         let create_ids = || Arc::new(RequestIds::new(self.0.environment.random.generate_u64()));
         let request_ids =
@@ -176,14 +183,22 @@ impl Client {
         let pages = request.record.get_pages();
         let is_bulk = pages.is_some_and(|pages| pages.as_bytes().len() > MAX_SMALL_RECORD_BYTES);
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
-        let response = cluster.submit_to_partition(partition_id, &request).await;
+        let (tenant_id, is_branch_operation) =
+            (request.tenant_id, request.record.is_branch_operation());
+        let response = match deferred_lock {
+            None => cluster.submit_to_partition(partition_id, &request).await,
+            Some(lock) => {
+                let request = LockAndAppend { branch: lock.0.branch.name.clone(), append: request };
+                cluster.submit_to_partition(partition_id, &request).await
+            }
+        };
         response.inspect_err(|error| {
             let quota_name = match error.code {
                 ErrorCode::StorageQuotaExceeded => "max_storage_bytes",
-                ErrorCode::QuotaExceeded if request.record.is_branch_operation() => "max_branches",
+                ErrorCode::QuotaExceeded if is_branch_operation => "max_branches",
                 _ => return,
             };
-            self.get_tenant_quota(request.tenant_id).record_catalog_refusal(quota_name);
+            self.get_tenant_quota(tenant_id).record_catalog_refusal(quota_name);
         })
     }
 }

@@ -141,8 +141,9 @@ impl CommitBuilder {
             pages: self.inline_pages.take_batch(),
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
+        let commit_time = Instant::now();
         let response = retry_under_backpressure(|| {
-            client.send_append(AppendRecord {
+            let request = AppendRecord {
                 tenant_id,
                 principal: self.principal,
                 request_id: None,
@@ -150,11 +151,12 @@ impl CommitBuilder {
                 record: Record::Commit(commit.clone()),
                 release_lock: lock.as_ref().map(|lock| lock.0.owner),
                 known_lsn: Some(view.read().known_lsn),
-            })
+            };
+            client.send_append(request, lock.as_ref().filter(|lock| lock.0.is_deferred))
         })
         .await?;
         self.stage_id = None;
-        lock.inspect(BranchLock::mark_released);
+        lock.iter().for_each(BranchLock::mark_released);
 
         let (RecordOutcome::Committed(lsn), Some(update)) = (response.outcome, response.update)
         else {
@@ -171,6 +173,7 @@ impl CommitBuilder {
         }
         client.0.views.apply_update(tenant_id, view, update, &client.0.cache);
         let info = SnapshotInfo { lsn, attributes, ..*info };
+        lock.inspect(|lock| client.0.recent_heads.add_head(lock, info, commit_time));
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),
             tenant_id,

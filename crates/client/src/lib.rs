@@ -12,6 +12,7 @@ mod moved_replicas;
 mod ownership;
 mod page_cache;
 mod quota;
+mod recent_heads;
 mod renewal;
 mod request_ids;
 mod snapshot;

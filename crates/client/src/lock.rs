@@ -4,16 +4,18 @@ use std::sync::{
 };
 
 use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
-use pagefork_types::{TenantId, TimelineId};
+use pagefork_types::TimelineId;
 
-use crate::Client;
+use crate::{BranchAddress, Client};
 
 /// The advisory write lock of a branch. It is renewed until it is dropped or used for a commit.
 pub struct BranchLock(pub(crate) Arc<LockState>);
 
 pub(crate) struct LockState {
     pub client: Client,
-    pub tenant_id: TenantId,
+    pub branch: BranchAddress,
+    /// Whether the lock is requested only together with the commit.
+    pub is_deferred: bool,
     pub owner: LockOwner,
     /// Set when the lock is granted.
     pub timeline_id: OnceLock<TimelineId>,
@@ -22,14 +24,15 @@ pub(crate) struct LockState {
 
 impl BranchLock {
     /// Creates a lock that is not granted yet. Dropping it cancels the request for it.
-    pub(crate) fn new(client: Client, tenant_id: TenantId) -> Self {
+    pub(crate) fn new(client: Client, branch: BranchAddress, is_deferred: bool) -> Self {
         let owner = client.0.environment.random.generate_u64();
         Self(Arc::new(LockState {
             client,
-            tenant_id,
+            branch,
+            is_deferred,
             owner,
             timeline_id: OnceLock::new(),
-            is_released: false.into(),
+            is_released: is_deferred.into(),
         }))
     }
 
@@ -42,7 +45,7 @@ impl BranchLock {
 impl Drop for LockState {
     fn drop(&mut self) {
         if !*self.is_released.get_mut() {
-            let request = ReleaseLock { tenant_id: self.tenant_id, owner: self.owner };
+            let request = ReleaseLock { tenant_id: self.branch.tenant_id, owner: self.owner };
             let cluster = self.client.0.cluster.clone();
             // If the request fails, the lock's lease expires.
             self.client.0.runtime.spawn(async move {

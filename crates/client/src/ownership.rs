@@ -41,7 +41,7 @@ impl Client {
             release_lock: None,
             known_lsn: Some(known_lsn),
         };
-        let response = self.send_append(request).await?;
+        let response = self.send_append(request, None).await?;
         let (RecordOutcome::OwnershipAcquired { epoch, attributes }, Some(update)) =
             (response.outcome, response.update)
         else {

@@ -62,8 +62,9 @@ async fn renew_lock(lock: Weak<LockState>) {
             return;
         };
         let timeline_id = lock.timeline_id.get().copied();
-        let request = RenewLock { tenant_id: lock.tenant_id, timeline_id, owner: lock.owner };
-        let partition_id = lock.tenant_id.get_partition_id();
+        let request =
+            RenewLock { tenant_id: lock.branch.tenant_id, timeline_id, owner: lock.owner };
+        let partition_id = lock.branch.tenant_id.get_partition_id();
         if let Err(error) = lock.client.0.cluster.submit_to_partition(partition_id, &request).await
         {
             tracing::debug!(%error, "cannot renew a branch lock");

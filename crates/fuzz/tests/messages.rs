@@ -47,6 +47,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<lookup::OpenSnapshot>();
     fuzz_request::<lookup::RenewLock>();
     fuzz_request::<lookup::ReleaseLock>();
+    fuzz_request::<lookup::LockAndAppend>();
     fuzz_request::<lookup::GetTenant>();
     fuzz_request::<lookup::GetBranch>();
     fuzz_request::<lookup::ListBranches>();

@@ -28,6 +28,7 @@ const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), append_record);
+    router.add_route(node.clone(), crate::optimistic_commit::lock_and_append);
     router.add_route(node.clone(), open_snapshot);
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
@@ -92,7 +93,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     });
 }
 
-fn find_led_partition(node: &LogNode, tenant_id: TenantId) -> Result<Arc<Partition>> {
+pub(crate) fn find_led_partition(node: &LogNode, tenant_id: TenantId) -> Result<Arc<Partition>> {
     let partition = node.find_partition(tenant_id.get_partition_id())?;
     partition.group.check_leadership()?;
     Ok(partition)
@@ -109,7 +110,10 @@ async fn read_tenant(
     partition.machine.0.read().catalog.find_tenant(tenant_id, principal).cloned()
 }
 
-async fn append_record(node: Arc<LogNode>, request: AppendRecord) -> Result<AppendResponse> {
+pub(crate) async fn append_record(
+    node: Arc<LogNode>,
+    request: AppendRecord,
+) -> Result<AppendResponse> {
     let AppendRecord {
         tenant_id,
         principal,

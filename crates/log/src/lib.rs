@@ -12,6 +12,7 @@ mod handlers;
 mod leader;
 mod locks;
 mod node;
+mod optimistic_commit;
 mod ownership;
 mod partition;
 mod quotas;

@@ -10,6 +10,7 @@ use smallvec::SmallVec;
 
 use crate::{
     define_request,
+    record::{AppendRecord, AppendResponse},
     retention::TimelineLink,
     tenant::{
         BranchInfo, DeletedBranchInfo, Engine, Position, Principal, TenantInfo, TimelineAttributes,
@@ -102,6 +103,16 @@ pub enum TimelineEvent {
     /// No branch can read the timeline any more, directly or as an ancestor.
     Removed(TimelineId),
 }
+
+/// Appends a commit that was built without a lookup. The leader takes the lock that `append` releases.
+/// If another owner holds it, or `branch` names another timeline, the commit fails with `HeadMoved` or
+/// another error of the catalog.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LockAndAppend {
+    pub branch: String,
+    pub append: AppendRecord,
+}
+define_request!(202, LockAndAppend => AppendResponse);
 
 /// Extends a held lock, or the wait for one, by [`LOCK_LEASE_DURATION`]. Takes a held lock again if it
 /// is free after a leader change.

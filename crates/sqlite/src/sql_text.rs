@@ -42,6 +42,10 @@ impl StatementKind {
     }
 }
 
+pub(crate) fn has_returning_clause(sql: &str) -> bool {
+    Tokens(sql).any(|token| token.eq_ignore_ascii_case("RETURNING"))
+}
+
 /// Words, quoted strings and single punctuation characters, without whitespace and comments.
 #[derive(Clone)]
 struct Tokens<'a>(&'a str);

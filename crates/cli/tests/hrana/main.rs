@@ -2,6 +2,7 @@
 
 mod bad_input;
 mod batons;
+mod consecutive_writes;
 mod cursors;
 mod fixture;
 mod isolation;

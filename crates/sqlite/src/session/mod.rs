@@ -7,11 +7,12 @@
 
 mod actions;
 mod idle_lock;
+mod optimistic_write;
 mod transactions;
 
 use std::{sync::Arc, time::Instant};
 
-use pagefork_client::BranchAddress;
+use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
@@ -52,6 +53,10 @@ pub struct Session {
     state: SessionState,
     connection: Option<Box<Connection>>,
     transaction: TransactionState,
+    /// Replaces the next lookup.
+    guessed_head: Option<(Snapshot, BranchLock)>,
+    /// Whether a lookup has followed the last guess.
+    is_head_confirmed: bool,
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
@@ -81,6 +86,8 @@ impl Session {
             state,
             connection: None,
             transaction: TransactionState::default(),
+            guessed_head: None,
+            is_head_confirmed: false,
             commit_lsn: None,
             read_lsn: None,
             is_cancelled: false,
@@ -114,7 +121,14 @@ impl Session {
             }
             _ => {}
         }
-        self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
+        if kind == StatementKind::RowChange
+            && let Some(result) = self.try_optimistic_write(sql, arguments).await
+        {
+            result?;
+            visitor.visit_columns(&[]);
+        } else {
+            self.schedule_action(sql, kind, Action::Execute(arguments, visitor)).await?;
+        }
         let SessionCounters { last_insert_rowid, change_count, .. } = self.state.counters;
         Ok(match kind {
             StatementKind::RowChange => ExecutionSummary {

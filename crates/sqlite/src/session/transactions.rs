@@ -60,7 +60,9 @@ impl Session {
             return Ok(None);
         }
 
+        self.is_head_confirmed = self.guessed_head.is_none();
         let locked_snapshot = match takes_lock {
+            true if self.guessed_head.is_some() => self.guessed_head.take(),
             true => match engine.client.lock_branch(branch, busy_timeout).await {
                 Ok(locked_snapshot) => Some(locked_snapshot),
                 // SQLite refuses the statement if it does write to the branch.

@@ -171,6 +171,12 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
     Ok(AppendResponse { outcome, update: request.known_lsn.map(|lsn| state.get_update(lsn)) })
 }
 
+async fn lock_and_append(state: SharedState, request: LockAndAppend) -> Result<AppendResponse> {
+    let lock = state.lock().get_branch(&request.branch)?.lock;
+    let _guard = lock.try_lock().map_err(|_| error!(HeadMoved, "the branch is locked"))?;
+    append_record(state, request.append).await
+}
+
 async fn read_pages(state: SharedState, request: ReadPages) -> Result<PageBatch> {
     let mut state = state.lock();
     state.read_request_count += 1;
@@ -207,6 +213,7 @@ impl TestStore {
         let mut router = Router::default();
         router.add_route(state.clone(), open_snapshot);
         router.add_route(state.clone(), append_record);
+        router.add_route(state.clone(), lock_and_append);
         router.add_route(state.clone(), read_pages);
         router.add_route((), |(), _: RenewLock| async { Ok(()) });
         router.add_route(state.clone(), |state, request: ReleaseLock| async move {
