@@ -52,3 +52,13 @@ a last read through a node that has never seen the fork. So the cost of one stor
 With a fixed 5 ms delay, a saturated cluster hedged every read to all three replicas, and the benchmark stayed collapsed at
 60 to 90 jobs/s of 300 offered. Hedges are now paid for by reads, one in twenty, with a burst of 200. That is enough for a
 paused node, which is demoted after the first few hedges.
+
+## Equal shares cost 46% more misses
+
+To keep one tenant's scan from evicting the others, a second version evicted from whichever tenant had the most pages. The busiest
+tenant also has the largest working set, so it lost space that small tenants gained nothing from. With the same code and only the victim
+chosen differently, two clusters that ran at the same time (200 tenants, 1 GB, 400 jobs/s) made 49.4 and 33.8 storage reads per job.
+
+Eviction is global again, with a floor: half of the capacity is divided equally, and a recently used page within that share stays.
+quick_cache can pin entries, but it leaves a pinned entry at the head of its cold queue and passes it again on every eviction, so
+`TenantCache` is our own.
