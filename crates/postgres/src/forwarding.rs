@@ -121,15 +121,27 @@ pub struct RemoteSession {
     rpc_client: RpcClient,
     owner_address: String,
     id: SessionId,
+    login_response: Bytes,
 }
 
 impl RemoteSession {
+    /// Returns once the owner has answered the login. Until then the client has seen nothing of it, so
+    /// the caller can still take the branch over.
     pub async fn open(service: &Service, address: &str, request: &SessionRequest) -> Result<Self> {
         let rpc_client = service.cluster.get_rpc_client().clone();
-        let session = Self { rpc_client, owner_address: address.to_owned(), id: rand::random() };
+        let mut session = Self {
+            rpc_client,
+            owner_address: address.to_owned(),
+            id: rand::random(),
+            login_response: Bytes::new(),
+        };
         let request =
             SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
         session.rpc_client.call(address, &OpenSession(session.id, request), OPEN_TIMEOUT).await?;
+        session.login_response = tokio::select! {
+            bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
+            Err(error) = session.renew_session() => return Err(error),
+        };
         Ok(session)
     }
 
@@ -149,16 +161,15 @@ impl RemoteSession {
             Ok(())
         };
         let forward_responses = async {
-            loop {
-                let bytes = self.call_owner(ReceiveResponseBytes(self.id)).await?;
-                if bytes.is_empty() {
-                    return Ok(());
-                }
+            let mut bytes = self.login_response.clone();
+            while !bytes.is_empty() {
                 responses.scan_bytes(&bytes);
                 is_sending_response = true;
                 send_bytes(&mut writer, &bytes).await?;
                 is_sending_response = false;
+                bytes = self.call_owner(ReceiveResponseBytes(self.id)).await?;
             }
+            Ok(())
         };
         let result = tokio::select! {
             result = forward_requests => result,
