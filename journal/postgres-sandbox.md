@@ -21,6 +21,10 @@ the server 15.18, so the test now downloads the installed version's.
 On version 15, `CREATEROLE` can grant itself `pg_execute_server_program`. Marking the three file and program roles as superusers in the
 catalog makes them ungrantable.
 
+The development machine has cgroup v1, so v2 was run once in an emulated Linux 6.1, with the node alone in its cgroup. That found that the
+mount's helper process made the cgroup look shared, which disabled every limit. With that fixed, a busy loop under a quota of 100 ms a
+second used 1.1 s of CPU in 10 s. An unprivileged node, with `fusermount3` and a user namespace, was also run once. Neither is in the tests.
+
 ## Read tokens and asynchronous commits
 
 | Option | Why it fails |

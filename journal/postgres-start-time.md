@@ -43,5 +43,22 @@ the dynamic loader's own code 9%, `fork` 7%. PostgreSQL's own code takes 7%, and
 | Fork postmasters from one process that has already been loaded | Reasoned only: it would save the loader and OpenSSL's initialization, 15 to 25%. It needs the sandbox code inside a preloaded library, and tenants would share one address space layout. Not built |
 | Keep started servers and swap their data directory | Impossible on a stock server: shared memory holds the control file |
 
+Creating the namespaces takes 1.4% of a start's CPU, the instance's cgroup 0.3%, and binding its volume less than 0.1%.
+
+## Many instances
+
+One query node, six clients, each fork kept open with one session after one query:
+
+| Instances | Memory of their cgroup | Node's descriptors | Cores while idle: instances, query node, log nodes | All stopped after the tenant's deletion |
+|---|---|---|---|---|
+| 1,000 | 15.7 MiB each | 5,071 | 0.04, 0.11, 0.30 | 2.0 s |
+
+Starting them took 63 ms of CPU each in the instances and 23 ms in the query node. In a second run to 1,500, the median time from fork to
+first row stayed between 73 and 100 ms up to 1,100 instances, then rose to 145 ms. I suspected a cost that grows with the number of
+namespaces or cgroups. The profile shows neither: 28% was the kernel clearing newly allocated pages, probably memory that this virtual
+machine had not touched before. The load average also doubled during that run.
+
+## Tenant creation
+
 A tenant is created by `initdb` in a sandbox on its own volume, in about 2 s. A cached template would be faster, but it is a second path,
 and creation is not part of the job.
