@@ -2,14 +2,16 @@
 # Builds pagefork-VERSION-linux-ARCH.tar.gz and its SHA-256 file, and prints the archive's path.
 #
 # Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]      (default: target/dist)
-# PAGEFORK_BINARY names a binary to package instead of building one.
+# PAGEFORK_BINARY and PAGEFORK_EXTENSION name a binary and a SQLite extension to package instead of
+# building them.
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
 output_directory=$(realpath --canonicalize-missing "${1:-$repository/target/dist}")
 binary=${PAGEFORK_BINARY:-}
+extension=${PAGEFORK_EXTENSION:-$repository/target/release/libpagefork.so}
 if [[ -z $binary ]]; then
-  cargo build --release --locked --bin pagefork \
+  cargo build --release --locked --package pagefork --package pagefork-extension \
     --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target"
   binary=$repository/target/release/pagefork
 fi
@@ -21,6 +23,7 @@ trap 'rm -rf "$staging_directory"' EXIT
 root=$staging_directory/$name
 
 install -D --strip "$binary" "$root/bin/pagefork"
+install -D --strip --mode=644 "$extension" "$root/lib/libpagefork.so"
 mkdir -p "$root/completions" "$output_directory"
 "$binary" completions bash >"$root/completions/pagefork.bash"
 "$binary" completions zsh >"$root/completions/_pagefork"

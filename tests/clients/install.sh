@@ -9,6 +9,9 @@ flock 9
 
 if ! cmp -s package-lock.json node_modules/.installed-package-lock.json; then
   npm ci
+  # Compiled against the installed headers, and without optimization, which would take minutes.
+  CFLAGS=-O0 CXXFLAGS=-O0 JOBS=max npm_config_nodedir=$(node -p 'path.join(process.execPath, "../..")') \
+    npm run --prefix node_modules/better-sqlite3 build-release
   cp package-lock.json node_modules/.installed-package-lock.json
 fi
 if ! cmp -s requirements.txt .venv/installed-requirements.txt; then

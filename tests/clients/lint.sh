@@ -6,7 +6,8 @@ cd "$(dirname "$0")"
 node_modules/.bin/biome ci --error-on-warnings
 .venv/bin/ruff check --no-cache
 .venv/bin/ruff format --check --no-cache
-.venv/bin/mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports psycopg_client.py django_project
+.venv/bin/mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports psycopg_client.py django_project \
+  extension_*.py
 
 examples=../../examples
 node_modules/.bin/biome check --stdin-file-path=users.test.js --write <$examples/node/users.test.js |

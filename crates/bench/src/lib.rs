@@ -16,6 +16,7 @@ mod sql;
 mod storage_admin;
 mod targets;
 mod temporary_cluster;
+mod transfer;
 mod usage;
 
 use anyhow::Result;
@@ -35,6 +36,7 @@ use crate::{
         restart::{RestartOptions, run_restart},
     },
     sql::{SqlOptions, pgbench::run_pgbench, run_sql},
+    transfer::{TransferOptions, run_transfer},
 };
 pub use demo::DemoCommand;
 
@@ -57,6 +59,8 @@ pub enum BenchCommand {
     Restart(RestartOptions),
     /// Load, scan, read and commit, beside the same engine on a local disk.
     Sql(Box<SqlOptions>),
+    /// Time and verify the import and the export of a SQLite file.
+    Transfer(TransferOptions),
 }
 
 impl BenchCommand {
@@ -90,6 +94,9 @@ impl BenchCommand {
                 print_json_line(&run_benchmark(&generator, |it| run_pgbench(*options, it)).await?)
             }
             Self::Sql(options) => run_and_print(options.generator.clone(), run_sql(*options)).await,
+            Self::Transfer(options) => {
+                run_and_print(options.generator.clone(), run_transfer(options)).await
+            }
             Self::Churn(options) => {
                 run_and_print(options.generator.clone(), run_churn(options)).await
             }

@@ -164,3 +164,9 @@ async fn run_restart_benchmark() {
     let report = run_benchmark("bench restart --tenants 20 --branches 210 --restarts 2").await;
     assert_eq!(report["verified_pages"], 230);
 }
+
+#[tokio::test]
+async fn verify_import_and_export() {
+    let report = run_benchmark("bench transfer --data-megabytes 3").await;
+    assert!(report["verified_pages"].as_u64().unwrap() > 600, "{report}");
+}

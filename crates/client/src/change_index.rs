@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 const MAX_ANCESTOR_VISITS: usize = 64;
 /// Range changes are searched linearly, so a timeline with more of them starts a new interval.
 const MAX_RANGE_CHANGES: usize = 64;
+const MAX_SEARCHED_PAGES: usize = 16_384;
 const TIMELINE_SIZE_BYTES: usize = 320;
 const PAGE_CHANGE_SIZE_BYTES: usize = 48;
 const SHORTCUT_FILTER_BITS: usize = 4096;
@@ -282,6 +283,26 @@ impl ChangeIndex {
             page_numbers.dedup();
             page_numbers
         })
+    }
+
+    /// Returns at least the pages that changed after `start_lsn` and up to `end_lsn`, if they are known
+    /// and the search is short.
+    pub fn list_changed_pages(
+        &self,
+        timeline_id: TimelineId,
+        start_lsn: Lsn,
+        end_lsn: Lsn,
+    ) -> Option<Vec<PageRange>> {
+        let changes = self.timelines.get(&timeline_id).filter(|changes| {
+            changes.start_lsn <= start_lsn
+                && changes.is_known_at(end_lsn)
+                && changes.pages.len() <= MAX_SEARCHED_PAGES
+        })?;
+        let pages = (changes.pages.iter())
+            .filter(|(_, lsns)| lsns.last() > Some(&start_lsn))
+            .map(|(&page_number, _)| page_number..page_number + 1);
+        let ranges = changes.ranges.iter().filter(|(_, lsn)| *lsn > start_lsn);
+        Some(pages.chain(ranges.map(|(range, _)| range.clone())).collect())
     }
 
     pub fn resolve_position(

@@ -65,6 +65,15 @@ impl Snapshot {
         Priority::from_protection(self.0.info.is_protected)
     }
 
+    /// Returns at least the pages that differ from this timeline's at `earlier_lsn`, if they are known.
+    pub fn list_changed_pages(&self, earlier_lsn: Lsn) -> Option<Vec<PageRange>> {
+        let SnapshotState { view, info, .. } = &*self.0;
+        if earlier_lsn == info.lsn {
+            return Some(Vec::new());
+        }
+        view.read().changes.list_changed_pages(info.timeline.id, earlier_lsn, info.lsn)
+    }
+
     /// Returns the page if that needs no request to a storage node.
     pub fn get_cached_page(&self, page_number: PageNumber) -> Option<Bytes> {
         self.look_up_page(page_number).ok()

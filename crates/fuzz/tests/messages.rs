@@ -178,3 +178,9 @@ fn fuzz_catalog_snapshots() {
         codec::decode::<Catalog>(&bytes).is_ok()
     });
 }
+
+#[test]
+fn fuzz_messages_of_the_sqlite_extension() {
+    fuzz_type::<pagefork_protocol::file::FileRequest>();
+    fuzz_type::<pagefork_protocol::file::FileResponse>();
+}

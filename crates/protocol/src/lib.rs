@@ -6,6 +6,7 @@
 pub mod audit;
 pub mod cluster;
 pub mod directory;
+pub mod file;
 pub mod history;
 pub mod keys;
 pub mod lookup;

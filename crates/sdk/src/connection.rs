@@ -83,7 +83,7 @@ impl ConnectionPool {
         let authority = uri.authority().ok_or_else(create_error)?;
         let (default_port, tls_connector) = match uri.scheme_str() {
             Some("http") => (80, None),
-            Some("https") => (443, Some(create_tls_connector(ca_file)?)),
+            Some("https") => (443, Some(create_tls_config(ca_file)?.into())),
             _ => return Err(create_error()),
         };
         // Fails for user information too, which would otherwise be ignored.
@@ -156,7 +156,7 @@ impl ConnectionPool {
 }
 
 /// Trusts `ca_file`, or else `SSL_CERT_FILE` and `SSL_CERT_DIR`, or else the operating system's roots.
-fn create_tls_connector(ca_file: Option<&Path>) -> Result<TlsConnector> {
+pub fn create_tls_config(ca_file: Option<&Path>) -> Result<Arc<ClientConfig>> {
     let loaded = match ca_file {
         Some(_) => rustls_native_certs::load_certs_from_paths(ca_file, None),
         None => rustls_native_certs::load_native_certs(),
@@ -171,7 +171,7 @@ fn create_tls_connector(ca_file: Option<&Path>) -> Result<TlsConnector> {
     let config = ClientConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
         .expect("the default provider supports the default versions");
-    Ok(Arc::new(config.with_root_certificates(roots).with_no_client_auth()).into())
+    Ok(Arc::new(config.with_root_certificates(roots).with_no_client_auth()))
 }
 
 fn convert_error(error: hyper::Error) -> ApiError {

@@ -16,6 +16,7 @@ mod transfer;
 mod value;
 
 pub use client::{ApiClient, RawResponse};
+pub use connection::create_tls_config;
 pub use cursor::{Cursor, CursorEntry};
 pub use error::{ApiError, Result};
 pub use hrana::{

@@ -262,6 +262,15 @@ pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
     yield_if_due()
 }
 
+/// Like [`yield_before_allocation`], but fails every time once the call is cancelled, because SQLite
+/// repeats a failed fetch.
+pub(crate) fn yield_before_page_fetch() -> SqlResult<()> {
+    if get_active_frame().is_some_and(|frame| frame.is_cancelled.get()) {
+        return Err(SqlError::create_cancellation());
+    }
+    yield_before_allocation(0)
+}
+
 /// Returns the context of the running call, and whether its stack is too deep to allocate.
 pub(crate) fn get_active_context<'a>() -> Option<(&'a Context, bool)> {
     let frame = get_active_frame()?;

@@ -14,16 +14,14 @@ use bytes::Bytes;
 use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
 use pagefork_types::{
-    Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, sqlite_header::HEADER_BYTES,
+    Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, split_by_page,
+    sqlite_header::HEADER_BYTES,
 };
 use rusqlite::ffi;
 
 use crate::{
-    SqlError, SqlResult, coroutine,
-    dirty_pages::DirtyPages,
-    expensive_functions::{EXPENSIVE_SCHEMA, TAG_FLAGS},
-    read_ahead::ReadAhead,
-    spill_file::ScratchSpace,
+    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, engine_tag::generate_tag,
+    read_ahead::ReadAhead, spill_file::ScratchSpace,
 };
 
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
@@ -219,7 +217,7 @@ impl Transaction {
         let attributes = TimelineAttributes {
             page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
             engine_tag: if changes_schema {
-                generate_tag(base_attributes.engine_tag & EXPENSIVE_SCHEMA | schema_flags)
+                generate_tag(base_attributes.engine_tag, schema_flags)
             } else {
                 base_attributes.engine_tag
             },
@@ -296,28 +294,4 @@ pub(crate) fn check_timeline(snapshot: &SnapshotInfo, head: &SnapshotInfo) -> Sq
         return Ok(());
     }
     Err(error!(TimelineReplaced, "the branch was reset or replaced during the transaction").into())
-}
-
-// Never inlined: the generator is thread-local.
-#[inline(never)]
-pub(crate) fn generate_tag(flags: u64) -> u64 {
-    rand::random_range(TAG_FLAGS + 1..=u64::MAX) & !TAG_FLAGS | flags
-}
-
-/// Returns, for each page that a byte range overlaps, the overlap within the page and within the
-/// range.
-fn split_by_page(
-    offset: u64,
-    length: usize,
-    page_size: usize,
-) -> impl Iterator<Item = (PageNumber, Range<usize>, Range<usize>)> {
-    let mut start = 0;
-    std::iter::from_fn(move || {
-        let position = offset + start as u64;
-        let page_offset = (position % page_size as u64) as usize;
-        let part = start..length.min(start + page_size - page_offset);
-        start = part.end;
-        let page_number = (position / page_size as u64) as PageNumber;
-        (!part.is_empty()).then(|| (page_number, page_offset..page_offset + part.len(), part))
-    })
 }

@@ -2,8 +2,7 @@
 //!
 //! The authorizer reports the functions of a statement, its views and its triggers. It does not report
 //! those in the definition of a table or an index, so the two lowest bits of the `engine_tag` record
-//! whether any such definition has ever named one. A third bit marks a schema that no connection of a
-//! query node has written, whose definitions each connection classifies for itself.
+//! whether any such definition has ever named one.
 
 const EXPENSIVE_FUNCTIONS: [&str; 12] = [
     "format",
@@ -25,9 +24,6 @@ pub(crate) const EXPENSIVE_WRITES: u64 = 1;
 /// Set for a generated column.
 pub(crate) const EXPENSIVE_READS: u64 = 2;
 pub(crate) const EXPENSIVE_SCHEMA: u64 = EXPENSIVE_WRITES | EXPENSIVE_READS;
-/// Set by an import, or by a commit of raw pages.
-pub(crate) const UNCLASSIFIED_SCHEMA: u64 = 4;
-pub(crate) const TAG_FLAGS: u64 = EXPENSIVE_SCHEMA | UNCLASSIFIED_SCHEMA;
 
 pub(crate) fn is_expensive_function(name: &[u8]) -> bool {
     EXPENSIVE_FUNCTIONS.iter().any(|function| function.as_bytes().eq_ignore_ascii_case(name))

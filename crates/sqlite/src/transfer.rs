@@ -19,10 +19,7 @@ use pagefork_types::{
 };
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Permit, SqliteEngine, database_file::generate_tag, expensive_functions::UNCLASSIFIED_SCHEMA,
-    yield_before_work,
-};
+use crate::{Permit, SqliteEngine, engine_tag::generate_import_tag, yield_before_work};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_READ_COUNT: usize = 6;
@@ -146,14 +143,16 @@ impl DatabaseImport {
             yield_before_work(0).await;
         }
         check_completeness(offset, size_bytes)?;
-        let attributes =
-            TimelineAttributes { page_count, engine_tag: generate_tag(UNCLASSIFIED_SCHEMA) };
+        let attributes = TimelineAttributes {
+            page_count,
+            engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
+        };
         let snapshot = self.builder.commit(attributes, Some(self.lock)).await?;
         Ok((snapshot.get_info().lsn, size_bytes))
     }
 }
 
-fn check_engine(snapshot: &Snapshot) -> Result<()> {
+pub(crate) fn check_engine(snapshot: &Snapshot) -> Result<()> {
     ensure!(
         snapshot.get_info().engine == Engine::Sqlite,
         InvalidArgument,

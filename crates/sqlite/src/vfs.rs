@@ -9,23 +9,19 @@ use std::{
     sync::LazyLock,
 };
 
-use pagefork_types::{Result, ensure};
+use pagefork_types::{
+    Result, ensure,
+    sqlite_header::{CACHE_CHECK_READ, INVALID_HEADER_BYTE},
+};
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 
 use crate::{
     SqlError, SqlResult, allocator::MEMORY_METHODS, context::Context, coroutine,
-    temporary_file::TemporaryFile,
+    page_cache_hook::install_page_cache_hook, temporary_file::TemporaryFile,
 };
 
 pub(crate) const VFS_NAME: &CStr = c"pagefork";
 pub(crate) const DATABASE_NAME: &CStr = c"main.db";
-
-/// The read with which the pager validates its cache whenever it takes a shared lock: 16 bytes from
-/// the change counter on.
-const CACHE_CHECK_READ: (u64, usize) = (24, 16);
-/// Fills the answer to that read after a change of snapshot, because sibling branches can have equal
-/// change counters. No valid header matches it: every page would be on the freelist.
-const INVALID_HEADER_BYTE: u8 = 0xfe;
 
 /// Installs the allocator and the VFS, once per process.
 pub(crate) fn initialize_sqlite() -> Result<()> {
@@ -39,6 +35,7 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
                 Internal,
                 "SQLite was initialized before the first SqliteEngine was created"
             );
+            install_page_cache_hook();
             let vfs = sqlite3_vfs {
                 iVersion: 2,
                 szOsFile: size_of::<OpenFile>() as c_int,

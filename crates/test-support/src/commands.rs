@@ -26,3 +26,28 @@ pub async fn capture_output(command: &mut Command) -> Result<String, String> {
 pub fn assert_contains(text: &str, expected_text: &str) {
     assert!(text.contains(expected_text), "expected {expected_text:?} in: {text}");
 }
+
+/// Returns the SQLite extension, which Cargo builds beside a test that depends on its crate.
+pub fn get_extension_path() -> String {
+    let path =
+        std::env::current_exe().expect("the test has a path").with_file_name("libpagefork.so");
+    path.to_str().expect("the path is UTF-8").to_owned()
+}
+
+/// Runs `sql` in the `sqlite3` shell, on the branch at `url`. `parameters` begins with `&`.
+pub async fn run_sqlite_shell(
+    url: &str,
+    token: &str,
+    parameters: &str,
+    sql: &str,
+) -> Result<String, String> {
+    let mut command = create_client_command("sqlite3", url, token);
+    command.args(["-bail", "-cmd", &format!(".load '{}'", get_extension_path())]);
+    command.args([
+        "-cmd",
+        &format!(".open 'file:{url}?vfs=pagefork{parameters}'"),
+        ":memory:",
+        sql,
+    ]);
+    capture_output(&mut command).await
+}

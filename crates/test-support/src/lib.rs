@@ -9,7 +9,9 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use commands::{assert_contains, capture_output, create_client_command};
+pub use commands::{
+    assert_contains, capture_output, create_client_command, get_extension_path, run_sqlite_shell,
+};
 pub use pagefork_launcher::{ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole};
 use pagefork_sdk::ApiClient;
 

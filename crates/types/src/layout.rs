@@ -1,3 +1,5 @@
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Result, SegmentIndex, ensure};
@@ -6,7 +8,7 @@ use crate::{Result, SegmentIndex, ensure};
 pub type PageNumber = u32;
 
 /// A half-open range of pages. An `end` of `PageNumber::MAX` covers every page from `start` on.
-pub type PageRange = std::ops::Range<PageNumber>;
+pub type PageRange = Range<PageNumber>;
 
 /// How a tenant's bytes are divided. Fixed when the tenant is created.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,4 +41,22 @@ impl TenantLayout {
         let start = index.0.saturating_mul(self.pages_per_segment);
         start..start.saturating_add(self.pages_per_segment)
     }
+}
+
+/// Returns, for each page that a byte range overlaps, the overlap within the page and within the
+/// range.
+pub fn split_by_page(
+    offset: u64,
+    length: usize,
+    page_size: usize,
+) -> impl Iterator<Item = (PageNumber, Range<usize>, Range<usize>)> {
+    let mut start = 0;
+    std::iter::from_fn(move || {
+        let position = offset + start as u64;
+        let page_offset = (position % page_size as u64) as usize;
+        let part = start..length.min(start + page_size - page_offset);
+        start = part.end;
+        let page_number = (position / page_size as u64) as PageNumber;
+        (!part.is_empty()).then(|| (page_number, page_offset..page_offset + part.len(), part))
+    })
 }

@@ -15,7 +15,7 @@ pub use ids::{
     BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
     TimelineId, TokenId, mix_bits,
 };
-pub use layout::{PageNumber, PageRange, TenantLayout};
+pub use layout::{PageNumber, PageRange, TenantLayout, split_by_page};
 pub use names::{MAIN_BRANCH, validate_branch_name, validate_tenant_name};
 pub use page_batch::{
     PageBatch, PageBatchBuilder, PageEncoding, PageWrite, compute_page_checksum,

@@ -8,6 +8,13 @@ pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
 pub const HEADER_BYTES: usize = 100;
 pub const SCHEMA_COOKIE: Range<usize> = 40..44;
 
+/// The read with which the pager validates its cache whenever it takes a shared lock: 16 bytes from
+/// the change counter on.
+pub const CACHE_CHECK_READ: (u64, usize) = (24, 16);
+/// Fills the answer to that read after a change of snapshot, because sibling branches can have equal
+/// change counters. No valid header matches it: every page would be on the freelist.
+pub const INVALID_HEADER_BYTE: u8 = 0xfe;
+
 /// The write and read versions: 1 for a rollback journal, 2 for WAL mode.
 const FORMAT_VERSIONS: Range<usize> = 18..20;
 const PAYLOAD_FRACTIONS: Range<usize> = 21..24;

@@ -3,7 +3,8 @@ use std::{fs, path::PathBuf, sync::Arc};
 use futures_util::{SinkExt, StreamExt};
 use pagefork_sdk::{ApiClient, ApiError, CreateTenantRequest, Value};
 use pagefork_test_support::{
-    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, use_single_nodes, wait_until,
+    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, run_sqlite_shell, use_single_nodes,
+    wait_until,
 };
 use rcgen::{BasicConstraints, CertificateParams, CertifiedIssuer, DnType, IsCa, KeyPair};
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs::default_provider};
@@ -137,4 +138,19 @@ async fn refuse_to_start_without_usable_tls() {
         let arguments = [&arguments[..], &["--data-dir", &data]].concat();
         assert_contains(&run_pagefork("", "", &arguments).await.unwrap_err(), expected_text);
     }
+}
+
+#[tokio::test]
+async fn serve_the_sqlite_extension_over_tls() {
+    let certificates = Certificates::generate();
+    let cluster = certificates.start_cluster().await;
+    let created = create_tenant(&certificates.create_client(&cluster), "acme", "secret").await;
+    let run_shell = async |certificates: &Certificates| {
+        let parameters = format!("&ca_file={}", certificates.get_path("ca"));
+        let sql =
+            "INSERT INTO markers VALUES (randomblob(3000000)); SELECT min(marker) FROM markers";
+        run_sqlite_shell(&created.tenant.url, &created.token, &parameters, sql).await
+    };
+    assert_eq!(run_shell(&certificates).await.unwrap(), "secret\n");
+    assert_contains(&run_shell(&Certificates::generate()).await.unwrap_err(), "certificate");
 }

@@ -2,7 +2,7 @@
 
 use std::os::unix::fs::symlink;
 
-use pagefork_test_support::{assert_contains, capture_output};
+use pagefork_test_support::{assert_contains, capture_output, get_extension_path};
 use tempfile::TempDir;
 use tokio::process::Command;
 
@@ -52,6 +52,8 @@ async fn install_from_release_archive() {
         tar --extract --strip-components=1 --file "$archive"
         test -s docs/cli.md -a -s .github/actions/branch/action.yml
         bin/pagefork sql acme main "SELECT name FROM users"
+        sqlite3 -bail -cmd ".load lib/libpagefork" -cmd ".open file:$PAGEFORK_URL/db/acme/main/?vfs=pagefork" \
+            :memory: "SELECT name FROM users"
         source completions/pagefork.bash
         COMP_WORDS=(pagefork branch hi) COMP_CWORD=2
         _pagefork pagefork hi branch
@@ -59,7 +61,8 @@ async fn install_from_release_archive() {
     let script_path = format!("{REPOSITORY_PATH}/scripts/build-release.sh");
     let mut command =
         fixture.create_command("bash", &fixture.tenant_token, &["-c", script, &script_path]);
+    command.env("PAGEFORK_EXTENSION", get_extension_path());
     let output =
         capture_output(command.env("PAGEFORK_BINARY", BINARY_PATH).current_dir(&directory)).await;
-    assert_contains(&output.unwrap(), "Ada\ncompleted history\n");
+    assert_contains(&output.unwrap(), "Ada\nAda\ncompleted history\n");
 }

@@ -174,3 +174,35 @@ async fn import_schema_that_needs_the_application() {
     fixture.import_file("app", "app.db").await.unwrap();
     assert_eq!(fixture.query_text("app", "main", "SELECT max(id) || '' FROM t").await, "10");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_fork_and_export_past_the_lock_page() {
+    const ROW_COUNT: i64 = 19_000;
+    // Every overflow page contains its row's ID, so a page that moved fails the comparison.
+    const ROW_DATA: &str = "replace(format('%.30c', 'x'), 'x', format('%2000d', id))";
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("large.db", "PRAGMA journal_mode = off", 1);
+    let script = format!(
+        "DROP INDEX t_length;
+         WITH RECURSIVE n(id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM n WHERE id < {ROW_COUNT})
+         REPLACE INTO t SELECT id, {ROW_DATA} FROM n"
+    );
+    local.execute_batch(&script).unwrap();
+    assert!(fixture.get_path("large.db").metadata().unwrap().len() > (1 << 30) + (16 << 20));
+    fixture.import_file("large", "large.db").await.unwrap();
+    drop(local);
+    fs::remove_file(fixture.get_path("large.db")).unwrap();
+
+    let client = &fixture.cluster.client;
+    client.create_branch("large", &CreateBranchRequest::new("child", "main")).await.unwrap();
+    let sql = "UPDATE t SET data = 'changed' WHERE id > 17000 AND id % 10 = 0";
+    client.execute_sql("large", "child", sql).await.unwrap();
+    fixture.run_pagefork(&["export", "large", "child", "out.db"]).await.unwrap();
+    let copy = rusqlite::Connection::open(fixture.get_path("out.db")).unwrap();
+    let sql = format!(
+        "SELECT count(*), (SELECT * FROM pragma_quick_check) FROM t
+         WHERE data = iif(id > 17000 AND id % 10 = 0, 'changed', {ROW_DATA})"
+    );
+    let row = copy.query_row(&sql, [], |row| row.try_into());
+    assert_eq!(row, Ok((ROW_COUNT, "ok".to_owned())));
+}

@@ -4,6 +4,7 @@
 //! its token expires, is retired or is revoked.
 
 mod dispatcher;
+mod file;
 mod message;
 mod responder;
 mod tasks;
@@ -48,6 +49,8 @@ use crate::{
     path::parse_database_path,
 };
 
+/// In order of preference. Each version is a subset of the next, so all are served alike.
+const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 /// Pings keep proxies from closing an idle socket, and reveal a lost client while it is not read.
 const PING_INTERVAL: Duration = Duration::from_secs(15);
@@ -70,6 +73,9 @@ struct Socket {
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
+    if file::is_file_upgrade(parts) {
+        return file::accept_file_upgrade(service, parts).await;
+    }
     let path = parse_database_path(parts.uri.path())?;
     let socket = Socket {
         service,
@@ -79,7 +85,7 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         slot: parts.extensions.remove().expect("the server adds the slot to an upgrade request"),
         input_account: Arc::default(),
     };
-    let (response, upgrade) = accept_handshake(parts).await?;
+    let (response, upgrade) = accept_handshake(parts, &SUBPROTOCOLS).await?;
     tokio::spawn(async move {
         if let Ok(connection) = upgrade.await {
             let web_socket = open_web_socket(connection, socket.input_account.clone()).await;

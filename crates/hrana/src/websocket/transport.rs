@@ -28,8 +28,6 @@ use tokio_tungstenite::{
 
 use crate::limits::{MAX_REQUEST_BYTES, MAX_UNAUTHENTICATED_BYTES, Permit};
 
-/// In order of preference. Each version is a subset of the next, so all are served alike.
-const SUBPROTOCOLS: [&str; 3] = ["hrana3", "hrana2", "hrana1"];
 const BUFFER_BYTES: usize = 16 * 1024;
 const CHARGE_STEP_BYTES: usize = 64 * 1024;
 
@@ -37,18 +35,21 @@ type Connection = TokioIo<Upgraded>;
 pub type WebSocket = WebSocketStream<Join<LimitedReader, WriteHalf<Connection>>>;
 
 /// Returns the response that accepts the handshake, and the connection that follows it.
-pub async fn accept_handshake(parts: &mut Parts) -> Result<(Response, OnUpgrade)> {
+pub async fn accept_handshake(
+    parts: &mut Parts,
+    subprotocols: &[&'static str],
+) -> Result<(Response, OnUpgrade)> {
     // axum validates the handshake, but its socket has one message limit for its whole life.
     let upgrade = parts.extensions.get::<OnUpgrade>().cloned();
     let handshake = WebSocketUpgrade::from_request_parts(parts, &())
         .await
         .map_err(|cause| error!(InvalidArgument, "invalid WebSocket handshake: {cause}"))?
-        .protocols(SUBPROTOCOLS);
+        .protocols(subprotocols.iter().copied());
     let subprotocol = handshake.selected_protocol();
     ensure!(
         subprotocol.is_some() || !parts.headers.contains_key(header::SEC_WEBSOCKET_PROTOCOL),
         InvalidArgument,
-        "expected a subprotocol of {SUBPROTOCOLS:?}; the Protobuf encoding is not supported"
+        "expected a subprotocol of {subprotocols:?}; the Protobuf encoding is not supported"
     );
     let (upgrade, key) = upgrade
         .zip(parts.headers.get(header::SEC_WEBSOCKET_KEY))

@@ -11,9 +11,8 @@ use super::{Connection, DatabaseHandle};
 use crate::{
     Arguments, Column, Row, RowVisitor, SqlError, SqlResult, Value,
     coroutine::Runner,
-    expensive_functions::{
-        EXPENSIVE_READS, EXPENSIVE_SCHEMA, UNCLASSIFIED_SCHEMA, classify_definition,
-    },
+    engine_tag::UNCLASSIFIED_SCHEMA,
+    expensive_functions::{EXPENSIVE_READS, EXPENSIVE_SCHEMA, classify_definition},
     sandbox::SqlSource,
     scheduler::{leave_runtime_thread, yield_before_work},
     sql_text::contains_statement,

@@ -1,0 +1,136 @@
+//! Runs the programs in tests/clients that use the extension.
+
+use std::process::Stdio;
+
+use pagefork_sdk::{CreateBranchRequest, Value};
+use pagefork_test_support::{
+    NodeRole, assert_contains, capture_output, create_client_command, get_extension_path,
+    run_sqlite_shell,
+};
+use tokio::{
+    io::{AsyncBufReadExt, AsyncWriteExt, BufReader},
+    process::Command,
+};
+
+use crate::fixture::*;
+
+const CLIENTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/clients");
+/// A default build of Python, such as pyenv's, cannot load extensions.
+const PYTHON_PATH: &str = "/usr/bin/python3";
+
+async fn create_command(fixture: &Fixture, program: &str, arguments: &[&str]) -> Command {
+    let output = Command::new(format!("{CLIENTS_DIRECTORY}/install.sh")).output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    let mut python = Command::new(format!("{CLIENTS_DIRECTORY}/.venv/bin/python"));
+    let packages =
+        capture_output(python.args(["-c", "import site; print(site.getsitepackages()[0])"])).await;
+    let description = fixture.cluster.get_description();
+    let mut command = create_client_command(program, &description.url, &fixture.token);
+    command.args(arguments).current_dir(CLIENTS_DIRECTORY).envs([
+        ("ADMIN_TOKEN", description.admin_token.as_str()),
+        ("DATABASE_URL", &fixture.url),
+        ("PAGEFORK_BINARY", BINARY_PATH),
+        ("PAGEFORK_EXTENSION", &get_extension_path()),
+        ("PYTHONDONTWRITEBYTECODE", "1"),
+        ("PYTHONPATH", packages.unwrap().trim()),
+        ("SQLITE_USE_URI", "1"),
+    ]);
+    command
+}
+
+async fn run_python_scenario(name: &str) {
+    let fixture = Fixture::start().await;
+    let mut command = create_command(&fixture, PYTHON_PATH, &["extension_client.py", name]).await;
+    capture_output(&mut command).await.unwrap_or_else(|output| panic!("{output}"));
+}
+
+#[tokio::test]
+async fn match_a_local_file() {
+    run_python_scenario("match_local_file").await;
+}
+
+#[tokio::test]
+async fn serialize_with_hrana_clients() {
+    run_python_scenario("count_increments").await;
+}
+
+#[tokio::test]
+async fn notice_schema_changes_that_keep_the_cookie() {
+    run_python_scenario("change_schemas").await;
+}
+
+#[tokio::test]
+async fn report_refusals() {
+    run_python_scenario("report_refusals").await;
+}
+
+#[tokio::test]
+async fn let_writers_pass_an_idle_transaction() {
+    run_python_scenario("displace_idle_writer").await;
+}
+
+#[tokio::test]
+async fn abort_only_the_open_transaction_when_the_node_restarts() {
+    let fixture = Fixture::start().await;
+    let arguments = ["extension_client.py", "survive_restart"];
+    let mut command = create_command(&fixture, PYTHON_PATH, &arguments).await;
+    let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await;
+    assert_eq!(line.unwrap().as_deref(), Some("ready"));
+    for node in fixture.cluster.get_description().list_nodes(NodeRole::Query) {
+        fixture.cluster.kill_node(node.id).await;
+        fixture.cluster.start_node(node.id).await.unwrap();
+    }
+    fixture.cluster.wait_until_serving().await.unwrap();
+    child.stdin.take().unwrap().write_all(b"\n").await.unwrap();
+    assert!(child.wait().await.unwrap().success());
+}
+
+#[tokio::test]
+async fn run_shell_with_large_transaction_and_local_files() {
+    let (fixture, directory) = (Fixture::start().await, tempfile::tempdir().unwrap());
+    let request = CreateBranchRequest::new("renovate/@größe%41#1", "main");
+    let branch = fixture.cluster.client.create_branch("acme", &request).await.unwrap();
+    let copy_path = directory.path().join("copy.db");
+    // The table is larger than the query node's memory budget.
+    let sql = format!(
+        "PRAGMA journal_mode = wal; PRAGMA locking_mode = exclusive;
+         CREATE TABLE t AS SELECT value AS id, format('%3900d', value) AS data FROM generate_series(1, 70000);
+         BEGIN; UPDATE t SET data = 'x' || data WHERE id % 4 = 0; ROLLBACK;
+         SELECT count(*) FROM t WHERE data + 0 = id;
+         DELETE FROM t WHERE id > 10;
+         VACUUM INTO '{0}'; ATTACH '{0}' AS copy; SELECT count(*) FROM copy.t",
+        copy_path.display()
+    );
+    let output = run_sqlite_shell(&branch.url, &fixture.token, "", &sql).await.unwrap();
+    assert_eq!(output, "delete\nnormal\n70000\n10\n");
+    let result = fixture.cluster.client.execute_sql("acme", &branch.name, "PRAGMA integrity_check");
+    assert_eq!(result.await.unwrap().rows, [["ok".into()]]);
+
+    let error = run_sqlite_shell(&fixture.url, "", "", "SELECT * FROM t").await.unwrap_err();
+    assert_contains(&error, "set PAGEFORK_TOKEN");
+}
+
+/// Each program leaves the balances 70 and 130 in `table`.
+async fn run_orm(program: &str, arguments: &[&str], table: &str) {
+    let fixture = Fixture::start().await;
+    let mut command = create_command(&fixture, program, arguments).await;
+    capture_output(&mut command).await.unwrap_or_else(|output| panic!("{output}"));
+    let sql = format!("SELECT group_concat(balance ORDER BY id) FROM {table}");
+    assert_eq!(fixture.query_value(&sql).await, Value::from("70,130"));
+}
+
+#[tokio::test]
+async fn run_sqlalchemy() {
+    run_orm(PYTHON_PATH, &["extension_sqlalchemy.py"], "accounts").await;
+}
+
+#[tokio::test]
+async fn run_django() {
+    run_orm(PYTHON_PATH, &["extension_django.py"], "django_project_account").await;
+}
+
+#[tokio::test]
+async fn run_drizzle_on_better_sqlite3() {
+    run_orm("node", &["extension-drizzle.js"], "accounts").await;
+}

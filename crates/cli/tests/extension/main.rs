@@ -1,0 +1,5 @@
+//! The loadable SQLite extension, in Debian's `sqlite3` shell and `python3`, and in Node.js.
+
+mod drivers;
+mod fixture;
+mod raw_pages;

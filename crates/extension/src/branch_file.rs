@@ -1,0 +1,307 @@
+//! A branch as a file with SQLite's locks.
+//!
+//! Invariants:
+//! - The cache holds the bytes of the last snapshot, with this connection's later writes.
+//! - A transaction never continues on a new connection.
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use pagefork_protocol::file::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES};
+use pagefork_types::{
+    split_by_page,
+    sqlite_header::{CACHE_CHECK_READ, INVALID_HEADER_BYTE, SCHEMA_COOKIE},
+};
+
+use crate::{
+    block_cache::{BLOCK_BYTES, BlockCache},
+    connection::{Connection, Endpoint, RESPONSE_TIMEOUT},
+    error::{FileError, Result},
+};
+
+const MAX_WRITE_BYTES: usize = 65_536;
+/// A commit gets another second for this many bytes.
+const MIN_COMMIT_BYTES_PER_SECOND: u64 = 1 << 20;
+
+pub struct BranchFile {
+    endpoint: Endpoint,
+    connection: Option<Connection>,
+    cache: BlockCache,
+    cookie: SchemaCookie,
+    /// Of the last snapshot or commit.
+    pub lsn: u64,
+    pub size_bytes: u64,
+    pub is_writable: bool,
+    file_id: Option<(u64, u64)>,
+    /// Whether SQLite's pager may have cached the pages of another position.
+    is_pager_stale: bool,
+    has_snapshot: bool,
+    writer: Option<Writer>,
+}
+
+#[derive(Default)]
+struct Writer {
+    unsent_writes: Vec<(u64, Bytes)>,
+    unsent_bytes: usize,
+    written_bytes: u64,
+    has_changes: bool,
+    base_size_bytes: u64,
+}
+
+/// SQLite keeps its parsed schema while the cookie stays the same, which it may when a reset or an
+/// import replaces the file. The connection then sees the stored cookie plus an offset.
+#[derive(Default)]
+struct SchemaCookie {
+    offset: u32,
+    last_seen_value: u32,
+    needs_new_value: bool,
+}
+
+impl SchemaCookie {
+    fn get_field(bytes: &mut [u8], offset: u64) -> Option<&mut [u8; 4]> {
+        bytes.get_mut(SCHEMA_COOKIE).filter(|_| offset == 0)?.try_into().ok()
+    }
+
+    fn convert_from_stored(&mut self, bytes: &mut [u8], offset: u64) {
+        if let Some(field) = Self::get_field(bytes, offset) {
+            let stored_value = u32::from_be_bytes(*field);
+            if std::mem::take(&mut self.needs_new_value) {
+                self.offset = self.last_seen_value.wrapping_add(1).wrapping_sub(stored_value);
+            }
+            self.last_seen_value = stored_value.wrapping_add(self.offset);
+            *field = self.last_seen_value.to_be_bytes();
+        }
+    }
+
+    fn convert_to_stored(&mut self, bytes: &mut [u8], offset: u64) {
+        if let Some(field) = Self::get_field(bytes, offset) {
+            // SQLite has read no cookie from the new file, so that file is empty.
+            if std::mem::take(&mut self.needs_new_value) {
+                self.offset = 0;
+            }
+            self.last_seen_value = u32::from_be_bytes(*field);
+            *field = self.last_seen_value.wrapping_sub(self.offset).to_be_bytes();
+        }
+    }
+}
+
+impl BranchFile {
+    /// Connects, and fetches the header, which SQLite reads without a lock.
+    pub fn open(endpoint: Endpoint) -> Result<Self> {
+        let mut file = Self {
+            endpoint,
+            connection: None,
+            cache: BlockCache::new(),
+            cookie: SchemaCookie::default(),
+            lsn: 0,
+            size_bytes: 0,
+            is_writable: false,
+            file_id: None,
+            is_pager_stale: true,
+            has_snapshot: false,
+            writer: None,
+        };
+        file.begin_read()?;
+        file.fetch_blocks(0..1)?;
+        file.end_read();
+        Ok(file)
+    }
+
+    pub fn begin_read(&mut self) -> Result<()> {
+        self.connection.take_if(|connection| !connection.is_reusable());
+        // The node may have closed the idle connection.
+        let response = match self.send_request(FileOperation::Begin) {
+            Ok(response) => response,
+            Err(_) => {
+                self.connection = Some(self.endpoint.connect()?);
+                self.send_request(FileOperation::Begin)?
+            }
+        };
+        let Some(FileResponse::Begun(snapshot)) = response else {
+            return Err(self.reject_response());
+        };
+        for range in snapshot
+            .changed_ranges
+            .unwrap_or_else(|| Vec::from([Range { start: 0, end: u64::MAX }]))
+        {
+            self.cache.remove_range(range);
+        }
+        let is_new_file =
+            self.file_id.replace(snapshot.file_id).is_some_and(|id| id != snapshot.file_id);
+        self.cookie.needs_new_value |= is_new_file;
+        self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
+        (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
+        (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
+        Ok(())
+    }
+
+    pub fn end_read(&mut self) {
+        self.discard_writes();
+        if std::mem::take(&mut self.has_snapshot) {
+            // A failure closes the connection, which has the same effect.
+            let _ = self.send_request(FileOperation::End);
+        }
+    }
+
+    /// Returns `false` if another writer has the lock, or has committed since the snapshot.
+    pub fn begin_write(&mut self) -> Result<bool> {
+        if self.writer.is_none() {
+            match self.send_request(FileOperation::Lock)? {
+                Some(FileResponse::Locked) => {}
+                Some(FileResponse::Busy) => return Ok(false),
+                _ => return Err(self.reject_response()),
+            }
+            self.writer = Some(Writer { base_size_bytes: self.size_bytes, ..Writer::default() });
+        }
+        Ok(true)
+    }
+
+    /// Rolls back what has not been committed.
+    pub fn end_write(&mut self) {
+        if self.discard_writes() {
+            // A failure closes the connection, which has the same effect.
+            let _ = self.send_request(FileOperation::Rollback);
+        }
+    }
+
+    /// Returns whether the transaction was a writer.
+    fn discard_writes(&mut self) -> bool {
+        let Some(writer) = self.writer.take() else { return false };
+        if writer.has_changes {
+            self.cache.remove_range(0..u64::MAX);
+            (self.size_bytes, self.is_pager_stale) = (writer.base_size_bytes, true);
+        }
+        true
+    }
+
+    pub fn commit(&mut self) -> Result<()> {
+        if self.writer.as_ref().is_some_and(|writer| writer.has_changes) {
+            let Some(FileResponse::Committed { lsn }) = self.send_request(FileOperation::Commit)?
+            else {
+                return Err(FileError { code: "outcome_unknown".into(), ..self.reject_response() });
+            };
+            (self.lsn, self.writer) = (lsn, None);
+        }
+        Ok(())
+    }
+
+    /// Returns the number of bytes before the end of the file. The others become zeros.
+    pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> Result<usize> {
+        if (offset, buffer.len()) == CACHE_CHECK_READ && std::mem::take(&mut self.is_pager_stale) {
+            buffer.fill(INVALID_HEADER_BYTE);
+            return Ok(buffer.len());
+        }
+        let length = self.size_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
+        buffer[length..].fill(0);
+        for (index, block_range, buffer_range) in
+            split_by_page(offset, length, BLOCK_BYTES as usize)
+        {
+            let index = u64::from(index);
+            if self.cache.get_block(index).is_none() {
+                let end_index = (offset + length as u64).div_ceil(BLOCK_BYTES);
+                let window = self.cache.plan_read(index..end_index);
+                self.fetch_blocks(window)?;
+            }
+            let block = self.cache.get_block(index).expect("the window contains the block");
+            buffer[buffer_range].copy_from_slice(&block[block_range]);
+        }
+        self.cookie.convert_from_stored(&mut buffer[..length], offset);
+        Ok(length)
+    }
+
+    fn fetch_blocks(&mut self, range: Range<u64>) -> Result<()> {
+        let range = range.start..range.end.min(self.size_bytes.div_ceil(BLOCK_BYTES));
+        if range.is_empty() {
+            return Ok(());
+        }
+        let (offset, length) = (range.start * BLOCK_BYTES, (range.end - range.start) * BLOCK_BYTES);
+        match self.send_request(FileOperation::Read { offset, length: length as u32 })? {
+            Some(FileResponse::Data(bytes)) if bytes.len() as u64 == length => {
+                let blocks = range.zip(bytes.chunks(BLOCK_BYTES as usize));
+                blocks.for_each(|(index, block)| self.cache.insert_block(index, block));
+                Ok(())
+            }
+            _ => Err(self.reject_response()),
+        }
+    }
+
+    pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> Result<()> {
+        while self.size_bytes < offset {
+            let length = (offset - self.size_bytes).min(MAX_WRITE_BYTES as u64);
+            self.queue_write(vec![0; length as usize], self.size_bytes)?;
+        }
+        let mut bytes = bytes.to_vec();
+        self.cookie.convert_to_stored(&mut bytes, offset);
+        self.queue_write(bytes, offset)
+    }
+
+    fn queue_write(&mut self, bytes: Vec<u8>, offset: u64) -> Result<()> {
+        self.get_writer()?.has_changes = true;
+        for (index, block_range, source_range) in
+            split_by_page(offset, bytes.len(), BLOCK_BYTES as usize)
+        {
+            match self.cache.get_block(index.into()) {
+                Some(block) => block[block_range].copy_from_slice(&bytes[source_range]),
+                None if block_range.len() == BLOCK_BYTES as usize => {
+                    self.cache.insert_block(index.into(), &bytes[source_range]);
+                }
+                None => {}
+            }
+        }
+        self.size_bytes = self.size_bytes.max(offset + bytes.len() as u64);
+        let writer = self.get_writer()?;
+        writer.unsent_bytes += bytes.len();
+        writer.written_bytes += bytes.len() as u64;
+        writer.unsent_writes.push((offset, bytes.into()));
+        if writer.unsent_bytes >= MAX_REQUEST_BYTES / 2 {
+            self.send_request(FileOperation::Write)?;
+        }
+        Ok(())
+    }
+
+    pub fn truncate(&mut self, size_bytes: u64) -> Result<()> {
+        if size_bytes < self.size_bytes {
+            self.get_writer()?.has_changes = true;
+            self.cache.remove_range(size_bytes..self.size_bytes);
+            self.size_bytes = size_bytes;
+            self.send_request(FileOperation::Truncate { size_bytes })?;
+        }
+        Ok(())
+    }
+
+    /// In exclusive locking mode, SQLite writes again after a commit without taking a lock.
+    fn get_writer(&mut self) -> Result<&mut Writer> {
+        self.begin_write()?;
+        (self.writer.as_mut()).ok_or_else(|| FileError::new("SQLITE_BUSY", "database is locked"))
+    }
+
+    fn send_request(&mut self, operation: FileOperation) -> Result<Option<FileResponse>> {
+        let connection = self.connection.as_mut().ok_or_else(|| {
+            FileError::new("unavailable", "the transaction has lost its connection; roll it back")
+        })?;
+        let is_commit = matches!(operation, FileOperation::Commit);
+        let (mut writes, mut timeout) = (Vec::new(), RESPONSE_TIMEOUT);
+        if let Some(writer) = &mut self.writer {
+            (writes, writer.unsent_bytes) = (std::mem::take(&mut writer.unsent_writes), 0);
+            if is_commit {
+                timeout += Duration::from_secs(writer.written_bytes / MIN_COMMIT_BYTES_PER_SECOND);
+            }
+        }
+        match connection.send_request(&FileRequest { writes, operation }, timeout) {
+            Ok(Some(FileResponse::Error { code, message })) => Err(FileError { code, message }),
+            Ok(response) => Ok(response),
+            Err(mut error) => {
+                self.connection = None;
+                if is_commit {
+                    error.code = "outcome_unknown".into();
+                }
+                Err(error)
+            }
+        }
+    }
+
+    fn reject_response(&mut self) -> FileError {
+        self.connection = None;
+        FileError::new("internal", "the query node's response does not match the request")
+    }
+}

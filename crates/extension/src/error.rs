@@ -1,0 +1,52 @@
+use std::{ffi::c_int, fmt};
+
+use rusqlite::ffi;
+
+pub type Result<T, E = FileError> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug)]
+pub struct FileError {
+    /// The code of a REST error, or the name of a SQLite result code.
+    pub code: String,
+    pub message: String,
+}
+
+impl FileError {
+    pub fn new(code: &str, message: impl fmt::Display) -> Self {
+        Self { code: code.to_owned(), message: message.to_string() }
+    }
+
+    /// Returns `default_code` unless SQLite has a more precise one.
+    pub fn get_result_code(&self, default_code: c_int) -> c_int {
+        match self.code.as_str() {
+            "unauthenticated" | "permission_denied" => ffi::SQLITE_AUTH,
+            "SQLITE_READONLY" => ffi::SQLITE_READONLY,
+            _ => self.get_write_result_code(default_code),
+        }
+    }
+
+    /// Only after `SQLITE_FULL` or `SQLITE_IOERR` does the pager discard the pages that it has written.
+    pub fn get_write_result_code(&self, default_code: c_int) -> c_int {
+        match self.code.as_str() {
+            "storage_full" | "SQLITE_FULL" => ffi::SQLITE_FULL,
+            "quota_exceeded" if self.message.contains("max_storage_bytes") => ffi::SQLITE_FULL,
+            "outcome_unknown" => ffi::SQLITE_IOERR_FSYNC,
+            "SQLITE_BUSY" => ffi::SQLITE_IOERR_LOCK,
+            _ => default_code,
+        }
+    }
+}
+
+impl fmt::Display for FileError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} ({})", self.message, self.code)
+    }
+}
+
+impl From<std::io::Error> for FileError {
+    fn from(error: std::io::Error) -> Self {
+        let is_full = error.kind() == std::io::ErrorKind::StorageFull;
+        let code = if is_full { "SQLITE_FULL" } else { "SQLITE_IOERR" };
+        Self::new(code, format!("cannot use a temporary file: {error}"))
+    }
+}

@@ -1,0 +1,256 @@
+//! The methods of an open branch or journal. There are none for shared memory, so SQLite stays out of
+//! WAL mode.
+
+use std::{
+    ffi::{CStr, c_char, c_int, c_void},
+    io::{self, Read, Seek, SeekFrom, Write},
+    slice,
+};
+
+use rusqlite::ffi::{self, sqlite3_file};
+use tempfile::SpooledTempFile;
+
+use crate::{
+    branch_file::BranchFile,
+    error::{FileError, Result},
+    host::get_host,
+};
+
+pub enum FileContent {
+    Branch(Box<BranchFile>),
+    Journal(SpooledTempFile),
+}
+
+#[repr(C)]
+pub struct OpenFile {
+    base: sqlite3_file,
+    content: FileContent,
+    /// The first error since the last transaction began. Those that follow it are its consequences.
+    error: Option<FileError>,
+    has_new_error: bool,
+}
+
+impl OpenFile {
+    pub fn new(content: FileContent) -> Self {
+        Self {
+            base: sqlite3_file { pMethods: &METHODS },
+            content,
+            error: None,
+            has_new_error: false,
+        }
+    }
+}
+
+static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
+    iVersion: 1,
+    xClose: Some(close_file),
+    xRead: Some(read_file),
+    xWrite: Some(write_file),
+    xTruncate: Some(truncate_file),
+    xSync: Some(sync_file),
+    xFileSize: Some(get_file_size),
+    xLock: Some(lock_file),
+    xUnlock: Some(unlock_file),
+    xCheckReservedLock: Some(check_reserved_lock),
+    xFileControl: Some(control_file),
+    xSectorSize: None,
+    xDeviceCharacteristics: Some(get_device_characteristics),
+    xShmMap: None,
+    xShmLock: None,
+    xShmBarrier: None,
+    xShmUnmap: None,
+    xFetch: None,
+    xUnfetch: None,
+};
+
+/// A VFS can give SQLite only a result code, so the message goes to SQLite's log and to standard error.
+pub fn report_error(error: &FileError, result_code: c_int) -> c_int {
+    let message = format!("pagefork: {error}");
+    get_host().log_message(result_code, &message);
+    let _ = writeln!(io::stderr(), "{message}");
+    result_code
+}
+
+/// `file` must be open.
+unsafe fn run_method(
+    file: *mut sqlite3_file,
+    get_result_code: impl FnOnce(&FileError) -> c_int,
+    method: impl FnOnce(&mut FileContent) -> Result<c_int>,
+) -> c_int {
+    // SAFETY: by this function's contract. SQLite calls one method of a file at a time.
+    let file = unsafe { &mut *file.cast::<OpenFile>() };
+    method(&mut file.content).unwrap_or_else(|error| {
+        let result_code = get_result_code(&error);
+        if !std::mem::replace(&mut file.has_new_error, true) {
+            report_error(file.error.insert(error), result_code);
+        }
+        result_code
+    })
+}
+
+unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+    // SAFETY: SQLite closes an open file once.
+    unsafe { file.cast::<OpenFile>().drop_in_place() };
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn read_file(
+    file: *mut sqlite3_file,
+    buffer: *mut c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: `buffer` has `length` bytes, which are written before they are read.
+    let buffer = unsafe { slice::from_raw_parts_mut(buffer.cast::<u8>(), length as usize) };
+    let read = |content: &mut FileContent| {
+        let read_bytes = match content {
+            FileContent::Branch(branch) => branch.read_at(buffer, offset as u64)?,
+            FileContent::Journal(journal) => {
+                let length = journal.seek(SeekFrom::End(0))?.saturating_sub(offset as u64);
+                let (available, missing) = buffer.split_at_mut(buffer.len().min(length as usize));
+                journal.seek(SeekFrom::Start(offset as u64))?;
+                journal.read_exact(available)?;
+                missing.fill(0);
+                available.len()
+            }
+        };
+        Ok(if read_bytes == buffer.len() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR_READ), read) }
+}
+
+unsafe extern "C" fn write_file(
+    file: *mut sqlite3_file,
+    bytes: *const c_void,
+    length: c_int,
+    offset: i64,
+) -> c_int {
+    // SAFETY: `bytes` has `length` bytes.
+    let bytes = unsafe { slice::from_raw_parts(bytes.cast::<u8>(), length as usize) };
+    let write = |content: &mut FileContent| {
+        match content {
+            FileContent::Branch(branch) => branch.write_at(bytes, offset as u64)?,
+            FileContent::Journal(journal) => {
+                journal.seek(SeekFrom::Start(offset as u64))?;
+                journal.write_all(bytes)?;
+            }
+        }
+        Ok(ffi::SQLITE_OK)
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR_WRITE), write) }
+}
+
+unsafe extern "C" fn truncate_file(file: *mut sqlite3_file, size: i64) -> c_int {
+    let truncate = |content: &mut FileContent| {
+        match content {
+            FileContent::Branch(branch) => branch.truncate(size as u64)?,
+            FileContent::Journal(journal) => journal.set_len(size as u64)?,
+        }
+        Ok(ffi::SQLITE_OK)
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe {
+        run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR_TRUNCATE), truncate)
+    }
+}
+
+extern "C" fn sync_file(_file: *mut sqlite3_file, _flags: c_int) -> c_int {
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c_int {
+    // SAFETY: SQLite passes an open file and a valid pointer.
+    unsafe {
+        run_method(
+            file,
+            |_| ffi::SQLITE_IOERR_FSTAT,
+            |content| {
+                *size = match content {
+                    FileContent::Branch(branch) => branch.size_bytes,
+                    FileContent::Journal(journal) => journal.seek(SeekFrom::End(0))?,
+                } as i64;
+                Ok(ffi::SQLITE_OK)
+            },
+        )
+    }
+}
+
+unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    let lock = |content: &mut FileContent| match content {
+        FileContent::Branch(branch) if level == ffi::SQLITE_LOCK_SHARED => {
+            branch.begin_read().map(|()| ffi::SQLITE_OK)
+        }
+        FileContent::Branch(branch) => {
+            Ok(if branch.begin_write()? { ffi::SQLITE_OK } else { ffi::SQLITE_BUSY })
+        }
+        FileContent::Journal(_) => Ok(ffi::SQLITE_OK),
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe {
+        (*file.cast::<OpenFile>()).has_new_error = false;
+        run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock)
+    }
+}
+
+unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file.
+    if let FileContent::Branch(branch) = unsafe { &mut (*file.cast::<OpenFile>()).content } {
+        if level == ffi::SQLITE_LOCK_NONE { branch.end_read() } else { branch.end_write() }
+    }
+    ffi::SQLITE_OK
+}
+
+unsafe extern "C" fn check_reserved_lock(_file: *mut sqlite3_file, is_held: *mut c_int) -> c_int {
+    // SAFETY: SQLite passes a valid pointer.
+    unsafe { *is_held = 0 };
+    ffi::SQLITE_OK
+}
+
+/// Commits at `SQLITE_FCNTL_COMMIT_PHASETWO`. It is the only call that follows every write and
+/// truncation of a commit, and that a rollback never makes.
+unsafe extern "C" fn control_file(
+    file: *mut sqlite3_file,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
+    let commit = |content: &mut FileContent| match content {
+        FileContent::Branch(branch) => branch.commit().map(|()| ffi::SQLITE_OK),
+        FileContent::Journal(_) => Ok(ffi::SQLITE_NOTFOUND),
+    };
+    // SAFETY: SQLite passes an open file. A pragma's argument is its result, its name and its value.
+    unsafe {
+        match operation {
+            ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
+                run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR), commit)
+            }
+            ffi::SQLITE_FCNTL_PRAGMA => {
+                let [result, name] = &mut *argument.cast::<[*mut c_char; 2]>();
+                let Some(text) = run_pragma(&*file.cast(), CStr::from_ptr(*name)) else {
+                    return ffi::SQLITE_NOTFOUND;
+                };
+                *result = get_host().allocate_text(&text);
+                ffi::SQLITE_OK
+            }
+            _ => ffi::SQLITE_NOTFOUND,
+        }
+    }
+}
+
+fn run_pragma(file: &OpenFile, name: &CStr) -> Option<String> {
+    let FileContent::Branch(branch) = &file.content else { return None };
+    match &name.to_bytes().to_ascii_lowercase()[..] {
+        // An exclusive lock would keep one snapshot forever.
+        b"locking_mode" => Some("normal".to_owned()),
+        b"pagefork_lsn" => Some(branch.lsn.to_string()),
+        b"pagefork_error" => Some(file.error.as_ref().map(ToString::to_string).unwrap_or_default()),
+        _ => None,
+    }
+}
+
+extern "C" fn get_device_characteristics(_file: *mut sqlite3_file) -> c_int {
+    ffi::SQLITE_IOCAP_POWERSAFE_OVERWRITE
+        | ffi::SQLITE_IOCAP_SAFE_APPEND
+        | ffi::SQLITE_IOCAP_SEQUENTIAL
+}

@@ -1,0 +1,179 @@
+//! The socket of the SQLite extension. See [`pagefork_protocol::file`].
+
+use std::sync::Arc;
+
+use axum::{
+    http::{header, request::Parts},
+    response::Response,
+};
+use futures_util::{SinkExt, StreamExt};
+use pagefork_auth::{Access, get_public_code, parse_bearer_token};
+use pagefork_client::BranchAddress;
+use pagefork_protocol::file::{
+    FileOperation, FileRequest, FileResponse, IDLE_TIMEOUT, MAX_READ_BYTES, MAX_REQUEST_BYTES,
+    SUBPROTOCOL,
+};
+use pagefork_sqlite::{FileSession, SqlError, SqlResult};
+use pagefork_types::{Result, codec, ensure, error};
+use tokio::time::{self, Duration, Instant};
+use tokio_tungstenite::tungstenite::Message;
+
+use super::{
+    CLOSE_TIMEOUT,
+    transport::{InputAccount, WebSocket, accept_handshake, open_web_socket},
+};
+use crate::{
+    ConnectionSlot, Service, Target,
+    limits::{LOCK_IDLE_TIMEOUT, Permit, REQUEST_OVERHEAD_BYTES},
+    path::parse_database_path,
+};
+
+/// SQLite's default busy handler sleeps for at most 100 ms between two attempts.
+const LOCK_RETRY_TIMEOUT: Duration = Duration::from_millis(250);
+
+pub fn is_file_upgrade(parts: &Parts) -> bool {
+    let subprotocol = parts.headers.get(header::SEC_WEBSOCKET_PROTOCOL);
+    subprotocol.is_some_and(|value| value.as_bytes().starts_with(b"pagefork-file"))
+}
+
+pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
+    let path = parse_database_path(parts.uri.path())?;
+    let authorization = parts.headers.get(header::AUTHORIZATION);
+    let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
+    let Access { tenant_id, principal, .. } =
+        service.authenticator.authenticate(token, &path.tenant_name).await?;
+    let branch = BranchAddress { tenant_id, principal, name: path.branch_name };
+    let target = service.create_target(branch, path.position, token.unwrap_or_default());
+    let permits = (
+        target.quota.acquire_connection().await?,
+        service.stream_limiter.acquire_permit(tenant_id, 1)?,
+    );
+    let slot: Arc<ConnectionSlot> =
+        parts.extensions.remove().expect("the server adds the slot to an upgrade request");
+    let (response, upgrade) = accept_handshake(parts, &[SUBPROTOCOL]).await?;
+    tokio::spawn(async move {
+        let (Ok(connection), _permits) = (upgrade.await, permits) else { return };
+        let input_account = Arc::<InputAccount>::default();
+        input_account.set_permit(service.memory_limiter.create_empty_permit(tenant_id));
+        let socket = FileSocket {
+            web_socket: open_web_socket(connection, input_account.clone()).await,
+            input_account,
+            output_permit: service.memory_limiter.create_empty_permit(tenant_id),
+        };
+        slot.run_until_evicted(socket.serve_socket(&service, &target)).await;
+    });
+    Ok(response)
+}
+
+struct FileSocket {
+    web_socket: WebSocket,
+    input_account: Arc<InputAccount>,
+    /// It never shrinks, because the socket's write buffer keeps the size of the longest message.
+    output_permit: Permit,
+}
+
+impl FileSocket {
+    async fn serve_socket(mut self, service: &Service, target: &Arc<Target>) {
+        let mut is_committing = false;
+        let error = tokio::select! {
+            result = self.serve_requests(service, target, &mut is_committing) => result.err(),
+            error = service.wait_until_unauthorized(target) => Some(error),
+        };
+        // The client reads this as the response to its current or next request.
+        if let Some(mut error) = error {
+            if is_committing {
+                error = error!(OutcomeUnknown, "the commit was stopped: {error}");
+            }
+            let _ = time::timeout(CLOSE_TIMEOUT, self.send_response(Err(error.into()))).await;
+        }
+    }
+
+    async fn serve_requests(
+        &mut self,
+        service: &Service,
+        target: &Arc<Target>,
+        is_committing: &mut bool,
+    ) -> Result<()> {
+        let session = service.engine.open_file_session(target.branch.clone(), target.position);
+        let (mut session, mut retry_deadline) = (Box::new(session), Instant::now());
+        while let Some(request) = self.read_request(&mut session, retry_deadline).await? {
+            let operation = request.operation;
+            match operation {
+                FileOperation::Begin => target.admit_request().await,
+                FileOperation::Read { length, .. } => self
+                    .output_permit
+                    .grow_to(REQUEST_OVERHEAD_BYTES + 2 * length.min(MAX_READ_BYTES) as usize),
+                _ => Ok(()),
+            }?;
+            *is_committing = matches!(operation, FileOperation::Commit);
+            let task = async move { (session.handle_request(request).await, session) };
+            let response;
+            (response, session) =
+                service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
+            if let Some(response) = response {
+                self.send_response(response).await?;
+            }
+            *is_committing = false;
+            if matches!(operation, FileOperation::Lock) {
+                retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` when the client has left. Releases what an idle client must not keep.
+    async fn read_request(
+        &mut self,
+        session: &mut FileSession,
+        retry_deadline: Instant,
+    ) -> Result<Option<FileRequest>> {
+        let idle_since = Instant::now();
+        let mut lock_deadline = Some(idle_since + LOCK_IDLE_TIMEOUT);
+        loop {
+            if Instant::now() >= retry_deadline {
+                session.cancel_lock_request();
+            }
+            let deadline = (session.has_lock_request().then_some(retry_deadline))
+                .or(lock_deadline)
+                .unwrap_or(idle_since + IDLE_TIMEOUT);
+            let message = match time::timeout_at(deadline, self.web_socket.next()).await {
+                Ok(Some(message)) => message,
+                Ok(None) => return Ok(None),
+                Err(_) if session.has_lock_request() => continue,
+                Err(_) => {
+                    ensure!(
+                        lock_deadline.take().is_some(),
+                        Unavailable,
+                        "the connection was idle for {IDLE_TIMEOUT:?}"
+                    );
+                    session.release_lock();
+                    continue;
+                }
+            };
+            self.input_account.finish_message();
+            match message.map_err(|cause| error!(Unavailable, "cannot read a request: {cause}"))? {
+                Message::Binary(bytes) => {
+                    let limit = MAX_REQUEST_BYTES;
+                    ensure!(bytes.len() <= limit, TooLarge, "a request exceeds {limit} bytes");
+                    let request = codec::decode(&bytes);
+                    return request.map(Some).map_err(|cause| error!(InvalidArgument, "{cause}"));
+                }
+                Message::Text(_) => return Err(error!(InvalidArgument, "expected a binary frame")),
+                Message::Close(_) => return Ok(None),
+                Message::Ping(_) | Message::Pong(_) | Message::Frame(_) => {}
+            }
+        }
+    }
+
+    async fn send_response(&mut self, response: SqlResult<FileResponse>) -> Result<()> {
+        let response = response.unwrap_or_else(|error| {
+            let code = match &error {
+                SqlError::Sql { code, .. } => code,
+                SqlError::Store(error) => get_public_code(&error.code),
+            };
+            FileResponse::Error { code: code.to_owned(), message: error.to_string() }
+        });
+        (self.web_socket.send(Message::binary(codec::encode(&response))).await)
+            .map_err(|cause| error!(Unavailable, "cannot send a response: {cause}"))
+    }
+}

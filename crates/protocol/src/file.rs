@@ -1,0 +1,80 @@
+//! The protocol by which the SQLite extension uses a branch as a file.
+//!
+//! It runs on a WebSocket at the branch's URL, with the token in the `Authorization` header. Each
+//! binary message is one [`FileRequest`] or [`FileResponse`] in the encoding of
+//! [`pagefork_types::codec`]. Any change to these types requires a new [`SUBPROTOCOL`].
+
+use std::{ops::Range, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+pub const SUBPROTOCOL: &str = "pagefork-file1";
+pub const MAX_REQUEST_BYTES: usize = 512 << 10;
+pub const MAX_READ_BYTES: u32 = 1 << 20;
+/// The server closes a socket that is idle for this long, which ends its transaction.
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileRequest {
+    /// Offsets and bytes, applied before `operation`. A write must not begin past the end of the file,
+    /// so that a sparse file cannot occupy segments at no cost.
+    pub writes: Vec<(u64, Bytes)>,
+    pub operation: FileOperation,
+}
+
+/// If a request without a response fails, every later one fails until `Rollback`, `End` or `Begin`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum FileOperation {
+    /// Opens a snapshot.
+    Begin,
+    /// Reads the snapshot and the transaction's writes. Bytes past the end are zeros.
+    Read { offset: u64, length: u32 },
+    /// Makes the transaction a writer. After `Busy`, the socket keeps its position in the lock's queue
+    /// for a moment, because SQLite retries with a new snapshot.
+    Lock,
+    /// Publishes the writes, releases the lock, and moves the snapshot to the commit.
+    Commit,
+    /// Only applies the writes. Has no response.
+    Write,
+    /// Has no response.
+    Truncate { size_bytes: u64 },
+    /// Discards the writes and releases the lock. Has no response.
+    Rollback,
+    /// Also closes the snapshot. Has no response.
+    End,
+}
+
+impl FileOperation {
+    pub fn has_response(self) -> bool {
+        matches!(self, Self::Begin | Self::Read { .. } | Self::Lock | Self::Commit)
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum FileResponse {
+    Begun(FileSnapshot),
+    Data(Bytes),
+    Locked,
+    Busy,
+    Committed {
+        lsn: u64,
+    },
+    /// `code` is that of a REST error, or the name of a SQLite result code.
+    Error {
+        code: String,
+        message: String,
+    },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct FileSnapshot {
+    /// Changes when a reset or an import replaces the file, whose schema cookie may stay the same.
+    pub file_id: (u64, u64),
+    pub lsn: u64,
+    pub size_bytes: u64,
+    pub is_writable: bool,
+    /// Contains every byte that differs from the socket's previous snapshot or commit. `None` if any
+    /// byte may differ.
+    pub changed_ranges: Option<Vec<Range<u64>>>,
+}

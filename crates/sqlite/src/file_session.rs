@@ -1,0 +1,276 @@
+//! Serves a branch as a file to SQLite in another process. See [`pagefork_protocol::file`].
+//!
+//! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
+//! so no connection of a query node keeps a schema across it.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_client::{BranchAddress, BranchLock, Snapshot};
+use pagefork_protocol::{
+    file::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
+    lookup::SnapshotInfo,
+    tenant::Position,
+};
+use pagefork_scheduler::Priority;
+use pagefork_types::{
+    ErrorCode, Result, error,
+    sqlite_header::{HEADER_BYTES, SqliteHeader},
+};
+use rusqlite::ffi;
+use tokio::time;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::{
+    SqlError, SqlResult, SqliteEngine,
+    context::ContextPointer,
+    coroutine,
+    database_file::{Transaction, WriteAccess, check_timeline},
+    engine_tag::{IMPORT_COUNTER, UNCLASSIFIED_SCHEMA},
+    scheduler::set_task_priority,
+    transfer::check_engine,
+};
+
+/// SQLite's busy handler does not count this wait, and retries about twelve times a second.
+const LOCK_WAIT_DURATION: Duration = Duration::from_millis(25);
+const LOCK_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
+const MAX_CHANGED_RANGES: usize = 4096;
+
+enum LockRequest {
+    Waiting(AbortOnDropHandle<Result<(Snapshot, BranchLock)>>),
+    /// With the head at that time.
+    Granted(SnapshotInfo, BranchLock),
+}
+
+pub struct FileSession {
+    engine: SqliteEngine,
+    branch: Arc<BranchAddress>,
+    position: Position,
+    context: ContextPointer,
+    transaction: Option<Transaction>,
+    /// Outlives the transaction that got `Busy`.
+    lock_request: Option<LockRequest>,
+    /// The position whose bytes the client may have cached.
+    client_position: Option<SnapshotInfo>,
+    /// Of a write, which has left the transaction incomplete.
+    write_error: Option<SqlError>,
+}
+
+impl Drop for FileSession {
+    fn drop(&mut self) {
+        // SAFETY: the session owns the context, and no call is running.
+        drop(unsafe { Box::from_raw(self.context.as_ptr()) });
+    }
+}
+
+impl SqliteEngine {
+    /// Performs no I/O. A session at any position but `Position::Head` is read-only.
+    pub fn open_file_session(&self, branch: BranchAddress, position: Position) -> FileSession {
+        FileSession {
+            engine: self.clone(),
+            context: ContextPointer::allocate(&self.0, branch.tenant_id),
+            branch: Arc::new(branch),
+            position,
+            transaction: None,
+            lock_request: None,
+            client_position: None,
+            write_error: None,
+        }
+    }
+}
+
+impl FileSession {
+    /// Returns `None` for an operation that has no response.
+    pub async fn handle_request(
+        &mut self,
+        request: FileRequest,
+    ) -> Option<SqlResult<FileResponse>> {
+        let FileRequest { writes, operation } = request;
+        if !writes.is_empty() {
+            self.modify_file(move |transaction| {
+                writes.iter().try_for_each(|(offset, bytes)| {
+                    coroutine::yield_if_due()?;
+                    if *offset > transaction.get_size_bytes() {
+                        return Err(
+                            error!(InvalidArgument, "offset={offset} is past the end").into()
+                        );
+                    }
+                    transaction.write_at(bytes, *offset)
+                })
+            })
+            .await;
+        }
+        match operation {
+            FileOperation::Begin => return Some(self.begin_transaction().await),
+            FileOperation::Read { offset, length } => {
+                return Some(self.read_at(offset, length).await);
+            }
+            FileOperation::Lock => return Some(self.lock_branch().await),
+            FileOperation::Commit => return Some(self.commit().await),
+            FileOperation::Write => {}
+            FileOperation::Truncate { size_bytes } => {
+                self.modify_file(move |transaction| transaction.truncate(size_bytes)).await;
+            }
+            FileOperation::Rollback => {
+                self.write_error = None;
+                if let Some(transaction) = &mut self.transaction {
+                    transaction.discard_writes();
+                    transaction.write_access = None;
+                }
+            }
+            FileOperation::End => (self.transaction, self.write_error) = (None, None),
+        }
+        None
+    }
+
+    pub fn has_lock_request(&self) -> bool {
+        self.lock_request.is_some()
+    }
+
+    /// Leaves the lock's queue, for a client that has not retried after `Busy`.
+    pub fn cancel_lock_request(&mut self) {
+        self.lock_request = None;
+    }
+
+    /// Lets other writers proceed. If one commits, this session's transaction cannot.
+    pub fn release_lock(&mut self) {
+        if let Some(access) = self.transaction.as_mut().and_then(|it| it.write_access.as_mut()) {
+            access.lock = None;
+        }
+    }
+
+    async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
+        (self.transaction, self.write_error) = (None, None);
+        let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
+        check_engine(&snapshot)?;
+        let info = *snapshot.get_info();
+        let page_size = u64::from(info.layout.page_size);
+        let changed_ranges = (self.client_position.replace(info))
+            .filter(|previous| previous.timeline.id == info.timeline.id)
+            .and_then(|previous| snapshot.list_changed_pages(previous.lsn))
+            .filter(|ranges| ranges.len() <= MAX_CHANGED_RANGES)
+            .map(|ranges| {
+                let get_offset = |page_number| u64::from(page_number) * page_size;
+                ranges.iter().map(|range| get_offset(range.start)..get_offset(range.end)).collect()
+            });
+        let transaction = Transaction::new(snapshot, None, self.engine.0.scratch_space.clone());
+        Ok(FileResponse::Begun(FileSnapshot {
+            file_id: (info.timeline.id.0, info.attributes.engine_tag & IMPORT_COUNTER),
+            lsn: info.lsn.0,
+            size_bytes: self.transaction.insert(transaction).get_size_bytes(),
+            is_writable: info.is_writable && self.position == Position::Head,
+            changed_ranges,
+        }))
+    }
+
+    async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
+        if length > MAX_READ_BYTES {
+            return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
+        }
+        self.run_call(move |transaction| {
+            let mut bytes = vec![0; length as usize];
+            let available_bytes = transaction.get_size_bytes().saturating_sub(offset);
+            transaction
+                .read_at(&mut bytes[..available_bytes.min(length.into()) as usize], offset)?;
+            Ok(FileResponse::Data(bytes.into()))
+        })
+        .await
+    }
+
+    async fn lock_branch(&mut self) -> SqlResult<FileResponse> {
+        let info = *self.get_transaction()?.get_info();
+        if !info.is_writable || self.position != Position::Head {
+            return Err(create_read_only_error());
+        }
+        let Some((head, lock)) = self.wait_for_lock().await? else { return Ok(FileResponse::Busy) };
+        check_timeline(&info, &head)?;
+        if head.lsn > info.lsn {
+            self.lock_request = Some(LockRequest::Granted(head, lock));
+            return Ok(FileResponse::Busy);
+        }
+        let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
+        self.get_transaction()?.write_access =
+            Some(WriteAccess { client, branch, lock: Some(lock) });
+        Ok(FileResponse::Locked)
+    }
+
+    /// Returns the head with the lock, or `None` if another writer still holds it.
+    async fn wait_for_lock(&mut self) -> Result<Option<(SnapshotInfo, BranchLock)>> {
+        let result = match self.lock_request.take() {
+            Some(LockRequest::Granted(head, lock)) => return Ok(Some((head, lock))),
+            // The leader times this wait, so that a slow network does not look like another writer.
+            None => self.engine.0.client.lock_branch(&self.branch, LOCK_WAIT_DURATION).await,
+            Some(LockRequest::Waiting(mut task)) => {
+                let Ok(result) = time::timeout(LOCK_WAIT_DURATION, &mut task).await else {
+                    self.lock_request = Some(LockRequest::Waiting(task));
+                    return Ok(None);
+                };
+                result.map_err(|cause| error!(Internal, "the lock request failed: {cause}"))?
+            }
+        };
+        match result {
+            Err(error) if error.code == ErrorCode::LockTimeout => {
+                let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
+                let request = async move { client.lock_branch(&branch, LOCK_QUEUE_TIMEOUT).await };
+                self.lock_request =
+                    Some(LockRequest::Waiting(AbortOnDropHandle::new(tokio::spawn(request))));
+                Ok(None)
+            }
+            result => result.map(|(head, lock)| Some((*head.get_info(), lock))),
+        }
+    }
+
+    async fn commit(&mut self) -> SqlResult<FileResponse> {
+        let commit = self.run_call(|transaction| {
+            if transaction.write_access.is_none() {
+                return Err(create_read_only_error());
+            }
+            if transaction.get_size_bytes() > 0 {
+                let mut header = [0; HEADER_BYTES];
+                transaction.read_at(&mut header, 0)?;
+                if SqliteHeader::parse(&header)?.is_wal_mode() {
+                    return Err(error!(InvalidArgument, "a branch cannot be in WAL mode").into());
+                }
+            }
+            let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
+            let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
+            transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
+            transaction.commit(true, UNCLASSIFIED_SCHEMA)?;
+            transaction.write_access = None;
+            Ok(*transaction.get_info())
+        });
+        // A failed commit has consumed some of the writes.
+        let info = commit.await.inspect_err(|_| self.transaction = None)?;
+        self.client_position = Some(info);
+        Ok(FileResponse::Committed { lsn: info.lsn.0 })
+    }
+
+    async fn modify_file(&mut self, modify: impl FnOnce(&mut Transaction) -> SqlResult<()> + Send) {
+        let result = self.run_call(|transaction| match transaction.write_access {
+            Some(_) => modify(transaction),
+            None => Err(create_read_only_error()),
+        });
+        self.write_error = result.await.err();
+    }
+
+    /// Runs `function` on a coroutine, on which the transaction can wait for pages.
+    async fn run_call<T: Send>(
+        &mut self,
+        function: impl FnOnce(&mut Transaction) -> SqlResult<T> + Send,
+    ) -> SqlResult<T> {
+        let (engine, context) = (self.engine.clone(), self.context);
+        let (mut runner, transaction) = (engine.0.stacks.create_runner()?, self.get_transaction()?);
+        set_task_priority(Priority::from_protection(transaction.get_info().is_protected));
+        // SAFETY: the session owns the context, and `function` runs only what a VFS callback runs.
+        unsafe { runner.run_call(context, || function(transaction)) }.await
+    }
+
+    fn get_transaction(&mut self) -> SqlResult<&mut Transaction> {
+        self.write_error.clone().map_or(Ok(()), Err)?;
+        (self.transaction.as_mut())
+            .ok_or_else(|| error!(InvalidArgument, "no transaction is open").into())
+    }
+}
+
+fn create_read_only_error() -> SqlError {
+    SqlError::from_result_code(ffi::SQLITE_READONLY, "attempt to write a readonly database")
+}

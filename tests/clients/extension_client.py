@@ -1,0 +1,241 @@
+"""Scenarios for Python's sqlite3 module on the extension, beside Hrana clients on another node.
+
+crates/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
+"""
+
+import json
+import os
+import random
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import urllib.request
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from extension_loader import load_extension
+
+API_URL = os.environ["PAGEFORK_URL"]
+BRANCHES_PATH = "/v1/tenants/acme/branches"
+SERIES = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {})"
+
+
+def connect(branch: str = "main", parameters: str = "", timeout: float = 100) -> sqlite3.Connection:
+    url = os.environ["DATABASE_URL"].replace("/main/", f"/{branch}/")
+    name = f"file:{url}?vfs=pagefork{parameters}"
+    return sqlite3.connect(name, uri=True, isolation_level=None, timeout=timeout)
+
+
+def call_api(method: str, path: str, body: object = None) -> Any:
+    headers = {"Authorization": f"Bearer {os.environ['ADMIN_TOKEN']}"}
+    data = None if body is None else json.dumps(body).encode()
+    request = urllib.request.Request(API_URL + path, data, headers, method=method)
+    with urllib.request.urlopen(request) as response:
+        return json.loads(response.read() or "null")
+
+
+def query_hrana(sql: str, branch: str = "main") -> list[list[str]]:
+    statements = ["PRAGMA busy_timeout = 100000", sql]
+    requests: list[object] = [{"type": "execute", "stmt": {"sql": text}} for text in statements]
+    body = {"requests": [*requests, {"type": "close"}]}
+    result = call_api("POST", f"/db/acme/{branch}/v3/pipeline", body)["results"][1]
+    assert result["type"] == "ok", (sql, result)
+    return [[value["value"] for value in row] for row in result["response"]["result"]["rows"]]
+
+
+def fork_branch(name: str) -> None:
+    call_api("POST", BRANCHES_PATH, {"name": name})
+
+
+def get_error_name(action: Callable[[], object]) -> str | None:
+    try:
+        action()
+    except sqlite3.Error as error:
+        return error.sqlite_errorname
+    return None
+
+
+def get_error_text(connection: sqlite3.Connection) -> str:
+    return str(connection.execute("PRAGMA pagefork_error").fetchone()[0])
+
+
+def generate_statement(generator: random.Random) -> str:
+    table, key = f"t{generator.randrange(3)}", generator.randrange(1500)
+    divisor, length = generator.randrange(2, 9), generator.randrange(3000)
+    series = SERIES.format(generator.randrange(1, 600))
+    create = f"CREATE TABLE IF NOT EXISTS {table}(id INTEGER PRIMARY KEY, a, b)"
+    insert = f"{series} REPLACE INTO {table} SELECT i + {key}, i, printf('%{length}d', i) FROM n"
+    return generator.choice(
+        ["BEGIN", "BEGIN IMMEDIATE", "COMMIT", "COMMIT", "COMMIT", "ROLLBACK", "VACUUM"]
+        + [f"SAVEPOINT {table}", f"ROLLBACK TO {table}", f"RELEASE {table}", f"DROP TABLE {table}"]
+        + [create, insert] * 3
+        + [f"SELECT count(*), sum(a), sum(length(b)), sum(b + 0) FROM {table}"] * 4
+        + [
+            f"CREATE INDEX {table}_{divisor} ON {table}(a % {divisor})",
+            f"{series} INSERT INTO {table}(id, a) SELECT {key} - i, i FROM n",
+            f"UPDATE {table} SET a = a + 1, b = zeroblob({length}) WHERE id % {divisor} = 0",
+            f"UPDATE {table} SET a = a + 1 WHERE id = {key}",
+            f"DELETE FROM {table} WHERE id > {key}",
+            f"SELECT * FROM {table} ORDER BY id DESC LIMIT 50",
+        ]
+    )
+
+
+def run_statement(connection: sqlite3.Connection, sql: str) -> object:
+    try:
+        return connection.execute(sql).fetchall()
+    except sqlite3.Error as error:
+        return str(error)
+
+
+def match_local_file() -> None:
+    """Two connections and a Hrana client take turns. The small pager cache makes SQLite spill."""
+    for seed, page_size in enumerate([512, 4096, 4096, 65536]):
+        generator, branch = random.Random(seed), f"seed-{seed}"
+        fork_branch(branch)
+        local = sqlite3.connect("", isolation_level=None)
+        connections = [connect(branch), connect(branch)]
+        for connection in [local, *connections]:
+            connection.executescript(f"PRAGMA page_size = {page_size}; PRAGMA cache_size = 5")
+        connection = connections[0]
+        for database in [local, connection]:
+            database.executescript(f"PRAGMA auto_vacuum = {seed % 2}; CREATE TABLE log(step)")
+        for step in range(700):
+            if not local.in_transaction:
+                connection = generator.choice(connections)
+                if generator.random() < 0.2:
+                    sql = f"INSERT INTO log VALUES ({step})"
+                    local.execute(sql)
+                    query_hrana(sql, branch)
+            for sql in ["SELECT total(step) FROM log", generate_statement(generator)]:
+                outcome, expected = run_statement(connection, sql), run_statement(local, sql)
+                assert outcome == expected, (seed, step, sql, outcome, expected)
+        connection.rollback()
+        assert query_hrana("PRAGMA integrity_check", branch) == [["ok"]]
+        assert query_hrana("PRAGMA page_size", branch) == [[str(page_size)]]
+        assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def count_increments() -> None:
+    """Each value is written once, and the other route sees it as soon as it is acknowledged."""
+    query_hrana(f"CREATE TABLE t AS {SERIES.format(20)} SELECT 0 AS a, zeroblob(2000) FROM n")
+
+    def run_writer(index: int) -> list[int]:
+        connection, values = connect(), list[int]()
+        while len(values) < 25:
+            if index % 3 == 0:
+                value = int(query_hrana("UPDATE t SET a = a + 1 RETURNING a")[0][0])
+                seen_rows = connection.execute("SELECT DISTINCT a FROM t").fetchall()
+            else:
+                connection.execute("BEGIN" if index % 3 == 1 else "BEGIN IMMEDIATE")
+                value = connection.execute("SELECT max(a) FROM t").fetchall()[0][0] + 1
+                if run_statement(connection, f"UPDATE t SET a = {value}") != []:
+                    assert index % 3 == 1, get_error_text(connection)
+                    connection.rollback()
+                    continue
+                connection.commit()
+                seen_rows = query_hrana("SELECT DISTINCT a FROM t")
+            assert len(seen_rows) == 1 and int(seen_rows[0][0]) >= value, (value, seen_rows)
+            values.append(value)
+        return values
+
+    with ThreadPoolExecutor(9) as executor:
+        values = [value for values in executor.map(run_writer, range(9)) for value in values]
+    assert sorted(values) == list(range(1, 226)), values
+
+    # An open cursor keeps the shared lock across commits.
+    connection = connect()
+    for (row_id,) in connection.execute("SELECT rowid FROM t"):
+        connection.execute("UPDATE t SET a = -rowid WHERE rowid = ?", [row_id])
+    assert query_hrana("SELECT sum(a) FROM t") == [["-210"]]
+
+
+def change_schemas() -> None:
+    for branch, column in [("left", "a DEFAULT 1"), ("right", "b DEFAULT 2")]:
+        fork_branch(branch)
+        query_hrana(f"CREATE TABLE t(id, {column})", branch)
+    connection = connect("left")
+    insert = "INSERT INTO t(id) VALUES (0) RETURNING *"
+    assert query_hrana(insert, "left") == [["0", "1"]]
+    connection.execute("PRAGMA writable_schema = on")
+    connection.execute("UPDATE sqlite_schema SET sql = replace(sql, '1', '3')")
+    assert query_hrana(insert, "left") == [["0", "3"]]
+
+    call_api("POST", f"{BRANCHES_PATH}/left/reset", {"source": "right"})
+    assert connection.execute(insert).fetchall() == [(0, 2)]
+    connection.execute("CREATE INDEX i ON t(b)")
+    assert query_hrana("PRAGMA schema_version", "left") == [["2"]]
+
+    query_hrana("DROP TABLE t", "left")
+    script = "CREATE TABLE t(id, c DEFAULT 4); CREATE TABLE u(a);"
+    command = [os.environ["PAGEFORK_BINARY"], "import", "acme", "left", "-"]
+    subprocess.run(command, input=script, text=True, check=True)
+    assert query_hrana("PRAGMA schema_version", "left") == [["2"]]
+    assert connection.execute(insert).fetchall() == [(0, 4)]
+
+    connection.executescript("BEGIN; DELETE FROM t")
+    call_api("POST", f"{BRANCHES_PATH}/left/reset", {"source": "main"})
+    assert get_error_name(connection.commit) == "SQLITE_IOERR"
+    assert "timeline_replaced" in get_error_text(connection)
+    connection.execute("CREATE TABLE t(id, d DEFAULT 5)")
+    assert query_hrana(insert, "left") == [["0", "5"]]
+
+
+def report_refusals() -> None:
+    writer = connect()
+    writer.execute("CREATE TABLE t AS SELECT 1 AS a")
+    lsn = writer.execute("PRAGMA pagefork_lsn").fetchone()[0]
+    writer.execute("UPDATE t SET a = 2")
+    token = call_api("POST", "/v1/tenants/acme/tokens", {"access": "read"})
+    with tempfile.NamedTemporaryFile("w", newline="\r\n") as file:
+        print(token["token"], file=file, flush=True)
+        reader = connect(parameters=f"&token_file={file.name}")
+    for connection, expected_value in [(reader, 2), (connect(f"main/at/{lsn}"), 1)]:
+        assert connection.execute("SELECT a FROM t").fetchall() == [(expected_value,)]
+        assert run_statement(connection, "DELETE FROM t") == "attempt to write a readonly database"
+    call_api("DELETE", f"/v1/tenants/acme/tokens/{token['id']}")
+    assert get_error_name(lambda: reader.execute("SELECT a FROM t")) == "SQLITE_AUTH"
+    assert "revoked" in get_error_text(reader)
+    assert get_error_name(lambda: connect(parameters="&token=forged")) == "SQLITE_AUTH"
+    assert get_error_name(lambda: connect("missing")) == "SQLITE_CANTOPEN"
+    assert get_error_name(lambda: connect(parameters="&immutable=1")) == "SQLITE_CANTOPEN"
+
+    writer.execute("BEGIN IMMEDIATE")
+    assert get_error_name(lambda: connect(timeout=0.1).execute("DELETE FROM t")) == "SQLITE_BUSY"
+    writer.execute("INSERT INTO t VALUES (randomblob(1000000))")
+    writer.commit()
+
+    call_api("PATCH", "/v1/tenants/acme", {"quota": {"max_storage_bytes": 100000}})
+    insert = "INSERT INTO t VALUES (randomblob(1000000))"
+    assert get_error_name(lambda: writer.execute(insert)) == "SQLITE_FULL"
+    assert writer.execute("SELECT count(*) FROM t").fetchall() == [(2,)]
+    writer.execute("DELETE FROM t")
+    assert query_hrana("SELECT count(*) FROM t") == [["0"]]
+
+
+def displace_idle_writer() -> None:
+    connection = connect()
+    connection.executescript("CREATE TABLE t(a); BEGIN; INSERT INTO t VALUES (1)")
+    query_hrana("INSERT INTO t VALUES (2)")
+    assert get_error_name(connection.commit) == "SQLITE_IOERR_LOCK"
+    assert not connection.in_transaction
+    connection.execute("INSERT INTO t VALUES (3)")
+    assert connection.execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
+
+
+def survive_restart() -> None:
+    idle, writer = connect(), connect()
+    idle.execute("CREATE TABLE t AS SELECT 1 AS a")
+    writer.executescript("BEGIN; INSERT INTO t VALUES (zeroblob(5000000))")
+    print("ready", flush=True)
+    input()
+    assert str(get_error_name(writer.commit)).startswith("SQLITE_IOERR")
+    idle.execute("INSERT INTO t VALUES (2)")
+    assert writer.execute("SELECT a FROM t").fetchall() == [(1,), (2,)]
+
+
+if __name__ == "__main__":
+    load_extension()
+    globals()[sys.argv[1]]()
