@@ -62,7 +62,9 @@ async fn enforce_quota(cgroup: Arc<TenantCgroup>, quota: TenantQuota, cpu_second
             (limit, true) => limit / DEBT_DIVISOR,
             (limit, false) => limit.saturating_mul(BURST_FACTOR),
         };
-        if current_limit.replace(limit) != Some(limit) {
+        // The share changes a little with every grant, and a write visits every core.
+        if current_limit.is_none_or(|current| limit.abs_diff(current) > current / 2) {
+            current_limit = Some(limit);
             let cgroup = cgroup.clone();
             if let Ok(Err(error)) = task::spawn_blocking(move || cgroup.set_cpu_limit(limit)).await
             {
