@@ -12,6 +12,7 @@ use serde::Serialize;
 use tokio::time::{self, Instant};
 
 use super::{
+    churn_postgres::PostgresChurnWorkload,
     churn_workload::{ChurnWorkload, STEPS_PER_DAY},
     page_cluster::PageCluster,
     pages::PAGES_PER_MEGABYTE,
@@ -34,6 +35,9 @@ const CUTOFF_TIMEOUT: Duration = Duration::from_secs(15);
 pub struct ChurnOptions {
     #[arg(long, default_value_t = 8, value_parser = clap::value_parser!(u32).range(1..))]
     tenants: u32,
+    /// Additional tenants that run PostgreSQL.
+    #[arg(long, default_value_t = 0)]
+    postgres_tenants: u32,
     /// The size of each tenant.
     #[arg(long, default_value_t = 32, value_parser = clap::value_parser!(u32).range(1..=10_000))]
     tenant_megabytes: u32,
@@ -83,6 +87,7 @@ struct DiskSample {
 struct ChurnRun {
     cluster: PageCluster,
     workloads: Vec<ChurnWorkload>,
+    postgres_workloads: Vec<PostgresChurnWorkload>,
 }
 
 pub async fn run_churn(mut options: ChurnOptions) -> Result<TargetReport<ChurnFigures>> {
@@ -91,6 +96,9 @@ pub async fn run_churn(mut options: ChurnOptions) -> Result<TargetReport<ChurnFi
     let with_gc = run.run_days(&options).await?;
     run.cluster.temporary.compact_everything().await?;
     let compacted_bytes = run.sample_disk(0).await?.storage_bytes;
+    // The model does not know PostgreSQL's pages, so none of them may remain.
+    try_join_all(run.postgres_workloads.drain(..).map(PostgresChurnWorkload::verify_and_purge))
+        .await?;
     let needed_versions = run.workloads.iter().map(ChurnWorkload::count_needed_versions).sum();
     let stored_versions = run.collect_history(needed_versions).await?;
     let bytes_without_history = run.sample_disk(0).await?.storage_bytes;
@@ -141,6 +149,18 @@ impl ChurnRun {
         let page_count = options.tenant_megabytes * PAGES_PER_MEGABYTE;
         let tenants =
             cluster.load_tenants("tenant", options.tenants, page_count, retention_seconds).await?;
+        let load_postgres_tenant = |index: u32| {
+            let clients = &cluster.api_clients;
+            PostgresChurnWorkload::load_tenant(
+                clients[index as usize % clients.len()].clone(),
+                format!("postgres-{index}"),
+                options.tenant_megabytes,
+                retention_seconds,
+                create_random(seed, &[u64::MAX, index.into()]),
+            )
+        };
+        let postgres_workloads =
+            try_join_all((0..options.postgres_tenants).map(load_postgres_tenant)).await?;
         cluster.temporary.compact_everything().await?;
         let create_workload = |(index, tenant)| {
             ChurnWorkload::new(
@@ -149,7 +169,11 @@ impl ChurnRun {
                 create_random(seed, &[index]),
             )
         };
-        Ok(Self { workloads: (0..).zip(tenants).map(create_workload).collect(), cluster })
+        Ok(Self {
+            workloads: (0..).zip(tenants).map(create_workload).collect(),
+            postgres_workloads,
+            cluster,
+        })
     }
 
     async fn run_days(&mut self, options: &ChurnOptions) -> Result<RunFigures> {
@@ -157,7 +181,10 @@ impl ChurnRun {
         let mut samples = vec![self.sample_disk(0).await?];
         let start = Instant::now();
         for step in 0..options.days * STEPS_PER_DAY {
-            try_join_all(self.workloads.iter_mut().map(|workload| workload.run_step(step))).await?;
+            tokio::try_join!(
+                try_join_all(self.workloads.iter_mut().map(|it| it.run_step(step))),
+                try_join_all(self.postgres_workloads.iter_mut().map(|it| it.run_step(step))),
+            )?;
             let step_count = step + 1;
             time::sleep_until(start + options.day_seconds * step_count / STEPS_PER_DAY).await;
             if step_count.is_multiple_of(STEPS_PER_DAY / SAMPLES_PER_DAY) {
@@ -179,9 +206,11 @@ impl ChurnRun {
     /// Returns the bytes that were committed, and those that one storage replica wrote to disk.
     async fn count_written_bytes(&self) -> Result<(u64, u64)> {
         let mut committed_bytes = 0;
-        for workload in &self.workloads {
-            committed_bytes +=
-                self.cluster.api_clients[0].get_usage(&workload.tenant.name).await?.written_bytes;
+        let names = self.workloads.iter().map(|workload| &workload.tenant.name);
+        for name in
+            Vec::from_iter(names.chain(self.postgres_workloads.iter().map(|it| &it.tenant_name)))
+        {
+            committed_bytes += self.cluster.api_clients[0].get_usage(name).await?.written_bytes;
         }
         let storage = self.cluster.temporary.sample_roles().await?["storage"];
         Ok((

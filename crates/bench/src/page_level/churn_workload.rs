@@ -16,7 +16,7 @@ use crate::random::{Random, ScrambledZipf};
 
 pub const STEPS_PER_DAY: u32 = 100;
 /// The pages written to `main` in a day, over its size. Without GC, a week grows it tenfold.
-const DAILY_OVERWRITE_RATIO: f64 = 1.3;
+pub const DAILY_OVERWRITE_RATIO: f64 = 1.3;
 const PAGES_PER_BRANCH_COMMIT: u32 = 8;
 /// The share of forks that stay for days. The others stay for at most two hours.
 const LONG_LIVED_PROBABILITY: f64 = 0.03;

@@ -2,6 +2,7 @@
 //! does, so that no SQL engine or page cache is part of what they measure.
 
 pub mod churn;
+mod churn_postgres;
 mod churn_workload;
 pub mod depth;
 mod depth_shapes;

@@ -75,6 +75,15 @@ pub trait PostgresServer: Send + Sync {
     async fn sample_usage(&self) -> Result<UsageSample>;
 }
 
+/// Returns an SQL expression for incompressible bytes. It refers to the column `row_key`, so that
+/// PostgreSQL evaluates it again for each row.
+pub fn format_random_bytes(byte_count: i64, row_key: &str) -> String {
+    format!(
+        "(SELECT substr(string_agg(sha512(float8send(random() + part + {row_key})), ''), 1, {byte_count})
+          FROM generate_series(0, {byte_count} / 64) part)"
+    )
+}
+
 impl From<tokio_postgres::Error> for JobError {
     fn from(error: tokio_postgres::Error) -> Self {
         // Every statement is valid on the expected data, so an error that depends only on the schema

@@ -64,3 +64,11 @@ pub async fn keep_guarantees_under_faults(major_version: u8) -> TestResult {
     assert!(statistics["fault_count"].as_u64() > Some(0), "{statistics}");
     Ok(())
 }
+
+pub async fn run_churn(major_version: u8) -> TestResult {
+    let arguments = "bench churn --tenants 1 --postgres-tenants 1 --tenant-megabytes 1 --days 1 \
+        --day-seconds 1";
+    let report = run_for_report(major_version, arguments).await?;
+    assert_eq!(report["stored_versions"].as_f64(), report["needed_versions"].as_f64(), "{report}");
+    Ok(())
+}

@@ -50,6 +50,7 @@ fn main() -> ExitCode {
         access::require_tls: [18],
         access::refuse_other_engine_and_bad_input: [15],
         benchmarks::keep_guarantees_under_faults: [15],
+        benchmarks::run_churn: [15],
         benchmarks::run_demo: [15],
         benchmarks::run_jobs_on_templates: [15],
         benchmarks::run_pgbench: [15],
