@@ -85,3 +85,9 @@ the largest owner's oldest connection lets a new client authenticate first.
 
 A fixed share of memory per tenant lets two heavy tenants fill a node. They now stop at three quarters.
 A WebSocket is charged for its longest message until it closes, because tungstenite may keep that buffer.
+
+Accepting is not scheduled by tenant, because the token follows it. One tenant opened 12,000 plaintext connections in 0.4 to
+1.3 s, each with one query, on a node with 16 threads (dev profile, load average about 70, two runs, 48 to 138 samples each).
+A light tenant's slowest query took 13 and 46 ms on an open connection, against 6 and 8 ms without the flood, and 40 and 194 ms
+on new connections, against 21 and 7 ms. Pacing the accept loop was only reasoned about: it would help open connections, and
+lengthen the backlog in which a light tenant's new connection waits.
