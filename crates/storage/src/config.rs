@@ -86,7 +86,7 @@ impl Default for StorageConfig {
             max_dead_ratio: 0.08,
             retention_timeout: Duration::from_secs(2),
             bulk_slot_count: None,
-            slow_read_duration: Duration::from_millis(3),
+            slow_read_duration: Duration::from_millis(8),
             min_bulk_bytes_per_second: 64 << 20,
             disk_queue_depth: 64,
             read_wait_timeout: Duration::from_secs(1),
