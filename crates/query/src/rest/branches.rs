@@ -217,9 +217,12 @@ pub(super) async fn read_page(
         async move { client.open_snapshot(&branch, position).await }
     };
     let snapshot = context.run_with_access(&tenant, open_snapshot).await?;
+    let start = std::time::Instant::now();
     let page = snapshot.read_page_uncached(page_number).await?;
+    let timing =
+        [("server-timing", format!("storage;dur={:.3}", start.elapsed().as_secs_f64() * 1e3))];
     let content_type = [(header::CONTENT_TYPE, "application/octet-stream")];
-    Ok((content_type, [(LSN_HEADER, snapshot.get_info().lsn.0)], page))
+    Ok((content_type, [(LSN_HEADER, snapshot.get_info().lsn.0)], timing, page))
 }
 
 fn check_name(name: String) -> Result<String> {
