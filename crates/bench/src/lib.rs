@@ -5,9 +5,11 @@
 
 mod branch_jobs;
 mod closed_loop;
+mod data_error;
 mod demo;
 mod harness;
 mod latency;
+mod noisy_neighbor;
 mod page_level;
 mod postgres;
 mod process_tree;
@@ -28,6 +30,7 @@ use crate::{
         run_branch_jobs,
     },
     harness::{print_json_line, run_and_print, run_benchmark},
+    noisy_neighbor::{NoisyNeighborOptions, run_noisy_neighbor},
     page_level::{
         churn::{ChurnOptions, run_churn},
         depth::{DepthOptions, run_depth},
@@ -53,6 +56,8 @@ pub enum BenchCommand {
     PageReads(PageReadsOptions),
     /// Measure disk use during a week of branching and overwriting, with time compressed.
     Churn(ChurnOptions),
+    /// Measure the latency of quiet tenants beside tenants that exceed their quotas.
+    NoisyNeighbor(Box<NoisyNeighborOptions>),
     /// Run the main job while one node at a time is killed, paused or lost.
     Failover(Box<FailoverOptions>),
     /// Measure the time until a cluster with very many tenants and branches serves again.
@@ -73,6 +78,11 @@ impl BenchCommand {
                         .await?;
                 print_json_line(&report)?;
                 report.check_answers()
+            }
+            Self::NoisyNeighbor(options) => {
+                let generator = options.generator.clone();
+                let run = |interrupt| run_noisy_neighbor(*options, interrupt);
+                print_json_line(&run_benchmark(&generator, run).await?)
             }
             Self::Fork(options) => {
                 run_and_print(options.generator.clone(), run_fork(options)).await

@@ -58,6 +58,8 @@ pub struct ClusterOptions {
     /// Options of `pagefork node` for the controllers.
     #[arg(skip)]
     pub controller_options: Vec<String>,
+    #[arg(skip)]
+    pub is_isolation_disabled: bool,
 }
 
 impl ClusterOptions {
@@ -105,6 +107,9 @@ impl ClusterOptions {
         config.query.extra_arguments.extend_from_slice(&self.query_options);
         config.storage.extra_arguments.extend_from_slice(&self.storage_options);
         config.controller.extra_arguments.extend_from_slice(&self.controller_options);
+        if self.is_isolation_disabled {
+            config.disable_isolation();
+        }
         Ok(config)
     }
 }

@@ -70,6 +70,21 @@ async fn run_branch_jobs_at_url_and_remove_tenants() {
 }
 
 #[tokio::test]
+async fn run_every_noisy_neighbor_phase_at_url_and_remove_tenants() {
+    let cluster = TestCluster::start(BINARY_PATH).await;
+    let description = cluster.get_description();
+    let report = run_page_benchmark(&format!(
+        "bench noisy-neighbor --quiet-tenants 4 --quiet-rows 4 --quiet-read-rate 100 \
+         --quiet-sql-rate 20 --load-megabytes 8 --scan-megabytes 1 --connections 1 \
+         --calibration-seconds 0.5 --phase-seconds 0.5 --url {} --token {}",
+        description.url, description.admin_token
+    ))
+    .await;
+    assert_eq!(report["phases"].as_array().unwrap().len(), 9, "{report}");
+    assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn run_peak_profile() {
     let report = run_benchmark(&format!("{TINY_BRANCH_JOBS} --rate 20 --profile peak")).await;
     assert_jobs_are_verified(&report);

@@ -18,7 +18,7 @@ use super::{
     postgres_backend::PostgresBackend,
 };
 use crate::postgres;
-use crate::{temporary_cluster::TemporaryCluster, usage::UsageSample};
+use crate::{data_error::is_data_error, temporary_cluster::TemporaryCluster, usage::UsageSample};
 
 /// The PostgreSQL instances in a [`UsageSample`].
 pub const INSTANCE_ROLE: &str = "postgres";
@@ -217,17 +217,11 @@ impl postgres::PostgresServer for ClusterBackend {
 
 impl From<ApiError> for JobError {
     fn from(error: ApiError) -> Self {
-        // Every statement of the job is valid on the expected data, so an error that depends only on
-        // the schema and the data is a wrong answer.
-        const DATA_ERRORS: [&str; 4] =
-            ["SQLITE_ERROR", "SQLITE_CONSTRAINT", "SQLITE_CORRUPT", "SQLITE_NOTADB"];
         match error.get_code() {
             Some(code) if code.eq_ignore_ascii_case("branch_not_found") => {
                 Self::BranchNotFound(error.to_string())
             }
-            Some(code) if DATA_ERRORS.iter().any(|prefix| code.starts_with(prefix)) => {
-                Self::WrongAnswer(format!("{code}: {error}"))
-            }
+            Some(code) if is_data_error(&error) => Self::WrongAnswer(format!("{code}: {error}")),
             _ => Self::Failure(error.to_string()),
         }
     }

@@ -1,0 +1,12 @@
+//! Tells a wrong answer from a failed request.
+
+use pagefork_sdk::ApiError;
+
+const CODE_PREFIXES: [&str; 4] =
+    ["SQLITE_ERROR", "SQLITE_CONSTRAINT", "SQLITE_CORRUPT", "SQLITE_NOTADB"];
+
+/// Returns whether `error` depends only on the schema and the data. Every statement of a benchmark is
+/// valid on the expected data, so that is a wrong answer.
+pub fn is_data_error(error: &ApiError) -> bool {
+    error.get_code().is_some_and(|code| CODE_PREFIXES.iter().any(|prefix| code.starts_with(prefix)))
+}
