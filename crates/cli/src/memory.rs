@@ -21,6 +21,12 @@ pub fn delay_memory_release() {
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MILLIS);
 }
 
+/// The first access to a huge page zeroes 2 MiB. In a VM that has returned its free memory to the host,
+/// that stalls a thread that serves every tenant for 10 ms; see journal/storage-isolation.md.
+pub fn disable_huge_pages() -> std::io::Result<()> {
+    Ok(rustix::thread::disable_transparent_huge_pages(true)?)
+}
+
 /// Starts to return freed memory at once whenever the process is close to `budget_bytes`. Returns the
 /// part of the budget that is left for the node's caches and buffers.
 pub fn limit_resident_memory(budget_bytes: u64) -> u64 {

@@ -26,6 +26,9 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     } else {
         options.tls.check_listen_address(&options.http_listen).await?;
     }
+    if matches!(options.role, NodeRole::Log | NodeRole::Storage) {
+        memory::disable_huge_pages()?;
+    }
     let stop_signal = process::listen_for_stop_signal()?;
     let (stop_task_sender, mut stop_task_receiver) = oneshot::channel::<StopTask>();
     tokio::spawn(async move {

@@ -25,15 +25,16 @@ const MAX_LIGHT_COST_BYTES: u64 = 16 * OPERATION_COST_BYTES;
 /// The disk is congested once this many reads of an interval, and this fraction of all, were slow.
 const MIN_SLOW_READ_COUNT: u32 = 2;
 const SLOW_READ_DIVISOR: u32 = 50;
-/// The weight of the last interval in the average throughput.
-const THROUGHPUT_WEIGHT: f64 = 0.5;
+/// The peak throughput decays by this factor in each interval. Flushes come in bursts, so a limit
+/// near their average would slow them far more than intended.
+const PEAK_DECAY: f64 = 0.9;
 const RATE_REDUCTION: f64 = 0.25;
 /// Bulk work pauses for this long at a reduction, so that the disk's queue empties.
 const DRAIN_DURATION: Duration = Duration::from_millis(30);
 /// The time after which the rate is back at the throughput that caused the congestion.
-const RECOVERY_DURATION: Duration = Duration::from_secs(4);
+const RECOVERY_DURATION: Duration = Duration::from_millis(2500);
 /// After this long without congestion, the rate has no limit.
-const LIMIT_DURATION: Duration = Duration::from_secs(30);
+const LIMIT_DURATION: Duration = Duration::from_secs(15);
 
 struct RateLimit {
     congestion_time: Instant,
@@ -51,7 +52,7 @@ pub(crate) struct CongestionControl {
     slow_read_count: u32,
     previous_read_count: u32,
     bulk_bytes: u64,
-    average_bytes_per_second: f64,
+    peak_bytes_per_second: f64,
     limit: Option<RateLimit>,
     pub congestion_count: u64,
 }
@@ -67,7 +68,7 @@ impl CongestionControl {
             slow_read_count: 0,
             previous_read_count: 0,
             bulk_bytes: 0,
-            average_bytes_per_second: 0.0,
+            peak_bytes_per_second: 0.0,
             limit: None,
             congestion_count: 0,
         }
@@ -97,7 +98,7 @@ impl CongestionControl {
 
     fn reduce_rate(&mut self, now: Instant) {
         let min_rate = self.min_bytes_per_second;
-        let congested_bytes_per_second = (self.average_bytes_per_second)
+        let congested_bytes_per_second = (self.peak_bytes_per_second)
             .max(self.bulk_bytes as f64 / INTERVAL.as_secs_f64())
             .min(self.compute_rate(now))
             .max(min_rate as f64);
@@ -133,8 +134,8 @@ impl CongestionControl {
             return;
         }
         let bytes_per_second = self.bulk_bytes as f64 / duration.as_secs_f64();
-        self.average_bytes_per_second +=
-            THROUGHPUT_WEIGHT * (bytes_per_second - self.average_bytes_per_second);
+        let decay = PEAK_DECAY.powi(duration.div_duration_f64(INTERVAL) as i32);
+        self.peak_bytes_per_second = bytes_per_second.max(decay * self.peak_bytes_per_second);
         self.limit.take_if(|limit| now - limit.congestion_time >= LIMIT_DURATION);
         let rate = self.compute_rate(now);
         if let Some(limit) = &mut self.limit {
