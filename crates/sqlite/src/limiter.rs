@@ -4,6 +4,8 @@
 //! - No tenant holds more than `per_tenant`, and all together hold no more than `per_node`.
 //! - A heavy tenant cannot grow into the last quarter of `per_node`. Heavy tenants therefore cannot
 //!   make a light one fail, however many they are.
+//! - Any other tenant leaves 8 times what it already holds, so that many that are almost heavy cannot
+//!   fill that quarter either.
 
 use std::sync::{
     Arc,
@@ -93,6 +95,8 @@ impl Permit {
         );
         if tenant_usage > per_node / HEAVY_TENANT_DIVISOR {
             per_node -= per_node / RESERVE_DIVISOR;
+        } else {
+            per_node -= (tenant_usage - increase) * (HEAVY_TENANT_DIVISOR / RESERVE_DIVISOR);
         }
         let add_increase = |usage| Some(usage + increase).filter(|&usage| usage <= per_node);
         self.limiter.node_usage.fetch_update(Relaxed, Relaxed, add_increase).map_err(|_| {
@@ -136,6 +140,18 @@ mod tests {
     use pagefork_types::ErrorCode;
 
     use super::*;
+
+    #[test]
+    fn leave_room_when_many_tenants_are_almost_heavy() {
+        let limiter = Limiter::new(Limit { unit: "bytes", per_tenant: 1600, per_node: 3200 });
+        let mut permits: Vec<_> =
+            (0..40).map(|id| limiter.create_empty_permit(TenantId(id))).collect();
+        for amount in 1..=100 {
+            permits.iter_mut().for_each(|permit| drop(permit.grow_to(amount)));
+        }
+        let mut light_permit = limiter.acquire_permit(TenantId(99), 10).unwrap();
+        light_permit.grow_to(20).unwrap();
+    }
 
     #[test]
     fn serve_light_tenants_after_heavy_ones_are_refused() {
