@@ -25,16 +25,15 @@ const MAX_LIGHT_COST_BYTES: u64 = 16 * OPERATION_COST_BYTES;
 /// The disk is congested once this many reads of an interval, and this fraction of all, were slow.
 const MIN_SLOW_READ_COUNT: u32 = 2;
 const SLOW_READ_DIVISOR: u32 = 50;
-/// The peak throughput decays by this factor in each interval. Flushes come in bursts, so a limit
-/// near their average would slow them far more than intended.
+/// The peak throughput decays by this factor in each interval.
 const PEAK_DECAY: f64 = 0.9;
 const RATE_REDUCTION: f64 = 0.25;
 /// Bulk work pauses for this long at a reduction, so that the disk's queue empties.
 const DRAIN_DURATION: Duration = Duration::from_millis(30);
 /// The time after which the rate is back at the throughput that caused the congestion.
-const RECOVERY_DURATION: Duration = Duration::from_millis(2500);
+const RECOVERY_DURATION: Duration = Duration::from_secs(4);
 /// After this long without congestion, the rate has no limit.
-const LIMIT_DURATION: Duration = Duration::from_secs(15);
+const LIMIT_DURATION: Duration = Duration::from_secs(20);
 
 struct RateLimit {
     congestion_time: Instant,
@@ -52,6 +51,8 @@ pub(crate) struct CongestionControl {
     slow_read_count: u32,
     previous_read_count: u32,
     bulk_bytes: u64,
+    /// Of bulk work. The last interval has half of the weight.
+    average_bytes_per_second: f64,
     peak_bytes_per_second: f64,
     limit: Option<RateLimit>,
     pub congestion_count: u64,
@@ -68,6 +69,7 @@ impl CongestionControl {
             slow_read_count: 0,
             previous_read_count: 0,
             bulk_bytes: 0,
+            average_bytes_per_second: 0.0,
             peak_bytes_per_second: 0.0,
             limit: None,
             congestion_count: 0,
@@ -98,10 +100,15 @@ impl CongestionControl {
 
     fn reduce_rate(&mut self, now: Instant) {
         let min_rate = self.min_bytes_per_second;
-        let congested_bytes_per_second = (self.peak_bytes_per_second)
-            .max(self.bulk_bytes as f64 / INTERVAL.as_secs_f64())
-            .min(self.compute_rate(now))
-            .max(min_rate as f64);
+        let throughput =
+            self.average_bytes_per_second.max(self.bulk_bytes as f64 / INTERVAL.as_secs_f64());
+        // Flushes come in bursts. Slow reads between two have another cause, and a limit at the
+        // throughput of that time would be far too low.
+        if throughput < self.peak_bytes_per_second / 2.0 {
+            return;
+        }
+        let congested_bytes_per_second =
+            throughput.min(self.compute_rate(now)).max(min_rate as f64);
         let create_bucket = || TokenBucket::new(min_rate, BURST_DURATION, now);
         let mut bucket = self.limit.take().map_or_else(create_bucket, |limit| limit.bucket);
         let rate = min_rate.max((congested_bytes_per_second * (1.0 - RATE_REDUCTION)) as u64);
@@ -134,6 +141,7 @@ impl CongestionControl {
             return;
         }
         let bytes_per_second = self.bulk_bytes as f64 / duration.as_secs_f64();
+        self.average_bytes_per_second = self.average_bytes_per_second.midpoint(bytes_per_second);
         let decay = PEAK_DECAY.powi(duration.div_duration_f64(INTERVAL) as i32);
         self.peak_bytes_per_second = bytes_per_second.max(decay * self.peak_bytes_per_second);
         self.limit.take_if(|limit| now - limit.congestion_time >= LIMIT_DURATION);
