@@ -10,8 +10,12 @@ use crate::{
     data_file::{BlockHandle, DataFiles, FileId, FileRange, Object, compute_block_checksum},
 };
 
-/// The earlier disk reads that a job keeps.
-const MAX_WINDOW_COUNT: usize = 16;
+/// The earlier disk reads that a job keeps, unless it scans many layers.
+const MIN_WINDOW_CAPACITY: usize = 16;
+/// A scan reads ahead by at least this fraction of a step.
+const MIN_READ_AHEAD_DIVISOR: usize = 8;
+/// Below this, the alignment of disk reads wastes much of them.
+const MIN_READ_AHEAD_BYTES: usize = 8192;
 /// Missing ranges that are at most this far apart are read together.
 const MAX_GAP_BYTES: u64 = 8192;
 
@@ -69,6 +73,7 @@ pub(crate) struct BlockReader {
     pub read_bytes: u64,
     /// Most recently used last.
     windows: Vec<Window>,
+    window_capacity: usize,
     missing_ranges: Vec<FileRange>,
 }
 
@@ -83,7 +88,19 @@ impl BlockReader {
             read_ahead_bytes,
             read_bytes: 0,
             windows,
+            window_capacity: MIN_WINDOW_CAPACITY,
             missing_ranges,
+        }
+    }
+
+    /// Returns a reader that scans `layer_count` layers side by side. It keeps a window on the index and
+    /// on the data of each, and reads ahead so little that refilling all of them costs about one step.
+    pub fn new_scan(files: &DataFiles, layer_count: usize) -> Self {
+        let divisor = layer_count.clamp(2, MIN_READ_AHEAD_DIVISOR);
+        Self {
+            read_ahead_bytes: (files.options.step_bytes / divisor).max(MIN_READ_AHEAD_BYTES) as u64,
+            window_capacity: MIN_WINDOW_CAPACITY.max(3 * layer_count),
+            ..Self::new(files, ReadPurpose::Scan)
         }
     }
 
@@ -139,7 +156,7 @@ impl BlockReader {
                 return Err(ReadError::CacheMiss);
             }
             None => {
-                self.windows.drain(..self.windows.len().saturating_sub(MAX_WINDOW_COUNT - 1));
+                self.windows.drain(..self.windows.len().saturating_sub(self.window_capacity - 1));
                 self.read_bytes += range.length;
                 Window {
                     file_id: range.file_id,

@@ -88,7 +88,7 @@ pub(crate) struct PageScan {
 
 impl PageScan {
     pub fn new(files: Arc<DataFiles>, layers: &[Layer]) -> Result<Self> {
-        let mut reader = BlockReader::new(&files, ReadPurpose::Scan);
+        let mut reader = BlockReader::new_scan(&files, layers.len());
         let (mut cursors, mut next_pages, mut discards) = (Vec::new(), Vec::new(), Vec::new());
         for layer in layers {
             match layer {

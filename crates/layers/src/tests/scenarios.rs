@@ -78,6 +78,19 @@ fn keep_the_newer_retained_set_when_a_detached_merge_ends() {
 }
 
 #[test]
+fn read_each_layer_once_when_merging_many() {
+    let (mut model, replica) = create_tenant(200);
+    for _ in 0..30 {
+        replica.flush_all(&model).unwrap();
+        model.edit_pages(ROOT_ID, 0..200);
+    }
+    let before = replica.store.get_statistics();
+    replica.collect_all(&model).unwrap();
+    let read_bytes = replica.store.get_statistics().disk_read_bytes - before.disk_read_bytes;
+    assert!(read_bytes < 5 * before.disk_bytes, "read_bytes={read_bytes} with {before:?}");
+}
+
+#[test]
 fn keep_only_the_fork_point_of_an_overwritten_parent() {
     let (mut model, mut replica) = create_tenant(20);
     fork_at_head(&mut model, ROOT_ID);
