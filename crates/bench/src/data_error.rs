@@ -2,8 +2,18 @@
 
 use pagefork_sdk::ApiError;
 
-const CODE_PREFIXES: [&str; 4] =
-    ["SQLITE_ERROR", "SQLITE_CONSTRAINT", "SQLITE_CORRUPT", "SQLITE_NOTADB"];
+/// SQLite's codes, then the SQLSTATEs of data exceptions, constraints, invalid SQL and corruption.
+const CODE_PREFIXES: [&str; 9] = [
+    "SQLITE_ERROR",
+    "SQLITE_CONSTRAINT",
+    "SQLITE_CORRUPT",
+    "SQLITE_NOTADB",
+    "22",
+    "23",
+    "42",
+    "XX001",
+    "XX002",
+];
 
 /// Returns whether `error` depends only on the schema and the data. Every statement of a benchmark is
 /// valid on the expected data, so that is a wrong answer.

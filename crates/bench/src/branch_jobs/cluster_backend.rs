@@ -12,6 +12,7 @@ use pagefork_sdk::{
 };
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
+use tokio_postgres::error::SqlState;
 
 use super::{
     backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement},
@@ -218,7 +219,10 @@ impl postgres::PostgresServer for ClusterBackend {
 impl From<ApiError> for JobError {
     fn from(error: ApiError) -> Self {
         match error.get_code() {
-            Some(code) if code.eq_ignore_ascii_case("branch_not_found") => {
+            Some(code)
+                if code.eq_ignore_ascii_case("branch_not_found")
+                    || code == SqlState::INVALID_CATALOG_NAME.code() =>
+            {
                 Self::BranchNotFound(error.to_string())
             }
             Some(code) if is_data_error(&error) => Self::WrongAnswer(format!("{code}: {error}")),

@@ -12,19 +12,17 @@ use std::{
 };
 
 use async_trait::async_trait;
-use futures_util::{TryStreamExt, future::try_join_all};
+use futures_util::{TryFutureExt, future::try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
-use tokio_postgres::{
-    Client, Row,
-    types::{ToSql, Type},
-};
+use tokio_postgres::Client;
 
-use super::backend::{
-    Answer, Backend, BranchRef, JobError, Position, Session, Statement, StatementResult, Value,
+use super::backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement};
+use crate::{
+    postgres::{PostgresServer, statements::execute_statement},
+    usage::UsageSample,
 };
-use crate::{postgres::PostgresServer, usage::UsageSample};
 
 /// As in an application's connection pool. Without it, no parent's instance would ever be idle.
 const IDLE_CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -88,41 +86,6 @@ async fn close_idle_connections(idle_connections: Weak<IdleConnections>) {
     }
 }
 
-/// Takes one round trip. `statement` numbers its parameters as SQLite does, from `?1`.
-async fn execute_statement(
-    client: &Client,
-    statement: &Statement,
-) -> Result<StatementResult, JobError> {
-    let arguments = statement.args.iter().map(|value| -> (&(dyn ToSql + Sync), Type) {
-        match value {
-            Value::Null => (&None::<i64>, Type::INT8),
-            Value::Integer(integer) => (integer, Type::INT8),
-            Value::Float(float) => (float, Type::FLOAT8),
-            Value::Text(text) => (text, Type::TEXT),
-            Value::Blob(blob) => (blob, Type::BYTEA),
-        }
-    });
-    let (sql, arguments) = (statement.sql.replace('?', "$"), Vec::from_iter(arguments));
-    let mut stream = std::pin::pin!(client.query_typed_raw(&sql, arguments).await?);
-    let mut rows = Vec::new();
-    while let Some(row) = stream.try_next().await? {
-        let values = (0..row.len()).map(|index| convert_value(&row, index));
-        let values = values.collect::<Result<_, _>>();
-        rows.push(values.map_err(|error| JobError::WrongAnswer(error.to_string()))?);
-    }
-    let affected_row_count = stream.rows_affected().unwrap_or(0);
-    Ok(StatementResult { rows, affected_row_count, ..StatementResult::default() })
-}
-
-fn convert_value(row: &Row, index: usize) -> Result<Value, tokio_postgres::Error> {
-    Ok(match *row.columns()[index].type_() {
-        Type::INT4 => Value::Integer(row.try_get::<_, i32>(index)?.into()),
-        Type::INT8 => Value::Integer(row.try_get(index)?),
-        Type::BYTEA => Value::Blob(row.try_get(index)?),
-        _ => Value::Text(row.try_get(index)?),
-    })
-}
-
 #[async_trait]
 impl Backend for PostgresBackend {
     async fn create_tenant(&self, name: &str) -> Result<(), JobError> {
@@ -157,7 +120,7 @@ impl Backend for PostgresBackend {
             None => (self.server.open_connection(branch).await?, Some(start.elapsed())),
         };
         let requests = statements.iter().map(|statement| execute_statement(&client, statement));
-        let (results, position) = self.measure_position(try_join_all(requests)).await?;
+        let (results, position) = self.measure_position(try_join_all(requests).err_into()).await?;
         match session.filter(|session| !session.is_ending) {
             Some(session) => session.connection = Some(client),
             None => self.return_connection(branch, client),

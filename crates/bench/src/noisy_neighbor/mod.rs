@@ -102,14 +102,19 @@ async fn load_workload(options: &NoisyNeighborOptions, prefix: &str) -> Result<W
         let (size_bytes, branch_count) =
             if resource == Resource::ReadPages { (scan_bytes, SCAN_BRANCH_COUNT) } else { (0, 0) };
         let name = format!("{prefix}noisy-{resource:?}");
-        noisy_tenants
-            .insert(resource, NoisyTenant::create(&clients, name, size_bytes, branch_count).await?);
+        noisy_tenants.insert(
+            resource,
+            NoisyTenant::create(&clients, name, options.noisy_engine, size_bytes, branch_count)
+                .await?,
+        );
     }
     if phases.contains(&Phase::ManyTenants) || phases.contains(&Phase::Overload) {
         for index in 0..MANY_TENANT_COUNT {
             let (name, size_bytes) =
                 (format!("{prefix}busy-{index}"), scan_bytes / MANY_TENANT_COUNT as u64);
-            many_tenants.push(NoisyTenant::create(&clients, name, size_bytes, 1).await?);
+            many_tenants.push(
+                NoisyTenant::create(&clients, name, options.noisy_engine, size_bytes, 1).await?,
+            );
         }
     }
     let (options, admin_client, capacities) =
@@ -161,8 +166,10 @@ struct NodeSample {
 impl NodeSample {
     async fn take(cluster: Option<&TemporaryCluster>) -> Result<Option<Self>> {
         let Some(cluster) = cluster else { return Ok(None) };
+        let mut roles = cluster.sample_roles().await?;
+        roles.insert("postgres", cluster.sample_instances().await?);
         Ok(Some(Self {
-            roles: cluster.sample_roles().await?,
+            roles,
             maintenance: cluster.count_maintenance().await?,
             page_read_count: cluster.sum_storage_statistic(|node| node.page_read_count).await?,
             disk_read_count: cluster.count_disk_reads().await?,

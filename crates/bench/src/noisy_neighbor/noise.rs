@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use pagefork_sdk::{ApiClient, QuotaUpdate, Statement, Usage};
+use pagefork_sdk::{ApiClient, Engine, QuotaUpdate, Statement, Usage};
 use pagefork_types::MAIN_BRANCH;
 use parking_lot::Mutex;
 use rand::RngExt;
@@ -21,7 +21,10 @@ use tokio::{
 };
 
 use super::tenant::{PAYLOAD_BYTES, Tenant, extract_request_error};
-use crate::random::{Random, create_random};
+use crate::{
+    postgres::format_random_bytes,
+    random::{Random, create_random},
+};
 
 const PAGE_BYTES: u64 = 4096;
 const ROWS_PER_INSERT: u64 = 1000;
@@ -33,6 +36,9 @@ const FORKS_PER_WRITE: u32 = 4;
 const RUNAWAY_DURATION: Duration = Duration::from_secs(5);
 const RUNAWAY_SQL: &str = "WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series) \
     SELECT max(n) FROM series";
+/// Ends just after `RUNAWAY_DURATION`, because the PostgreSQL client waits for it before it disconnects.
+const POSTGRES_RUNAWAY_SQL: &str = "DO $$ BEGIN \
+    WHILE clock_timestamp() < statement_timestamp() + interval '5.2 s' LOOP END LOOP; END $$";
 const INSERT_SQL: &str = "WITH RECURSIVE series(id) AS \
     (SELECT ?1 UNION ALL SELECT id + 1 FROM series WHERE id < ?2) \
     INSERT INTO rows SELECT id, randomblob(?3) FROM series";
@@ -121,10 +127,11 @@ impl NoisyTenant {
     pub async fn create(
         admin_clients: &[ApiClient],
         name: String,
+        engine: Engine,
         size_bytes: u64,
         scan_branch_count: usize,
     ) -> Result<Arc<Self>> {
-        let tenant = Tenant::create(admin_clients, name).await?;
+        let tenant = Tenant::create(admin_clients, name, engine).await?;
         let mut noisy = Self {
             tenant,
             row_count: 0,
@@ -158,7 +165,14 @@ impl NoisyTenant {
     /// Inserts the rows after `last_id`, which must be the last row of `branch`.
     async fn insert_rows(&self, node_index: usize, branch: &str, last_id: u64) -> Result<()> {
         let arguments = [last_id + 1, last_id + ROWS_PER_INSERT, PAYLOAD_BYTES as u64];
-        let insert = Statement::new(INSERT_SQL, arguments.map(|value| (value as i64).into()));
+        let sql = match self.tenant.engine {
+            Engine::Sqlite => INSERT_SQL.to_owned(),
+            Engine::Postgres => format!(
+                "INSERT INTO rows SELECT id, {} FROM generate_series(?1, ?2) id",
+                format_random_bytes(PAYLOAD_BYTES as i64, "id")
+            ),
+        };
+        let insert = Statement::new(sql, arguments.map(|value| (value as i64).into()));
         let result = self.tenant.execute_sql(node_index, branch, insert).await?;
         ensure!(
             result.affected_row_count == ROWS_PER_INSERT,
@@ -196,7 +210,11 @@ impl NoisyTenant {
     }
 
     async fn run_runaway_query(&self, node_index: usize) -> Result<()> {
-        let query = self.tenant.execute_sql(node_index, MAIN_BRANCH, RUNAWAY_SQL.into());
+        let sql = match self.tenant.engine {
+            Engine::Sqlite => RUNAWAY_SQL,
+            Engine::Postgres => POSTGRES_RUNAWAY_SQL,
+        };
+        let query = self.tenant.execute_sql(node_index, MAIN_BRANCH, sql.into());
         if let Ok(result) = time::timeout(RUNAWAY_DURATION, query).await {
             bail!("WRONG ANSWER: an endless query returned {:?}", result?.rows);
         }

@@ -68,6 +68,9 @@ pub struct NoisyNeighborOptions {
     #[arg(long, default_value_t = 200.0, value_parser = parse_positive_number, help_heading = "Quiet tenants")]
     pub quiet_sql_rate: f64,
 
+    /// The engine of the noisy tenants: sqlite or postgres. The quiet ones run SQLite.
+    #[arg(long, default_value = "sqlite", value_name = "ENGINE", help_heading = "Noisy tenants")]
+    pub noisy_engine: pagefork_sdk::Engine,
     /// The data that a loading tenant keeps. It then deletes a part and loads that again.
     #[arg(long, default_value_t = 2000, value_parser = clap::value_parser!(u64).range(1..=10_000_000), help_heading = "Noisy tenants")]
     pub load_megabytes: u64,

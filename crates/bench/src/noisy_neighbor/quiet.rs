@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use pagefork_sdk::{ApiClient, Method, RawResponse, Statement, Value};
+use pagefork_sdk::{ApiClient, Engine, Method, RawResponse, Statement, Value};
 use pagefork_types::MAIN_BRANCH;
 use parking_lot::Mutex;
 use rand::{Rng, RngExt};
@@ -108,7 +108,7 @@ impl QuietTenants {
             let (clients, name) = (admin_clients.to_vec(), format!("{prefix}quiet-{index}"));
             let (seed, row_count) = (options.generator.seed, options.quiet_rows);
             let task = tokio::spawn(async move {
-                let tenant = Tenant::create(&clients, name).await?;
+                let tenant = Tenant::create(&clients, name, Engine::Sqlite).await?;
                 let values: Vec<_> = (0..row_count).map(|id| format!("({id}, ?)")).collect();
                 let payloads = (0..row_count).map(|id| generate_payload(seed, index, id).into());
                 let sql = format!("INSERT INTO rows VALUES {}", values.join(", "));

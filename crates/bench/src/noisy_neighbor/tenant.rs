@@ -2,12 +2,15 @@
 
 use anyhow::{Context, Result, ensure};
 use pagefork_sdk::{
-    ApiClient, ApiError, CreateBranchRequest, CreateTenantRequest, Statement, StatementResult,
-    Value,
+    ApiClient, ApiError, CreateBranchRequest, CreateTenantRequest, Engine, Statement,
+    StatementResult, Value,
 };
 use pagefork_types::MAIN_BRANCH;
 
-use crate::data_error::is_data_error;
+use crate::{
+    data_error::is_data_error,
+    postgres::statements::{convert_error, execute_statement},
+};
 
 /// One row fills one page.
 pub const PAYLOAD_BYTES: usize = 3900;
@@ -15,23 +18,39 @@ pub const PAYLOAD_BYTES: usize = 3900;
 const RETENTION_SECONDS: u64 = 5;
 const SCHEMA: &str = "CREATE TABLE counter(value INTEGER); INSERT INTO counter VALUES (0); \
     CREATE TABLE rows(id INTEGER PRIMARY KEY, payload BLOB)";
+/// Two rows fill one of PostgreSQL's pages, which are twice as large.
+const POSTGRES_SCHEMA: &str = "CREATE TABLE counter(value INTEGER); INSERT INTO counter VALUES (0); \
+    CREATE TABLE rows(id INTEGER PRIMARY KEY, payload BYTEA); \
+    ALTER TABLE rows ALTER payload SET STORAGE PLAIN";
 
 pub struct Tenant {
     pub name: String,
+    pub engine: Engine,
     /// One for each query node.
     clients: Vec<ApiClient>,
 }
 
 impl Tenant {
     /// The tenant's requests use the connections of `admin_clients`.
-    pub async fn create(admin_clients: &[ApiClient], name: String) -> Result<Self> {
+    pub async fn create(admin_clients: &[ApiClient], name: String, engine: Engine) -> Result<Self> {
         let retention_seconds = Some(RETENTION_SECONDS);
-        let request = CreateTenantRequest { retention_seconds, ..CreateTenantRequest::new(&name) };
+        let request = CreateTenantRequest {
+            engine: Some(engine),
+            retention_seconds,
+            ..CreateTenantRequest::new(&name)
+        };
         let created = admin_clients[0].create_tenant(&request).await;
         let token = created.with_context(|| format!("cannot create tenant {name}"))?.token;
         let clients = admin_clients.iter().map(|client| client.with_token(&token));
-        let tenant = Self { name, clients: clients.collect::<Result<_, _>>()? };
-        tenant.clients[0].execute_script(&tenant.name, MAIN_BRANCH, SCHEMA).await?;
+        let tenant = Self { name, engine, clients: clients.collect::<Result<_, _>>()? };
+        match engine {
+            Engine::Sqlite => {
+                tenant.clients[0].execute_script(&tenant.name, MAIN_BRANCH, SCHEMA).await?;
+            }
+            Engine::Postgres => {
+                tenant.open_session(0, MAIN_BRANCH).await?.batch_execute(POSTGRES_SCHEMA).await?;
+            }
+        }
         Ok(tenant)
     }
 
@@ -46,7 +65,26 @@ impl Tenant {
         branch: &str,
         statement: Statement,
     ) -> Result<StatementResult, ApiError> {
-        self.get_client(node_index).execute_sql(&self.name, branch, statement).await
+        match self.engine {
+            Engine::Sqlite => {
+                self.get_client(node_index).execute_sql(&self.name, branch, statement).await
+            }
+            Engine::Postgres => {
+                execute_statement(&self.open_session(node_index, branch).await?, &statement).await
+            }
+        }
+    }
+
+    async fn open_session(
+        &self,
+        node_index: usize,
+        branch: &str,
+    ) -> Result<tokio_postgres::Client, ApiError> {
+        let client = self.get_client(node_index);
+        client
+            .connect_postgres(&client.format_postgres_url(&self.name, branch))
+            .await
+            .map_err(convert_error)
     }
 
     /// Forks `main`, and returns the fork's name.

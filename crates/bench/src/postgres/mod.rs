@@ -5,13 +5,14 @@
 
 pub mod local_server;
 pub mod neon;
+pub mod statements;
 
 use std::time::Duration;
 
 use anyhow::Result;
 use async_trait::async_trait;
 use pagefork_postgres::{Installation, find_installations, select_installation};
-use tokio_postgres::{Client, error::SqlState};
+use tokio_postgres::Client;
 
 use crate::{
     branch_jobs::{BranchRef, JobError},
@@ -86,17 +87,6 @@ pub fn format_random_bytes(byte_count: i64, row_key: &str) -> String {
 
 impl From<tokio_postgres::Error> for JobError {
     fn from(error: tokio_postgres::Error) -> Self {
-        // Every statement is valid on the expected data, so an error that depends only on the schema
-        // and the data is a wrong answer.
-        const DATA_ERROR_PREFIXES: [&str; 5] = ["22", "23", "42", "XX001", "XX002"];
-        let code = error.code().cloned();
-        let message = format!("{:#}", anyhow::Error::new(error));
-        match code {
-            Some(SqlState::INVALID_CATALOG_NAME) => Self::BranchNotFound(message),
-            Some(code) if DATA_ERROR_PREFIXES.iter().any(|it| code.code().starts_with(it)) => {
-                Self::WrongAnswer(message)
-            }
-            _ => Self::Failure(message),
-        }
+        statements::convert_error(error).into()
     }
 }

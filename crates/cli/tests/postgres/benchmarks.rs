@@ -72,3 +72,13 @@ pub async fn run_churn(major_version: u8) -> TestResult {
     assert_eq!(report["stored_versions"].as_f64(), report["needed_versions"].as_f64(), "{report}");
     Ok(())
 }
+
+pub async fn run_noisy_neighbors(major_version: u8) -> TestResult {
+    let arguments = "bench noisy-neighbor --noisy-engine postgres --phases all --storage-cores 0 \
+        --quiet-tenants 4 --quiet-rows 4 --quiet-read-rate 100 --quiet-sql-rate 20 --load-megabytes 8 \
+        --scan-megabytes 1 --connections 1 --calibration-seconds 1 --phase-seconds 1";
+    let report = run_for_report(major_version, arguments).await?;
+    assert!(report["verified_pages"].as_u64() > Some(0), "{report}");
+    assert!(report["phases"][0]["nodes"]["cores"]["postgres"].as_f64() > Some(0.0), "{report}");
+    Ok(())
+}

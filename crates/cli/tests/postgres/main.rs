@@ -53,6 +53,7 @@ fn main() -> ExitCode {
         benchmarks::run_churn: [15],
         benchmarks::run_demo: [15],
         benchmarks::run_jobs_on_templates: [15],
+        benchmarks::run_noisy_neighbors: [15],
         benchmarks::run_pgbench: [15],
         branches::isolate_forks: [15, 18],
         branches::end_sessions_on_reset_and_delete: [15],
