@@ -272,7 +272,14 @@ impl Runner<'_> {
 impl System {
     async fn read_cpu_seconds(&self) -> Result<f64> {
         let Some(server) = &self.server else { return Ok(0.0) };
-        Ok(server.sample_usage().await?.roles.values().map(|role| role.cpu_seconds).sum())
+        // A sample misses a backend that exits during it, as those of the last run are doing. The
+        // next sample has that time in the postmaster's children.
+        let mut cpu_seconds = 0.0;
+        for _ in 0..2 {
+            let roles = server.sample_usage().await?.roles;
+            cpu_seconds = roles.values().map(|role| role.cpu_seconds).sum::<f64>().max(cpu_seconds);
+        }
+        Ok(cpu_seconds)
     }
 }
 
