@@ -12,6 +12,7 @@ mod failover;
 mod fixture;
 mod regression;
 mod sandbox;
+mod storage;
 
 use std::{env, process::ExitCode};
 
@@ -74,6 +75,14 @@ fn main() -> ExitCode {
         sandbox::limit_role_privileges: [15, 18],
         sandbox::separate_instances: [15],
         sandbox::limit_memory_and_cpu: [15],
+        storage::fork_deeply_under_load: [15, 18],
+        storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
+        storage::recover_at_every_lsn: [15, 18],
+        storage::keep_commits_after_a_clean_stop: [15, 18],
+        storage::keep_temporary_files_out_of_the_log: [15],
+        storage::serve_other_branches_while_reads_wait: [15],
+        storage::collect_dropped_tables_and_old_wal: [15],
+        storage::refuse_growth_at_the_storage_quota: [15],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }
