@@ -33,7 +33,7 @@ use utoipa::{IntoParams, ToSchema};
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 /// The response header that holds the position that a request committed or read.
 pub const LSN_HEADER: &str = "pagefork-lsn";
-/// The default and the maximum of `ListOptions::limit`.
+/// The default `limit` of a list, and its maximum except in lists of tenants and branches.
 pub const MAX_LIST_LIMIT: u32 = 1000;
 
 /// Percent-encodes everything but RFC 3986's unreserved characters.
@@ -59,7 +59,7 @@ pub struct ErrorBody {
 #[serde(default, deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct ListOptions {
-    /// The most entries in one response: 1 to 1000, default 1000.
+    /// The most entries in one response: 1 to 5000, default 1000.
     pub limit: Option<u32>,
     /// The `next_cursor` of the previous response.
     pub cursor: Option<String>,

@@ -152,4 +152,5 @@ pub struct Usage {
     pub throttled_millis: u64,
     /// Cumulative requests refused because of a quota.
     pub refusal_count: u64,
+    pub quota: Quota,
 }

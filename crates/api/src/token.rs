@@ -36,3 +36,12 @@ pub struct Token {
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
 }
+
+/// What the request's own token is for.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct TokenDescription {
+    /// `null` for the admin token.
+    pub tenant: Option<String>,
+    /// `null` for the admin token.
+    pub access: Option<TokenAccess>,
+}

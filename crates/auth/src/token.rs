@@ -105,6 +105,14 @@ impl TokenSigner {
         &self.keys
     }
 
+    /// Returns `None` for the admin token. Checks the signature, and neither expiry nor revocation.
+    pub fn read_tenant_grant(&self, token: &str) -> Result<Option<TenantGrant>> {
+        Ok(match self.verify_token(token)?.claims.grant {
+            Grant::Admin => None,
+            Grant::Tenant(grant) => Some(grant),
+        })
+    }
+
     pub fn create_admin_token(&self) -> String {
         self.sign_claims(&Claims { grant: Grant::Admin, expiry_seconds: None })
     }

@@ -114,6 +114,7 @@ fn format_instructions(cluster: &LocalCluster) -> String {
         .map(|role| format!("{} {}", description.list_nodes(role).count(), get_role_name(role)));
     format!(
         "Pagefork is serving at {}\n\
+         Console: {}/console/\n\
          Nodes: {} (see {})\n\n\
          In another terminal:\n  \
            export PAGEFORK_URL={}\n  \
@@ -122,6 +123,7 @@ fn format_instructions(cluster: &LocalCluster) -> String {
            pagefork sql acme main 'SELECT sqlite_version()'\n\n\
          Press Ctrl-C to stop.",
         description.query_urls.join(", "),
+        description.url,
         node_counts.join(", "),
         ClusterDescription::get_path(cluster.get_data_directory()).display(),
         quote_word(&description.url),

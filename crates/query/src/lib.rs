@@ -1,7 +1,8 @@
-//! The query node: the REST API and the SQL endpoints on one HTTP listener.
+//! The query node: the REST API, the SQL endpoints and the web console on one HTTP listener.
 //!
 //! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
 
+mod console;
 mod readiness;
 mod rest;
 mod server;

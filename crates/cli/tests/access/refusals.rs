@@ -87,6 +87,11 @@ async fn refuse_every_route_without_access() {
             let response = route.send_request(&client, "acme", &owner_token_id).await;
             let text = describe_response(response.clone());
             assert!(*caller == Caller::Owner || !text.contains(MARKER), "{name}: {text}");
+            if (route.template, *description) == ("/v1/token", "another tenant's") {
+                let body: Value = response.parse_json().unwrap();
+                assert_eq!(body, json!({"tenant": "beta", "access": "tenant"}));
+                continue;
+            }
             if route.caller <= *caller {
                 assert!(response.status.is_success(), "{name}: {text}");
                 continue;

@@ -40,6 +40,7 @@ const ROUTES: &[(&str, Caller, &str)] = &[
     ("POST /v1/keys", Admin, r#"{"kind": "signing"}"#),
     ("GET /v1/keys", Admin, ""),
     ("DELETE /v1/keys/{id}", Admin, ""),
+    ("GET /v1/token", AnyToken, ""),
     ("POST /v1/tenants", Admin, r#"{"name": "created"}"#),
     ("GET /v1/tenants", Admin, ""),
     ("GET /v1/tenants/{tenant}", Admin, ""),

@@ -77,7 +77,8 @@ async fn reject_malformed_paths_and_headers() {
     let fixture = Fixture::start().await;
     let admin = &fixture.admins[0];
     for (method, path, expected_status, expected_text) in [
-        ("GET", "/", 404, "/openapi.json"),
+        ("GET", "/v1", 404, "/openapi.json"),
+        ("POST", "/", 405, "POST"),
         ("GET", "/v1/tenants/acme/branches/feature/x", 404, "%2F"),
         ("GET", "/v1/tenants//branches", 400, "tenant name"),
         ("PUT", "/v1/tenants", 405, "PUT"),
@@ -91,7 +92,7 @@ async fn reject_malformed_paths_and_headers() {
         ("DELETE", "/v1/tenants/acme?force=true", 400, "`force`"),
         ("POST", "/v1/tenants/acme/branches?lsn=1", 400, "`lsn`"),
         ("GET", "/v1/tenants?limit=0", 400, "limit"),
-        ("GET", "/v1/tenants/acme/branches?limit=1001", 400, "limit"),
+        ("GET", "/v1/tenants/acme/branches?limit=5001", 400, "limit"),
         ("GET", "/v1/tenants/acme/branches?cursor=!", 400, "cursor"),
         ("GET", "/v1/tenants/acme/branches/main/pages/-1", 400, "page_number"),
         ("GET", "/v1/tenants/acme/branches/main/pages/4294967295", 400, "page_number"),

@@ -44,11 +44,14 @@ use utoipa::{
         security::{Http, HttpAuthScheme, SecurityScheme},
     },
 };
-use utoipa_axum::{router::OpenApiRouter, routes};
+use utoipa_axum::{
+    router::{OpenApiRouter, UtoipaMethodRouterExt},
+    routes,
+};
 
 pub(crate) use self::audit::AuditQueue;
 use self::error::RestError;
-use crate::readiness::Readiness;
+use crate::{console, readiness::Readiness};
 
 pub(crate) struct RestState {
     pub environment: Environment,
@@ -78,18 +81,21 @@ struct ApiDocument;
 
 fn create_routes() -> OpenApiRouter<Arc<RestState>> {
     OpenApiRouter::with_openapi(ApiDocument::openapi())
-        .routes(routes!(tenants::create_tenant, tenants::list_tenants))
+        .routes(routes!(tenants::create_tenant))
+        .routes(routes!(tenants::list_tenants).layer(paging::create_compression_layer()))
         .routes(routes!(tenants::get_tenant, tenants::update_tenant, tenants::delete_tenant))
         .routes(routes!(tenants::undelete_tenant))
         .routes(routes!(usage::get_usage))
         .routes(routes!(usage::list_top_tenants))
+        .routes(routes!(tokens::describe_token))
         .routes(routes!(tokens::create_token))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(tokens::rotate_tokens))
         .routes(routes!(keys::list_keys, keys::rotate_key))
         .routes(routes!(keys::retire_key))
         .routes(routes!(audit::list_audit_events))
-        .routes(routes!(branches::create_branch, branches::list_branches))
+        .routes(routes!(branches::create_branch))
+        .routes(routes!(branches::list_branches).layer(paging::create_compression_layer()))
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
         .routes(routes!(branches::undelete_branch))
@@ -109,6 +115,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
 pub(crate) fn create_router(state: Arc<RestState>) -> Router {
     Router::from(create_routes())
         .route_layer(middleware::from_fn_with_state(state.clone(), audit::audit_request))
+        .merge(console::create_router())
         .method_not_allowed_fallback(reject_method)
         .fallback(reject_path)
         .with_state(state)

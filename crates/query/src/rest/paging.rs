@@ -4,6 +4,15 @@
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use pagefork_api::{ListOptions, MAX_LIST_LIMIT};
 use pagefork_types::{Result, codec, ensure, error};
+use tower_http::compression::{CompressionLayer, CompressionLevel};
+
+/// The maximum `limit` of a list of tenants or branches, whose pages are fetched one after another.
+const MAX_NAME_LIST_LIMIT: u32 = 5000;
+
+/// Compresses a page for a client that sends `Accept-Encoding`. See journal/console.md.
+pub(super) fn create_compression_layer() -> CompressionLayer {
+    CompressionLayer::new().quality(CompressionLevel::Fastest)
+}
 
 pub(super) struct PageRequest {
     pub after: Option<(String, u64)>,
@@ -12,15 +21,19 @@ pub(super) struct PageRequest {
 
 impl PageRequest {
     pub fn parse(options: &ListOptions) -> Result<Self> {
-        Self::new(options.limit, options.cursor.as_deref())
+        Self::with_max_limit(options.limit, options.cursor.as_deref(), MAX_NAME_LIST_LIMIT)
     }
 
     pub fn new(limit: Option<u32>, cursor: Option<&str>) -> Result<Self> {
+        Self::with_max_limit(limit, cursor, MAX_LIST_LIMIT)
+    }
+
+    fn with_max_limit(limit: Option<u32>, cursor: Option<&str>, max_limit: u32) -> Result<Self> {
         let limit = limit.unwrap_or(MAX_LIST_LIMIT);
         ensure!(
-            (1..=MAX_LIST_LIMIT).contains(&limit),
+            (1..=max_limit).contains(&limit),
             InvalidArgument,
-            "limit={limit} must be from 1 to {MAX_LIST_LIMIT}"
+            "limit={limit} must be from 1 to {max_limit}"
         );
         let decode_cursor = |cursor: &str| {
             (URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| codec::decode(&bytes).ok()))

@@ -6,24 +6,51 @@
 use std::time::Duration;
 
 use axum::{Json, http::StatusCode};
-use pagefork_api::{CreateTokenRequest, Token, TokenAccess};
+use pagefork_api::{CreateTokenRequest, Token, TokenAccess, TokenDescription};
 use pagefork_auth::{Access, TenantGrant};
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{
     record::{Record, RecordOutcome},
     tenant::{Position, Principal, TokenScope},
 };
-use pagefork_types::{Result, TenantId, TokenId, ensure, validate_branch_name};
+use pagefork_types::{
+    ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, validate_branch_name,
+};
 use serde_json::json;
 
 use super::{
     error::{RestError, RestResult, create_outcome_error},
     idempotency::{compute_hash, create_request_key},
-    request::{RequestContext, RestRequest},
+    request::{RequestContext, RestRequest, get_bearer_token},
     time::convert_to_api_time,
 };
 
 const MAX_TTL_SECONDS: u64 = 100 * 365 * 24 * 60 * 60;
+
+/// Describe the request's own token
+#[utoipa::path(get, path = "/v1/token",
+    responses((status = 200, description = "The token is valid", body = TokenDescription)))]
+pub(super) async fn describe_token(
+    RestRequest { context, .. }: RestRequest,
+) -> RestResult<Json<TokenDescription>> {
+    let token = get_bearer_token(&context.headers).expect("RestRequest requires a token");
+    let Some(grant) = context.state.authenticator.get_signer().read_tenant_grant(token)? else {
+        return Ok(Json(TokenDescription { tenant: None, access: None }));
+    };
+    // Only the catalog knows of revocation, and it checks that before it looks up the branch.
+    let fetch_main = |access| context.fetch_branch(access, MAIN_BRANCH);
+    match context.run_with_access(&grant.tenant_name, fetch_main).await {
+        Err(error) if error.code != ErrorCode::BranchNotFound => return Err(error.into()),
+        _ => {}
+    }
+    let access = match grant.scope {
+        TokenScope::Tenant => TokenAccess::Tenant,
+        TokenScope::Read(_) => TokenAccess::Read,
+        TokenScope::Write(_) => TokenAccess::Write,
+        TokenScope::Fork(_) => TokenAccess::Fork,
+    };
+    Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access: Some(access) }))
+}
 
 /// Create a token
 #[utoipa::path(post, path = "/v1/tenants/{tenant}/tokens", params(("tenant" = String, Path)),

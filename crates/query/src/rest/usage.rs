@@ -14,7 +14,7 @@ use super::{
 const DEFAULT_TOP_LIMIT: u32 = 20;
 const MICROS_PER_MILLI: u64 = 1_000;
 
-/// Get a tenant's sizes and cumulative counters
+/// Get a tenant's sizes, cumulative counters and quota
 #[utoipa::path(get, path = "/v1/tenants/{tenant}/usage", params(("tenant" = String, Path)),
     responses((status = 200, description = "The usage", body = Usage)))]
 pub(super) async fn get_usage(
@@ -42,6 +42,7 @@ pub(super) async fn get_usage(
         sql_cpu_millis: counters.used[Rate::SqlCpuMicros] / MICROS_PER_MILLI,
         throttled_millis: counters.throttled_micros / MICROS_PER_MILLI,
         refusal_count: counters.refusal_count,
+        quota: info.settings.quota.list_values().into(),
     }))
 }
 

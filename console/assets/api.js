@@ -1,0 +1,141 @@
+// The REST API's client. The types list the fields of /openapi.json that the console reads.
+//
+// Invariant: the token is stored only in this tab's sessionStorage, and is sent only in the
+// Authorization header.
+
+/**
+ * @typedef {{tenant: string | null, access: "tenant" | "read" | "write" | "fork" | null}} Identity
+ * @typedef {{name: string, engine: "sqlite" | "postgres", created_at: string}} Tenant
+ * @typedef {{replaced: boolean, deleted_at: string, restorable_until: string}} Deletion
+ *
+ * @typedef {object} Branch
+ * @property {number} id
+ * @property {string} name
+ * @property {number} timeline_id
+ * @property {string | null} parent
+ * @property {number} fork_lsn
+ * @property {number} head_lsn
+ * @property {number} logical_bytes
+ * @property {boolean} protected
+ * @property {string} created_at
+ * @property {string | null} expires_at
+ * @property {string} url
+ *
+ * @typedef {object} RequestOptions
+ * @property {string} [method]
+ * @property {object} [body]
+ * @property {string} [idempotencyKey]
+ * @property {AbortSignal} [signal]
+ */
+
+const TOKEN_KEY = "pagefork-token";
+const REQUEST_TIMEOUT_MILLIS = 60_000;
+/** The first page is small, so that it is shown soon. The others are as large as the API allows. */
+const FIRST_PAGE_LIMIT = 200;
+const PAGE_LIMIT = 5000;
+
+/** Dispatches `rejected`, with the message as `detail`, when the server refuses the stored token. */
+export const tokenEvents = new EventTarget();
+
+export class ApiError extends Error {
+  /** @param {string} code @param {string} message */
+  constructor(code, message) {
+    super(message);
+    this.code = code;
+  }
+}
+
+export function hasToken() {
+  return sessionStorage.getItem(TOKEN_KEY) !== null;
+}
+
+/** @param {string} token */
+export function storeToken(token) {
+  sessionStorage.setItem(TOKEN_KEY, token);
+}
+
+export function removeToken() {
+  sessionStorage.removeItem(TOKEN_KEY);
+}
+
+/** @param {...string} segments */
+export function formatPath(...segments) {
+  return segments.map(encodeURIComponent).join("/");
+}
+
+/** @param {string} tenant @param {...string} segments */
+export function formatBranchPath(tenant, ...segments) {
+  return formatPath("tenants", tenant, "branches", ...segments);
+}
+
+/**
+ * @param {string} path Relative to /v1/.
+ * @param {RequestOptions} [options]
+ * @returns {Promise<any>} The JSON body, or null for status 204.
+ */
+export async function sendRequest(path, { method = "GET", body, idempotencyKey, signal } = {}) {
+  const headers = new Headers({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` });
+  if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
+  const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
+  let response;
+  let content;
+  try {
+    response = await fetch(`../v1/${path}`, {
+      method,
+      headers,
+      body: body && JSON.stringify(body),
+      cache: "no-store",
+      signal: signal ? AbortSignal.any([signal, timeout]) : timeout,
+    });
+    content = response.status === 204 ? null : await response.json();
+  } catch {
+    signal?.throwIfAborted();
+    const cause = response
+      ? `The response with status ${response.status} is not from the Pagefork API.`
+      : "The query node did not respond.";
+    if (method === "GET") throw new ApiError("unavailable", cause);
+    throw new ApiError("outcome_unknown", `${cause} The change may have been applied.`);
+  }
+  signal?.throwIfAborted();
+  if (response.ok) return content;
+  if (response.status === 401) {
+    tokenEvents.dispatchEvent(new CustomEvent("rejected", { detail: content.message }));
+  }
+  throw new ApiError(content.code, content.message ?? `HTTP status ${response.status}`);
+}
+
+/**
+ * Resolves to undefined if the branch does not exist.
+ * @param {string} tenant @param {string} name @param {AbortSignal} signal
+ * @returns {Promise<Branch | undefined>}
+ */
+export function findBranch(tenant, name, signal) {
+  return sendRequest(formatBranchPath(tenant, name), { signal }).catch((error) => {
+    if (error.code !== "branch_not_found") throw error;
+  });
+}
+
+/**
+ * Yields each page of a list. The next request is in flight while the caller handles a page.
+ * @param {string} path
+ * @param {string} field The response's array.
+ * @param {AbortSignal} signal
+ * @param {Record<string, string>} [parameters]
+ * @returns {AsyncGenerator<any[]>}
+ */
+export async function* fetchPages(path, field, signal, parameters = {}) {
+  /** @param {number} limit @param {string} cursor */
+  const fetchPage = (limit, cursor) => {
+    const query = new URLSearchParams({ ...parameters, limit: String(limit), cursor });
+    return sendRequest(`${path}?${query}`, { signal });
+  };
+  let page = await fetchPage(FIRST_PAGE_LIMIT, "");
+  while (page.next_cursor) {
+    const nextPage = fetchPage(PAGE_LIMIT, page.next_cursor);
+    // The rejection is thrown by the `await` below, unless the caller stops first.
+    nextPage.catch(() => {});
+    yield page[field];
+    page = await nextPage;
+  }
+  yield page[field];
+}

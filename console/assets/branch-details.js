@@ -1,0 +1,77 @@
+// The pane with the selected branch's properties, URL and actions.
+
+import {
+  createBadge,
+  createButton,
+  createDefinitionList,
+  createElement,
+  createName,
+  showNotification,
+} from "./components.js";
+import { formatBytes, formatTime } from "./format.js";
+
+/**
+ * @typedef {import("./api.js").Branch} Branch
+ * @typedef {"fork" | "reset" | "protect" | "delete"} Action
+ */
+
+/** @param {string} url */
+function createUrlField(url) {
+  const text = createElement("code", "url", url);
+  const copyUrl = async () => {
+    try {
+      await navigator.clipboard.writeText(url);
+      showNotification("Copied the URL.");
+    } catch {
+      // A page has no clipboard access without TLS, except on loopback.
+      getSelection()?.selectAllChildren(text);
+      showNotification("The browser denies access to the clipboard. Copy the selected URL.");
+    }
+  };
+  const hint = url.startsWith("postgres")
+    ? "Connect with a token as the password."
+    : "Connect with a token as authToken.";
+  const footer = [createElement("small", "", hint), createButton("Copy URL", copyUrl)];
+  return createElement("div", "url-field", text, ...footer);
+}
+
+/**
+ * @param {Branch} branch
+ * @param {Action[]} actions Those that the token may use.
+ * @param {(action: Action) => unknown} runAction
+ * @param {() => void} selectParent
+ */
+export function createBranchDetails(branch, actions, runAction, selectParent) {
+  const labels = {
+    fork: "Fork",
+    reset: "Reset",
+    protect: branch.protected ? "Unprotect" : "Protect",
+    delete: "Delete",
+  };
+  const buttons = actions.map((action) => {
+    const className = action === "fork" ? "primary" : action === "delete" ? "caution" : "";
+    const button = createButton(labels[action], () => runAction(action), className);
+    button.disabled = branch.protected && (action === "reset" || action === "delete");
+    if (button.disabled) button.title = "The branch is protected.";
+    return button;
+  });
+  const parentButton = createButton("", selectParent, "link");
+  parentButton.append(createName(branch.parent ?? ""));
+  const badge = branch.protected && createBadge("protected", "accent");
+  return [
+    createElement("header", "", createElement("h2", "", createName(branch.name)), badge),
+    buttons.length > 0 && createElement("div", "actions", ...buttons),
+    createUrlField(branch.url),
+    createDefinitionList(
+      [
+        ["Parent", branch.parent === null ? "None" : parentButton],
+        ["Size", formatBytes(branch.logical_bytes)],
+        ["Head LSN", String(branch.head_lsn)],
+        ["Fork LSN", String(branch.fork_lsn)],
+        ["Created", formatTime(branch.created_at)],
+        ["Expires", branch.expires_at ? formatTime(branch.expires_at) : "Never"],
+      ],
+      "properties",
+    ),
+  ];
+}

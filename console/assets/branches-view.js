@@ -1,0 +1,267 @@
+// A tenant's branch tree, beside the selected branch's details.
+//
+// Invariant: a dialog describes the branch as the server had it when the dialog opened, not as the
+// list had it.
+
+import { fetchPages, findBranch, formatBranchPath } from "./api.js";
+import { createBranchDetails } from "./branch-details.js";
+import {
+  showDeleteDialog,
+  showForkDialog,
+  showProtectionDialog,
+  showResetDialog,
+} from "./branch-dialogs.js";
+import { BranchTree } from "./branch-tree.js";
+import {
+  createBadge,
+  createElement,
+  createEmptyState,
+  createName,
+  createTime,
+  formatRoute,
+  setChildren,
+  showNotification,
+} from "./components.js";
+import { formatBytes, formatCount } from "./format.js";
+import { ListPanel } from "./list-panel.js";
+
+/**
+ * @typedef {import("./api.js").Branch} Branch
+ * @typedef {import("./branch-details.js").Action} Action
+ */
+
+/** A deeper branch has this indentation, and its depth in a badge. */
+const MAX_INDENTED_DEPTH = 6;
+/** A held arrow key sends no request for the rows that it passes. */
+const DETAILS_DELAY_MILLIS = 200;
+
+/** @type {Record<string, Action[]>} */
+const ACTIONS_BY_ACCESS = {
+  tenant: ["fork", "reset", "protect", "delete"],
+  fork: ["fork", "delete"],
+  write: [],
+  read: [],
+};
+
+const DIALOGS = {
+  fork: { showDialog: showForkDialog, resultText: "Created " },
+  reset: { showDialog: showResetDialog, resultText: "Reset " },
+  protect: { showDialog: showProtectionDialog, resultText: "Changed the protection of " },
+  delete: { showDialog: showDeleteDialog, resultText: "Deleted " },
+};
+
+export class BranchesView {
+  #tree = new BranchTree();
+  #details = createElement("aside", { className: "details card", ariaLabel: "Branch details" });
+  /** @type {string | undefined} */
+  #shownBranchJson;
+  /** @type {WeakSet<Branch>} Found to be deleted. Their rows stay, so the selection does too. */
+  #missingBranches = new WeakSet();
+  #detailsTimer = 0;
+  #isActionRunning = false;
+  #tenant;
+  #actions;
+  #signal;
+  /** @type {ListPanel<Branch>} */
+  #panel;
+
+  /**
+   * @param {string} tenant
+   * @param {string | undefined} selectedName
+   * @param {import("./api.js").Identity} identity
+   * @param {AbortSignal} signal
+   */
+  constructor(tenant, selectedName, identity, signal) {
+    this.#tenant = tenant;
+    this.#actions = ACTIONS_BY_ACCESS[identity.access ?? "tenant"];
+    this.#signal = signal;
+    this.#panel = new ListPanel(
+      {
+        nouns: ["branch", "branches"],
+        role: "tree",
+        className: "branches",
+        columns: [
+          { title: "Branch", className: "tree-cell" },
+          { title: "Parent", className: "optional" },
+          { title: "Size", className: "number optional" },
+          { title: "Expires", className: "number" },
+        ],
+        emptyText: ["This token can see no branch."],
+        fetchPages: (loadSignal) => this.#fetchBranches(loadSignal),
+        getKey: (branch) => branch.name,
+        createCells: (branch) => this.#createCells(branch),
+        annotateRow: (branch, row) => this.#annotateRow(branch, row),
+        orderEntries: (branches) => this.#tree.setBranches(branches.values()),
+        hideEntries: () => this.#listVisibleBranches(),
+        onSelect: (branch) => this.#handleSelection(branch.name),
+        onClick: (branch, { target }) => {
+          if (target instanceof Element && target.matches(".toggle")) this.#toggleBranch(branch);
+        },
+        onEnter: () => this.#details.querySelector("button")?.focus(),
+        onKey: (branch, key) => this.#handleKey(branch, key),
+      },
+      signal,
+    );
+    this.#panel.selectedKey = selectedName ?? "main";
+    this.element = createElement("div", "split", this.#panel.element, this.#details);
+    this.#showDetails();
+    this.#panel.loadEntries();
+  }
+
+  /** Pages are ordered by name, so the usual root and the selected branch could arrive last. */
+  async *#fetchBranches(/** @type {AbortSignal} */ signal) {
+    const pages = fetchPages(formatBranchPath(this.#tenant), "branches", signal);
+    const names = [...new Set(["main", this.#panel.selectedKey ?? "main"])];
+    // The list reports an error that matters, and contains these branches too.
+    const requests = names.map((name) => findBranch(this.#tenant, name, signal).catch(() => {}));
+    const [firstPage, branches] = await Promise.all([pages.next(), Promise.all(requests)]);
+    const isFirstLoad = this.#panel.entries.size === 0;
+    yield [...firstPage.value, ...branches.filter(Boolean)];
+    if (isFirstLoad && !this.#panel.getQuery())
+      this.#panel.revealEntry(this.#panel.selectedKey ?? "main");
+    yield* pages;
+  }
+
+  #listVisibleBranches() {
+    this.#tree.expandAncestors(this.#panel.selectedKey ?? "");
+    this.#showDetails();
+    return this.#tree.listVisibleBranches();
+  }
+
+  /** Returns undefined during a search, whose results are a flat list. */
+  #getDisplayedNode(/** @type {Branch} */ branch) {
+    return this.#panel.getQuery() ? undefined : this.#tree.getNode(branch.name);
+  }
+
+  #createCells(/** @type {Branch} */ branch) {
+    const { depth = 0, descendantCount = 0 } = this.#getDisplayedNode(branch) ?? {};
+    const indentation = createElement("span", "indentation");
+    indentation.style.setProperty("--depth", String(Math.min(depth, MAX_INDENTED_DEPTH)));
+    const isCollapsed = descendantCount > 0 && this.#tree.collapsedNames.has(branch.name);
+    const label = createElement(
+      "span",
+      this.#missingBranches.has(branch) ? "tree-label missing" : "tree-label",
+      indentation,
+      createElement("span", descendantCount > 0 ? "toggle" : "leaf"),
+      createName(branch.name),
+      branch.protected && createBadge("protected", "accent"),
+      depth > MAX_INDENTED_DEPTH && createBadge(`depth ${formatCount(depth)}`),
+      isCollapsed && createBadge(`+${formatCount(descendantCount)}`),
+    );
+    return [
+      label,
+      branch.parent && createName(branch.parent),
+      formatBytes(branch.logical_bytes),
+      branch.expires_at ? createTime(branch.expires_at) : "never",
+    ];
+  }
+
+  /** @param {Branch} branch @param {HTMLElement} row */
+  #annotateRow(branch, row) {
+    const node = this.#getDisplayedNode(branch);
+    row.ariaLevel = String((node?.depth ?? 0) + 1);
+    if (node?.descendantCount) {
+      row.ariaExpanded = String(!this.#tree.collapsedNames.has(branch.name));
+    }
+  }
+
+  #toggleBranch(/** @type {Branch} */ { name }) {
+    if (!this.#tree.collapsedNames.delete(name)) this.#tree.collapsedNames.add(name);
+    this.#panel.updateRows();
+  }
+
+  /** @param {Branch} branch @param {string} key */
+  #handleKey(branch, key) {
+    const node = this.#getDisplayedNode(branch);
+    if (!node || (key !== "ArrowLeft" && key !== "ArrowRight")) return false;
+    const isCollapsed = this.#tree.collapsedNames.has(branch.name);
+    if (node.descendantCount > 0 && isCollapsed === (key === "ArrowRight")) {
+      this.#toggleBranch(branch);
+    } else {
+      const target = key === "ArrowLeft" ? node.parent : node.children[0];
+      if (target) this.#panel.revealEntry(target.branch.name);
+    }
+    return true;
+  }
+
+  #handleSelection(/** @type {string} */ name) {
+    this.#showDetails();
+    const oldHash = location.hash;
+    window.clearTimeout(this.#detailsTimer);
+    this.#detailsTimer = window.setTimeout(() => {
+      // The hash changes before the `hashchange` event that ends this view.
+      if (this.#signal.aborted || location.hash !== oldHash) return;
+      history.replaceState(null, "", formatRoute("tenants", this.#tenant, "branches", name));
+      // The list's copy stays if this fails, and an action reports the error.
+      if (!this.#isActionRunning) this.#refreshBranch(name).catch(() => {});
+    }, DETAILS_DELAY_MILLIS);
+  }
+
+  async #refreshBranch(/** @type {string} */ name) {
+    const oldBranch = this.#panel.entries.get(name);
+    const branch = await findBranch(this.#tenant, name, this.#signal);
+    if (oldBranch && this.#panel.entries.get(name) === oldBranch) {
+      if (!branch) {
+        this.#missingBranches.add(oldBranch);
+        this.#panel.updateRows();
+      } else if (
+        this.#missingBranches.has(oldBranch) ||
+        JSON.stringify(branch) !== JSON.stringify(oldBranch)
+      ) {
+        this.#panel.updateEntry(name, branch);
+      }
+      this.#showDetails();
+    }
+    return branch;
+  }
+
+  #showDetails() {
+    const entry = this.#panel.entries.get(this.#panel.selectedKey ?? "");
+    const branch = entry && !this.#missingBranches.has(entry) && entry;
+    const branchJson = String(JSON.stringify(branch));
+    if (branchJson === this.#shownBranchJson) return;
+    this.#shownBranchJson = branchJson;
+    const emptyState = entry
+      ? createEmptyState("This branch no longer exists", "It was deleted or has expired.")
+      : createEmptyState("No branch selected", "Select one to see its URL and actions.");
+    const hadFocus = this.#details.contains(document.activeElement);
+    const content = branch
+      ? createBranchDetails(
+          branch,
+          this.#actions,
+          (action) => this.#runAction(action, branch.name),
+          () => this.#selectParent(branch),
+        )
+      : [emptyState];
+    setChildren(this.#details, ...content);
+    if (hadFocus) this.#details.querySelector("button")?.focus();
+  }
+
+  #selectParent(/** @type {Branch} */ { name, parent }) {
+    const parentName = this.#tree.getNode(name)?.parent?.branch.name;
+    if (parentName) this.#panel.revealEntry(parentName);
+    else showNotification(createName(parent ?? ""), " is not above this branch in the tree.");
+  }
+
+  /** @param {Action} action @param {string} name */
+  async #runAction(action, name) {
+    if (this.#isActionRunning) return;
+    this.#isActionRunning = true;
+    try {
+      const branch = await this.#refreshBranch(name);
+      if (!branch) return this.#panel.focusRows();
+      const result = await DIALOGS[action].showDialog(this.#tenant, branch);
+      if (result === undefined) return;
+      const changedName = result?.name ?? name;
+      this.#panel.updateEntry(changedName, result ?? undefined);
+      if (result) this.#panel.revealEntry(changedName);
+      this.#showDetails();
+      this.#panel.focusRows();
+      showNotification(DIALOGS[action].resultText, createName(changedName));
+    } catch (error) {
+      if (!this.#signal.aborted) showNotification(/** @type {Error} */ (error).message);
+    } finally {
+      this.#isActionRunning = false;
+    }
+  }
+}

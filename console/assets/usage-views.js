@@ -1,0 +1,142 @@
+// Usage against quota: of one tenant, and of the busiest tenants.
+
+import { formatPath, sendRequest } from "./api.js";
+import {
+  createDefinitionList,
+  createElement,
+  createEmptyState,
+  createMeter,
+  createName,
+  createPolledView,
+  createTable,
+  formatRoute,
+} from "./components.js";
+import { formatBytes, formatCount, formatDecimal } from "./format.js";
+
+/**
+ * @typedef {Record<string, number>} Figures
+ * @typedef {Figures & {quota: Figures}} Usage
+ *
+ * @typedef {object} TenantLoad
+ * @property {string} name
+ * @property {number} utilization
+ * @property {Figures} usage
+ * @property {Figures} quota
+ * @property {number} throttled_millis_per_second
+ * @property {number} refusals_per_second
+ */
+
+const TOP_LIMIT = 50;
+
+/** @param {number} millis Of CPU time per second. */
+const formatCores = (millis) => `${Math.round(millis / 10) / 100} cores`;
+/** @param {number} count */
+const formatRate = (count) => `${formatDecimal(count)}/s`;
+/** @param {number} byteCount */
+const formatByteRate = (byteCount) => `${formatBytes(byteCount)}/s`;
+
+/** @typedef {[label: string, quota: string, usage: string, format: (value: number) => string]} Limit */
+
+/** @type {Limit[]} */
+const CAPACITIES = [
+  ["Storage", "max_storage_bytes", "storage_bytes", formatBytes],
+  ["Branches", "max_branches", "branch_count", formatCount],
+  ["Connections", "max_connections", "connection_count", formatCount],
+];
+
+/** @type {Limit[]} The usage field is a cumulative counter. */
+const RATES = [
+  ["Page reads", "read_pages_per_second", "read_pages", formatRate],
+  ["Writes", "write_bytes_per_second", "written_bytes", formatByteRate],
+  ["Branch operations", "branch_ops_per_second", "branch_ops", formatRate],
+  ["SQL CPU", "sql_cpu_millis_per_second", "sql_cpu_millis", formatCores],
+];
+
+/** @param {Limit} limit @param {Figures} quota @param {number | undefined} value */
+function createQuotaRow([label, field, , formatValue], quota, value) {
+  return [
+    createElement("span", { title: field }, label),
+    createMeter(label, (value ?? 0) / quota[field]),
+    value === undefined ? "measuring…" : formatValue(value),
+    formatValue(quota[field]),
+  ];
+}
+
+/** @param {string} tenant @param {AbortSignal} signal */
+export function createUsageView(tenant, signal) {
+  /** @type {{usage: Usage, seconds: number} | undefined} */
+  let previousSample;
+  return createPolledView(signal, async () => {
+    /** @type {Usage} */
+    const usage = await sendRequest(formatPath("tenants", tenant, "usage"), { signal });
+    const seconds = performance.now() / 1000;
+    // A counter can decrease when a log leader fails.
+    const computeRate = (/** @type {string} */ field) =>
+      previousSample &&
+      Math.max(0, usage[field] - previousSample.usage[field]) / (seconds - previousSample.seconds);
+    const rows = [
+      ...CAPACITIES.map((limit) => createQuotaRow(limit, usage.quota, usage[limit[2]])),
+      ...RATES.map((limit) => createQuotaRow(limit, usage.quota, computeRate(limit[2]))),
+    ];
+    previousSample = { usage, seconds };
+    const columns = [
+      { title: "Resource" },
+      { title: "Share of quota", className: "wide" },
+      { title: "Now", className: "number" },
+      { title: "Quota", className: "number" },
+    ];
+    /** @type {[string, string][]} */
+    const totals = [
+      ["Size of all branches", formatBytes(usage.logical_bytes)],
+      ["Stored per replica", formatBytes(usage.physical_bytes)],
+      ["Forks", formatCount(usage.fork_count)],
+      ["Commits", formatCount(usage.commit_count)],
+      ["Written", formatBytes(usage.written_bytes)],
+      ["Pages read", formatCount(usage.read_pages)],
+      ["Time throttled", `${formatDecimal(usage.throttled_millis / 1000)} s`],
+      ["Requests refused", formatCount(usage.refusal_count)],
+    ];
+    return [
+      createTable("Quotas", columns, rows),
+      createElement("h2", "", "Totals"),
+      createDefinitionList(totals, "figures"),
+    ];
+  });
+}
+
+/** @param {TenantLoad} load */
+function createLoadRow({ name, utilization, usage, quota, ...load }) {
+  const fractions = new Map(RATES.map(([label, field]) => [label, usage[field] / quota[field]]));
+  fractions.set("Connections", usage.connection_count / quota.max_connections);
+  const [[label, fraction]] = [...fractions].sort((first, second) => second[1] - first[1]);
+  const refusalClass = load.refusals_per_second > 0 ? "danger" : "";
+  return [
+    createElement("a", { href: formatRoute("tenants", name, "usage") }, createName(name)),
+    createMeter(name, utilization),
+    fraction > 0 ? label : "None",
+    ...RATES.map(([, field, , formatValue]) => formatValue(usage[field])),
+    `${formatCount(load.throttled_millis_per_second)} ms/s`,
+    createElement("span", refusalClass, formatRate(load.refusals_per_second)),
+  ];
+}
+
+/** @param {AbortSignal} signal */
+export function createTopView(signal) {
+  const columns = [
+    { title: "Tenant" },
+    { title: "Share of quota", className: "wide" },
+    { title: "Nearest quota", className: "optional" },
+    ...[...RATES.map(([label]) => label), "Throttled"].map((title) => ({
+      title,
+      className: "number optional",
+    })),
+    { title: "Refused", className: "number" },
+  ];
+  return createPolledView(signal, async () => {
+    /** @type {{tenants: TenantLoad[]}} */
+    const { tenants } = await sendRequest(`top?limit=${TOP_LIMIT}`, { signal });
+    if (tenants.length > 0) return [createTable("Tenants", columns, tenants.map(createLoadRow))];
+    const state = createEmptyState("No activity", "No tenant was active in the last 10 seconds.");
+    return [createElement("div", "card", state)];
+  });
+}
