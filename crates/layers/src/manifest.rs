@@ -232,7 +232,13 @@ impl Manifest {
         Ok(())
     }
 
-    pub fn remove_unused_files(&self) {
+    pub fn remove_unused_files(&mut self) {
+        // An idle node has no flush that would write the required snapshot.
+        if self.log.is_none()
+            && let Err(error) = self.prepare_log()
+        {
+            tracing::debug!(%error, "cannot write the manifest");
+        }
         self.files.remove_files(|file_id, file| {
             !self.live_bytes.contains_key(&file_id)
                 && (self.log.is_some() || !file.is_published.load(Ordering::Relaxed))

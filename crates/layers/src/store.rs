@@ -95,7 +95,7 @@ impl Store {
         }
         manifest.apply_changes(removals);
         if let Err(error) = manifest.prepare_log() {
-            tracing::warn!(%error, "cannot write the manifest; flushes will retry");
+            tracing::warn!(%error, "cannot write the manifest; it will be retried");
         }
         Ok(Self { files, manifest: Mutex::new(manifest), segments: RwLock::new(segments) })
     }

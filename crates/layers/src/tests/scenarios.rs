@@ -288,6 +288,27 @@ fn survive_a_power_loss_at_every_write_of_a_compaction() {
 }
 
 #[test]
+fn remove_unused_files_of_an_idle_store_whose_disk_failed_at_its_start() {
+    let (model, mut replica) = create_tenant(20);
+    replica.flush_all(&model).unwrap();
+    replica.collect_all(&model).unwrap();
+    replica.disk.flip_bit("/layers/manifest".as_ref(), 0);
+    replica.disk.set_error_probability(DiskOperation::Write, 1.0);
+    replica.restart_store(true).unwrap();
+    let has_data_file = || {
+        let files = replica.disk.list_files();
+        files
+            .iter()
+            .any(|(path, _)| path.extension().is_some_and(|extension| extension == "layers"))
+    };
+    replica.store.release_resources();
+    assert!(has_data_file());
+    replica.disk.clear_faults();
+    replica.store.release_resources();
+    assert!(!has_data_file());
+}
+
+#[test]
 fn keep_the_durable_lsn_when_a_flush_fails() {
     for operation in [DiskOperation::Write, DiskOperation::Sync] {
         let (model, mut replica) = create_tenant(20);
