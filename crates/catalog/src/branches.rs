@@ -19,7 +19,10 @@ use crate::{
     timelines::{Branch, BranchState, ForkPoint, MAX_REMOVALS_PER_STEP},
 };
 
-fn create_unprotected_state(ttl_seconds: Option<u64>, now: Timestamp) -> Result<BranchState> {
+pub(crate) fn create_unprotected_state(
+    ttl_seconds: Option<u64>,
+    now: Timestamp,
+) -> Result<BranchState> {
     let Some(ttl_seconds) = ttl_seconds else { return Ok(BranchState::Permanent) };
     validate_duration("ttl_seconds", ttl_seconds, 1)?;
     Ok(BranchState::Expiring {

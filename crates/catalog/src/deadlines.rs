@@ -1,6 +1,6 @@
 //! Changes that happen when the catalog's time passes a deadline.
 
-use pagefork_protocol::retention::LeaseId;
+use pagefork_protocol::{backup::PinId, retention::LeaseId};
 use pagefork_types::{StageId, TimelineId, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +22,7 @@ pub(crate) enum Deadline {
     ReleaseLease(LeaseId),
     AdvanceRetention,
     ForgetIdempotencyKey(u64),
+    ReleasePin(PinId),
 }
 
 impl Tenant {
@@ -47,6 +48,7 @@ impl Tenant {
             Deadline::PurgeTenant => self.lifecycle = Lifecycle::Purged,
             Deadline::AbortStage(stage_id) => self.abort_stage(stage_id, context),
             Deadline::ReleaseLease(lease_id) => self.release_lease(lease_id),
+            Deadline::ReleasePin(pin_id) => self.release_pin(pin_id),
             Deadline::AdvanceRetention => self.advance_retention(context.now),
             Deadline::ForgetIdempotencyKey(key) => drop(self.idempotent_outcomes.remove(&key)),
         }

@@ -8,6 +8,7 @@
 //!   that any later record or lookup accepts.
 
 mod access;
+mod backup_restore;
 mod branches;
 mod catalog;
 mod command;
@@ -16,6 +17,7 @@ mod deadlines;
 mod history;
 mod lookups;
 mod ownership;
+mod pins;
 mod placement;
 mod quotas;
 mod recovery;

@@ -13,7 +13,7 @@ use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure};
 use crate::{
     Tenant,
     access::{Permission, has_permission, require_tenant_scope},
-    timelines::BranchState,
+    timelines::{BranchState, list_ancestors},
 };
 
 pub(crate) const MAX_LIST_LENGTH: u32 = 100_000;
@@ -110,8 +110,11 @@ impl Tenant {
 
     /// Returns the links from `timeline_id` up to the root.
     pub fn list_ancestry(&self, timeline_id: TimelineId) -> Result<Vec<TimelineLink>> {
+        let timelines = (self.pins.values().map(|pin| &pin.timelines))
+            .find(|timelines| timelines.contains_key(&timeline_id))
+            .unwrap_or(&self.timelines);
         let links: Vec<_> =
-            self.list_ancestors(timeline_id).map(|timeline| timeline.link).collect();
+            list_ancestors(timelines, timeline_id).map(|timeline| timeline.link).collect();
         ensure!(
             !links.is_empty(),
             PositionNotRetained,

@@ -310,11 +310,13 @@ impl Tenant {
                     .is_some_and(|timeline| timeline.branch.is_some())
             })
             .map(|lease| (lease.timeline_id, lease.lsn));
-        RetentionSnapshot {
+        let mut snapshot = RetentionSnapshot {
             version: self.retention.version,
             lsn: self.last_lsn,
             timelines: timelines.collect(),
             leases: leases.collect(),
-        }
+        };
+        self.add_pinned_positions(&mut snapshot);
+        snapshot
     }
 }

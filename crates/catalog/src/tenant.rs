@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
+    backup::{PinId, RestoreSource},
     record::{IdempotencyKey, Record, RecordOutcome},
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
@@ -17,6 +18,7 @@ use crate::{
     Effects, PartitionSettings, RecordCommand,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
+    pins::Pin,
     quotas::StorageAccount,
     retention::RetentionState,
     segments::Segments,
@@ -61,11 +63,15 @@ pub struct Tenant {
     pub(crate) retention: RetentionState,
     pub(crate) time_index: TimeIndex,
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
-    token_generation: u16,
+    pub(crate) token_generation: u16,
     pub(crate) revoked_tokens: OrdSet<TokenId>,
     /// The request hash and outcome for each recent idempotency key.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    pub(crate) pins: OrdMap<PinId, Pin>,
+    /// The source and the attempt of the restore that built the tenant, or is building it.
+    pub(crate) last_restore: Option<(RestoreSource, Lsn)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -87,7 +93,7 @@ pub(crate) fn validate_duration(name: &str, seconds: u64, min_seconds: u64) -> R
     Ok(())
 }
 
-fn validate_settings(settings: &TenantSettings) -> Result<()> {
+pub(crate) fn validate_settings(settings: &TenantSettings) -> Result<()> {
     validate_duration("retention_seconds", settings.retention_seconds, 0)?;
     settings.quota.validate_values()?;
     settings
@@ -127,9 +133,13 @@ impl Tenant {
             token_generation: 0,
             revoked_tokens: OrdSet::new(),
             idempotent_outcomes: OrdMap::new(),
+            pins: OrdMap::new(),
+            last_restore: None,
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
-        tenant.create_main_branch(context);
+        if !tenant.settings.is_restoring {
+            tenant.create_main_branch(context);
+        }
         Ok(tenant)
     }
 
@@ -170,6 +180,9 @@ impl Tenant {
                 | Record::DeleteTenant { .. }
                 | Record::RestoreTenant { .. }
         ) {
+            require_admin(principal)?;
+        } else if self.settings.is_restoring && record.is_part_of_restore() {
+            self.check_is_live()?;
             require_admin(principal)?;
         } else {
             self.check_admission(principal)?;
@@ -255,6 +268,14 @@ impl Tenant {
             Record::ReleaseOwnership { timeline_id, epoch } => {
                 self.release_ownership(principal, timeline_id, epoch)
             }
+            Record::ChangePin { pin_id, action } => {
+                require_admin(principal)?;
+                self.change_pin(pin_id, action, context.now)
+            }
+            Record::RestoreBackup(step) => {
+                require_admin(principal)?;
+                self.apply_restore_step(step, context)
+            }
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
                 self.token_generation = self.token_generation.checked_add(1).ok_or_else(|| {
@@ -271,12 +292,25 @@ impl Tenant {
         }
     }
 
-    /// Fails unless the tenant is live and the principal's token has not been revoked.
-    pub(crate) fn check_admission(&self, principal: Principal) -> Result<()> {
+    fn check_is_live(&self) -> Result<()> {
         ensure!(self.lifecycle == Lifecycle::Live, TenantNotFound, "the tenant does not exist");
+        Ok(())
+    }
+
+    /// Fails unless the tenant is live and complete, and the principal's token has not been revoked.
+    pub(crate) fn check_admission(&self, principal: Principal) -> Result<()> {
+        self.check_is_live()?;
+        ensure!(
+            !self.settings.is_restoring,
+            InvalidArgument,
+            "the tenant's restore from a backup is incomplete; wait for it, run it again, or delete \
+             the tenant"
+        );
         match principal {
             Principal::Token { id, .. }
                 if id.get_generation() < self.token_generation
+                    || (id.get_generation() > self.token_generation
+                        && self.last_restore.is_some())
                     || self.revoked_tokens.contains(&id) =>
             {
                 Err(error!(Unauthenticated, "the token has been revoked"))
@@ -298,6 +332,7 @@ impl Tenant {
                 .default_ttl_seconds
                 .unwrap_or(self.settings.default_ttl_seconds),
             quota: self.settings.quota.apply_update(&update.quota),
+            is_restoring: false,
         };
         validate_settings(&settings)?;
         self.settings = settings;

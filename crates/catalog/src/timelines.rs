@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arcstr::ArcStr;
+use imbl::OrdMap;
 use pagefork_protocol::{
     lookup::TimelineEvent,
     ownership::BranchOwner,
@@ -125,19 +126,19 @@ pub(crate) struct ForkPoint {
     pub attributes: TimelineAttributes,
 }
 
+/// Iterates from the timeline, if it exists, up to the root.
+pub(crate) fn list_ancestors(
+    timelines: &OrdMap<TimelineId, Arc<Timeline>>,
+    timeline_id: TimelineId,
+) -> impl Iterator<Item = &Arc<Timeline>> {
+    std::iter::successors(timelines.get(&timeline_id), |timeline| {
+        timelines.get(&timeline.link.parent_id?)
+    })
+}
+
 impl Tenant {
     pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
         Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
-    }
-
-    /// Iterates from the timeline, if it exists, up to the root.
-    pub(crate) fn list_ancestors(
-        &self,
-        timeline_id: TimelineId,
-    ) -> impl Iterator<Item = &Arc<Timeline>> {
-        std::iter::successors(self.timelines.get(&timeline_id), |timeline| {
-            self.timelines.get(&timeline.link.parent_id?)
-        })
     }
 
     /// Returns a timeline that is known to have a branch.

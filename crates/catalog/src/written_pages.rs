@@ -4,7 +4,10 @@
 use pagefork_protocol::lookup::WrittenPages;
 use pagefork_types::{PageNumber, PageRange, TimelineId};
 
-use crate::{Tenant, timelines::CommitState};
+use crate::{
+    Tenant,
+    timelines::{CommitState, list_ancestors},
+};
 
 /// A timeline that has changed more pages is treated as having changed all.
 const MAX_PAGE_COUNT: usize = 65_536;
@@ -35,7 +38,7 @@ impl CommitState {
 impl Tenant {
     pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {
         let mut page_count = 0;
-        self.list_ancestors(timeline_id)
+        list_ancestors(&self.timelines, timeline_id)
             .take(MAX_LISTED_TIMELINE_COUNT)
             .take_while(|timeline| {
                 page_count += timeline.get_written_pages().map_or(0, <[_]>::len);

@@ -3,8 +3,8 @@
 use pagefork_catalog::{Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode};
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
-    audit, cluster, directory, history, keys, lookup, ownership, quota, record, retention, storage,
-    tenant, verification,
+    audit, backup, cluster, directory, history, keys, lookup, ownership, quota, record, retention,
+    storage, tenant, verification,
 };
 use pagefork_types::{
     Lsn, MAIN_BRANCH, NodeId, PageBatch, PageBatchBuilder, TenantId, TenantLayout, TimelineId,
@@ -62,6 +62,12 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<retention::GetRetention>();
     fuzz_request::<retention::ListReplacedSegments>();
     fuzz_request::<retention::ListReplicas>();
+    fuzz_request::<backup::DescribePin>();
+    fuzz_request::<backup::GetFingerprint>();
+    fuzz_request::<backup::ListVersions>();
+    fuzz_request::<backup::SummarizeTenants>();
+    fuzz_request::<backup::BeginRestore>();
+    fuzz_request::<backup::SubmitRecord>();
     fuzz_request::<storage::IngestRecords>();
     fuzz_request::<storage::GetSegmentStatus>();
     fuzz_request::<storage::RepairSegment>();

@@ -43,6 +43,7 @@ pub mod tenant_model;
 mod tests;
 mod transfer;
 mod version;
+mod version_scan;
 
 pub use block_reader::ReadError;
 pub use change_scan::ChangeScan;
@@ -59,6 +60,7 @@ pub use segment::{IngestOutcome, Segment, SegmentGuard, SegmentSummary};
 pub use segment_rewrite::RewriteRequest;
 pub use store::{Store, StoreStatistics};
 pub use transfer::{SegmentExport, SegmentImport};
+pub use version_scan::VersionScan;
 
 /// Long work that is divided into steps of about [`StoreOptions::step_bytes`].
 pub trait Job: Send + 'static {

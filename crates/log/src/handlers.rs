@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
+    backup::{DescribePin, GetFingerprint},
     history::ListHistory,
     lookup::{
         GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot, ReleaseLock,
@@ -75,6 +76,16 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListHistory| {
         read_tenant(&node, request.tenant_id, request.principal).await?.list_history(&request)
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: DescribePin| {
+        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
+        node.context.environment.run_blocking(move || tenant.describe_pin(request.pin_id)).await
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetFingerprint| {
+        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+        partition.group.confirm_leadership().await?;
+        let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
+        Ok(node.context.environment.run_blocking(move || tenant?.compute_fingerprint()).await)
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;

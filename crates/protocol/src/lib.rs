@@ -4,6 +4,7 @@
 //! 500 to 599 replication. A message that only one crate uses is defined in that crate.
 
 pub mod audit;
+pub mod backup;
 pub mod cluster;
 pub mod directory;
 pub mod file;

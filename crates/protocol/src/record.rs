@@ -6,6 +6,7 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    backup::{PinAction, PinId, RestoreStep},
     define_request,
     lookup::{LockOwner, TenantUpdate},
     retention::LeaseId,
@@ -113,6 +114,11 @@ pub enum Record {
     AcquireOwnership { timeline_id: TimelineId, previous_epoch: Option<Lsn>, address: String },
     /// Idempotent. Outcome: `Done`.
     ReleaseOwnership { timeline_id: TimelineId, epoch: Lsn },
+
+    /// Outcome: `Done`.
+    ChangePin { pin_id: PinId, action: PinAction },
+    /// See [`RestoreStep`] for the outcomes.
+    RestoreBackup(RestoreStep),
 }
 
 impl Record {
@@ -126,6 +132,17 @@ impl Record {
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
                 | Self::RestoreBranch { .. }
+        )
+    }
+
+    /// Returns whether a tenant that is being restored admits the record.
+    pub fn is_part_of_restore(&self) -> bool {
+        matches!(
+            self,
+            Self::RestoreBackup(_)
+                | Self::Commit(_)
+                | Self::BeginStage { .. }
+                | Self::AddStageChunk { .. }
         )
     }
 
@@ -193,4 +210,9 @@ pub enum RecordOutcome {
         epoch: Lsn,
         attributes: TimelineAttributes,
     },
+    RestoreBegun {
+        attempt: Lsn,
+        layout: TenantLayout,
+    },
+    TimelinesCreated(Vec<TimelineId>),
 }

@@ -38,6 +38,8 @@ pub struct TenantSettings {
     /// The TTL of a fork that does not state one.
     pub default_ttl_seconds: Option<u64>,
     pub quota: Quota,
+    /// A tenant that is created with this has no branch, and admits only the records of a restore.
+    pub is_restoring: bool,
 }
 
 impl Default for TenantSettings {
@@ -46,6 +48,7 @@ impl Default for TenantSettings {
             retention_seconds: 3 * 24 * 60 * 60,
             default_ttl_seconds: None,
             quota: Quota::default(),
+            is_restoring: false,
         }
     }
 }

@@ -164,6 +164,7 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     router.add_route(node.clone(), Node::read_pages);
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);
+    router.add_route(node.clone(), Node::list_versions);
     router.add_route(node.clone(), Node::begin_export);
     router.add_route(node.clone(), Node::read_export);
     router.add_route(node.clone(), async |node, EndExport { export_id }| {

@@ -1,13 +1,16 @@
-//! Checks a replica on an operator's request, at the pace of a repair.
+//! Checks a replica, or lists its versions for a backup, on an operator's request and at the pace of a repair.
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_layers::{ChangeScan, Segment};
+use pagefork_layers::{ChangeScan, Segment, VersionScan};
 use pagefork_protocol::{
+    backup::{IntervalChanges, ListVersions},
     storage::{MAX_PAGES_PER_READ, ReadPages},
     verification::{ComputeDigests, DigestRange, MAX_RANGES_PER_DIGEST_REQUEST, ScrubSegment},
 };
-use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, ensure, error, verify_page_checksum};
+use pagefork_types::{
+    ErrorCode, Lsn, PageNumber, Result, SegmentKey, ensure, error, verify_page_checksum,
+};
 
 use crate::node::Node;
 
@@ -34,10 +37,7 @@ impl Node {
             "range_count={} exceeds {MAX_RANGES_PER_DIGEST_REQUEST}",
             ranges.len()
         );
-        let is_ready = |segment: &Segment| segment.get_applied_lsn() >= wait_lsn;
-        let segment = self.wait_for_segment(key, CATCH_UP_TIMEOUT, is_ready).await;
-        let segment = segment
-            .ok_or_else(|| error!(Unavailable, "the replica has not reached lsn={wait_lsn}"))?;
+        let segment = self.wait_for_replica(key, wait_lsn).await?;
         let scan = ChangeScan::new(&segment, ranges.clone());
         let list_pages = self.run_repair_job(key, scan).await?.into_page_lister();
 
@@ -51,6 +51,22 @@ impl Node {
             });
         }
         Ok(digests)
+    }
+
+    pub async fn list_versions(
+        self: Arc<Self>,
+        request: ListVersions,
+    ) -> Result<Vec<(u32, IntervalChanges)>> {
+        let key = request.segment;
+        let segment = self.wait_for_replica(key, request.wait_lsn).await?;
+        let scan = self.run_repair_job(key, VersionScan::new(&segment, request)).await;
+        Ok(scan.inspect_err(|error| self.report_error(key, error))?.into_changes())
+    }
+
+    async fn wait_for_replica(&self, key: SegmentKey, wait_lsn: Lsn) -> Result<Arc<Segment>> {
+        let is_ready = |segment: &Segment| segment.get_applied_lsn() >= wait_lsn;
+        let segment = self.wait_for_segment(key, CATCH_UP_TIMEOUT, is_ready).await;
+        segment.ok_or_else(|| error!(Unavailable, "the replica has not reached lsn={wait_lsn}"))
     }
 
     /// Reads both ends of `range` even if `page_numbers` is empty: only while they are retained does

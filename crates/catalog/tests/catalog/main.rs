@@ -1,3 +1,4 @@
+mod backups;
 mod branches;
 mod commits;
 mod fixture;

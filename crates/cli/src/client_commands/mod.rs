@@ -1,6 +1,7 @@
 //! The commands that act on a running cluster through its public API.
 
 mod audit;
+mod backup;
 mod branch;
 mod branch_run;
 mod branch_tree;
@@ -71,6 +72,14 @@ pub enum ClientCommand {
     Key {
         #[command(subcommand)]
         command: KeyCommand,
+        #[command(flatten)]
+        options: ClientOptions,
+    },
+    /// Back up tenants to S3-compatible storage or a directory, and restore them.
+    #[command(after_help = backup::EXAMPLES)]
+    Backup {
+        #[command(subcommand)]
+        command: backup::BackupCommand,
         #[command(flatten)]
         options: ClientOptions,
     },
@@ -201,6 +210,7 @@ impl ClientCommand {
             Self::Key { command: KeyCommand::Api(command), options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }
+            Self::Backup { command, options } => command.run(options).await,
             Self::Audit { command, options } => {
                 options.run_command(async |client, output| command.run(client, output).await).await
             }

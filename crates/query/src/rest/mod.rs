@@ -2,6 +2,7 @@
 //! handler only translates between JSON and one or two requests to it.
 
 mod audit;
+mod backup;
 mod branches;
 mod cluster_metrics;
 mod error;
@@ -114,6 +115,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
 
 pub(crate) fn create_router(state: Arc<RestState>) -> Router {
     Router::from(create_routes())
+        .merge(backup::create_routes(&state))
         .route_layer(middleware::from_fn_with_state(state.clone(), audit::audit_request))
         .merge(console::create_router())
         .method_not_allowed_fallback(reject_method)

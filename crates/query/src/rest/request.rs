@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::{
     body::{Body, Bytes, HttpBody},
     extract::{FromRequest, FromRequestParts, Path, Request},
-    http::{HeaderMap, header, uri::Authority},
+    http::{HeaderMap, header, request::Parts, uri::Authority},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use pagefork_auth::{Access, parse_bearer_token};
@@ -46,12 +46,10 @@ where
 
     async fn from_request(request: Request, state: &Arc<RestState>) -> Result<Self, RestError> {
         let (mut parts, body) = request.into_parts();
-        let headers = std::mem::take(&mut parts.headers);
-        let audit_note = parts.extensions.remove();
-        let context = RequestContext { state: state.clone(), headers, audit_note };
+        let context = RequestContext::new(state.clone(), &mut parts);
         let is_diagnostic = DIAGNOSTIC_PATHS.contains(&parts.uri.path());
         if !is_diagnostic || state.authenticator.check_token(context.get_token()).is_err() {
-            state.authenticator.wait_for_keys(context.get_token()).await?;
+            context.wait_for_keys().await?;
         }
         state.authenticator.check_token(context.get_token())?;
         context.get_host()?;
@@ -109,6 +107,15 @@ pub(super) struct RequestContext {
 }
 
 impl RequestContext {
+    pub fn new(state: Arc<RestState>, parts: &mut Parts) -> Self {
+        let headers = std::mem::take(&mut parts.headers);
+        Self { state, headers, audit_note: parts.extensions.remove() }
+    }
+
+    pub async fn wait_for_keys(&self) -> Result<()> {
+        self.state.authenticator.wait_for_keys(self.get_token()).await
+    }
+
     fn get_token(&self) -> Option<&str> {
         get_bearer_token(&self.headers)
     }

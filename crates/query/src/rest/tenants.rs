@@ -52,7 +52,8 @@ pub(super) async fn create_tenant(
         retention_seconds.unwrap_or(TenantSettings::default().retention_seconds);
     let quota = Quota::default().apply_update(&quota.unwrap_or_default().list_values());
     quota.validate_values()?;
-    let settings = TenantSettings { retention_seconds, default_ttl_seconds, quota };
+    let settings =
+        TenantSettings { retention_seconds, default_ttl_seconds, quota, is_restoring: false };
     let request_key = create_request_key(&context, &("create", &name, engine, &settings))?;
     let request = CreateTenant { request_key, name, engine, settings };
     let entry = context.state.cluster.submit_to_controller(&request).await?;

@@ -39,7 +39,7 @@ impl Worker {
             request_key: self.random.random(),
             name: name.to_owned(),
             engine: Engine::Sqlite,
-            settings: TenantSettings { retention_seconds, default_ttl_seconds: None, quota },
+            settings: TenantSettings { retention_seconds, quota, ..Default::default() },
         };
         let (interval, result) = self.submit_to_controller(&request).await;
         let id = result.unwrap_or_else(|error| panic!("{request:?} returned {error:?}")).id;

@@ -1,0 +1,265 @@
+//! Creates a backup: pins each changed tenant, copies what the previous backup lacks, and writes the root.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_protocol::{
+    backup::{DescribePin, PinAction, PinId, SummarizeTenants, TenantDescription, TenantSummary},
+    record::Record,
+};
+use pagefork_sdk::ApiClient;
+use pagefork_types::{Lsn, SegmentIndex, Timestamp};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use tokio::{sync::Semaphore, time};
+
+use crate::{
+    Counter, Repository,
+    cluster::{has_error_code, send_request, submit_record},
+    format::{Manifest, ObjectKind, Root, SegmentReference, TenantEntry, TenantKey},
+    lock::LockKind,
+    spawn_task,
+    tree::{Tree, find_timeline},
+};
+
+const MAX_CONCURRENT_TENANTS: usize = 16;
+const MAX_CONCURRENT_SEGMENTS: usize = 4;
+const MAX_LARGE_COPIES: usize = 4;
+const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
+
+#[derive(Default)]
+pub struct CreateOptions {
+    /// Empty selects every tenant.
+    pub tenants: Vec<String>,
+    /// Reuses nothing of earlier backups.
+    pub is_full: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub struct CreateReport {
+    pub id: String,
+    pub tenant_count: usize,
+    pub changed_tenant_count: u64,
+    pub read_pages: u64,
+    pub uploaded_bytes: u64,
+}
+
+pub(crate) struct BackupJob {
+    pub client: ApiClient,
+    pub repository: Arc<Repository>,
+    pub large_copies: Semaphore,
+    pub read_pages: Counter,
+    changed_tenants: Counter,
+}
+
+pub(crate) struct PinnedTenant {
+    pub job: Arc<BackupJob>,
+    pub key: TenantKey,
+    pub description: TenantDescription,
+    pub tree: Tree,
+    pub previous: Option<Manifest>,
+    /// See [`Tree::is_covered_by`].
+    is_covered: bool,
+}
+
+pub async fn create_backup(
+    client: &ApiClient,
+    repository: &Arc<Repository>,
+    options: CreateOptions,
+) -> Result<CreateReport> {
+    let CreateOptions { tenants: mut selection, is_full } = options;
+    selection.sort();
+    selection.dedup();
+    let created_at = Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?);
+    let start_bytes = repository.uploaded_bytes.get_value();
+    let summaries = summarize_tenants(client, &selection).await?;
+    // An empty replacement cluster must not make the newest backup an empty one.
+    ensure!(!summaries.is_empty(), "the cluster has no tenant to back up");
+    let job = Arc::new(BackupJob {
+        client: client.clone(),
+        repository: repository.clone(),
+        large_copies: Semaphore::new(MAX_LARGE_COPIES),
+        read_pages: Counter::default(),
+        changed_tenants: Counter::default(),
+    });
+
+    let backup = repository.run_with_lock(LockKind::Create, async |lock| {
+        let mut previous_entries = FxHashMap::default();
+        if !is_full {
+            previous_entries = (find_previous_entries(repository, &summaries).await)
+                .context("cannot build on the previous backup; --full ignores it")?;
+        }
+        let (mut tenants, mut changed_tenants) = (Vec::new(), Vec::new());
+        for summary in summaries {
+            match previous_entries.remove(&get_key(&summary)) {
+                Some(entry) if Some(entry.fingerprint) == summary.fingerprint => {
+                    tenants.push(entry)
+                }
+                previous => changed_tenants.push((summary, previous)),
+            }
+        }
+        let task_job = job.clone();
+        let entries: Vec<_> = stream::iter(changed_tenants)
+            .map(move |(summary, previous)| {
+                spawn_task(task_job.clone().back_up_tenant(summary, previous))
+            })
+            .buffer_unordered(MAX_CONCURRENT_TENANTS)
+            .try_collect()
+            .await?;
+        tenants.extend(entries.into_iter().flatten());
+        tenants.sort_by(|left, right| left.name.cmp(&right.name));
+        lock.check_validity()?;
+        let tenant_count = tenants.len();
+        Ok((repository.write_root(&Root { created_at, selection, tenants }).await?, tenant_count))
+    });
+    let (id, tenant_count) = backup.await?;
+    Ok(CreateReport {
+        id,
+        tenant_count,
+        changed_tenant_count: job.changed_tenants.get_value(),
+        read_pages: job.read_pages.get_value(),
+        uploaded_bytes: repository.uploaded_bytes.get_value() - start_bytes,
+    })
+}
+
+fn get_key(summary: &TenantSummary) -> TenantKey {
+    TenantKey { id: summary.id, created_at: summary.created_at }
+}
+
+/// Leaves out a tenant that is being restored, unless `selection` names it.
+async fn summarize_tenants(client: &ApiClient, selection: &[String]) -> Result<Vec<TenantSummary>> {
+    let mut summaries = Vec::new();
+    for name in selection {
+        summaries.extend(send_request(client, &SummarizeTenants::Named(name.clone())).await?);
+    }
+    if selection.is_empty() {
+        loop {
+            let after = summaries.last().map(|last| (last.name.clone(), last.id));
+            let page = send_request(client, &SummarizeTenants::After(after)).await?;
+            if page.is_empty() {
+                break;
+            }
+            summaries.extend(page);
+        }
+        summaries.retain(|summary| summary.fingerprint.is_some());
+    }
+    Ok(summaries)
+}
+
+/// Finds each tenant's newest entry, back to the newest backup of the whole cluster.
+async fn find_previous_entries(
+    repository: &Repository,
+    summaries: &[TenantSummary],
+) -> Result<FxHashMap<TenantKey, TenantEntry>> {
+    let mut entries = FxHashMap::default();
+    for id in repository.list_backup_ids().await? {
+        let root = repository.read_root(&id).await?;
+        for tenant in root.tenants {
+            entries.entry(tenant.key).or_insert(tenant);
+        }
+        if root.selection.is_empty()
+            || summaries.iter().all(|it| entries.contains_key(&get_key(it)))
+        {
+            break;
+        }
+    }
+    Ok(entries)
+}
+
+impl BackupJob {
+    /// Returns `None` if the tenant is deleted meanwhile.
+    async fn back_up_tenant(
+        self: Arc<Self>,
+        summary: TenantSummary,
+        previous: Option<TenantEntry>,
+    ) -> Result<Option<TenantEntry>> {
+        let pin_id: PinId = rand::random();
+        let change_pin =
+            |action| submit_record(&self.client, summary.id, Record::ChangePin { pin_id, action });
+        let renewals = async {
+            loop {
+                time::sleep(PIN_RENEWAL_INTERVAL).await;
+                // If the pin lapses, its release fails.
+                let _ = change_pin(PinAction::Renew).await;
+            }
+        };
+        let backup = async {
+            change_pin(PinAction::Create).await?;
+            let result = tokio::select! {
+                result = self.copy_tenant(&summary, pin_id, previous) => result,
+                result = renewals => result,
+            };
+            // A successful release shows that nothing of the position was collected during the copy.
+            match change_pin(PinAction::Release).await {
+                Err(error) if result.is_ok() || has_error_code(&error, "tenant_not_found") => {
+                    Err(error)
+                }
+                _ => result,
+            }
+        };
+        match backup.await {
+            Ok(entry) => Ok(Some(entry)),
+            Err(error) if has_error_code(&error, "tenant_not_found") => Ok(None),
+            Err(error) => Err(error.context(format!("cannot back up tenant {:?}", summary.name))),
+        }
+    }
+
+    async fn copy_tenant(
+        self: &Arc<Self>,
+        summary: &TenantSummary,
+        pin_id: PinId,
+        previous: Option<TenantEntry>,
+    ) -> Result<TenantEntry> {
+        let key = get_key(summary);
+        let (lsn, description) =
+            send_request(&self.client, &DescribePin { tenant_id: key.id, pin_id }).await?;
+        let previous = match previous {
+            Some(entry) => Some(self.repository.read_manifest(&entry).await?),
+            None => None,
+        };
+        // A tenant whose log has gone back may have reused LSNs.
+        let previous = previous.filter(|previous| previous.lsn <= lsn);
+        let tree = Tree::new(&description)?;
+        let is_covered = match &previous {
+            Some(previous) => {
+                tree.is_covered_by(&description, &previous.description, previous.lsn)?
+            }
+            None => false,
+        };
+        let job = self.clone();
+        let tenant = Arc::new(PinnedTenant { job, key, description, tree, previous, is_covered });
+        let task_tenant = tenant.clone();
+        let segments: BTreeMap<_, _> = stream::iter(tenant.description.segments.clone())
+            .map(move |(index, lsn)| spawn_task(task_tenant.clone().back_up_segment(index, lsn)))
+            .buffer_unordered(MAX_CONCURRENT_SEGMENTS)
+            .try_collect()
+            .await?;
+
+        let manifest = Manifest { lsn, description: tenant.description.clone(), segments };
+        let timelines = &manifest.description.timelines;
+        self.changed_tenants.add_value(1);
+        Ok(TenantEntry {
+            name: summary.name.clone(),
+            key,
+            fingerprint: manifest.description.compute_fingerprint(),
+            manifest_id: self.repository.write_object(key, ObjectKind::Manifest, &manifest).await?,
+            branch_count: timelines.iter().filter(|it| it.branch.is_some()).count() as u64,
+        })
+    }
+}
+
+impl PinnedTenant {
+    /// Returns the previous backup's index if it is still right, and holds no page of a removed timeline.
+    pub fn find_unchanged_segment(
+        &self,
+        index: SegmentIndex,
+        last_write_lsn: Lsn,
+    ) -> Option<&SegmentReference> {
+        let previous =
+            self.previous.as_ref().filter(|it| self.is_covered && last_write_lsn <= it.lsn)?;
+        previous.segments.get(&index).filter(|reference| {
+            reference.timeline_ids.iter().all(|&id| find_timeline(&self.description, id).is_some())
+        })
+    }
+}

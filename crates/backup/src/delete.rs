@@ -1,0 +1,106 @@
+//! Deletes backups, and then every object that no remaining backup uses.
+//!
+//! Invariant: nothing is deleted unless the metadata of every remaining backup has been read. Roots go
+//! first, so an interrupted deletion leaves no backup that lacks an object.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use object_store::{ObjectStoreExt, path::Path};
+use rustc_hash::FxHashSet;
+use serde::Serialize;
+
+use crate::{
+    Repository,
+    format::{ObjectId, TENANT_DIRECTORY, parse_object_id},
+    lock::LockKind,
+};
+
+const MAX_CONCURRENT_READS: usize = 16;
+const MAX_OBJECTS_PER_DELETION: usize = 1000;
+
+#[derive(Debug, Serialize)]
+pub struct DeleteReport {
+    pub deleted_ids: Vec<String>,
+    pub freed_bytes: u64,
+}
+
+/// Returns the backups that `kept_count` newer ones with the same selection of tenants follow.
+pub async fn list_expired_backups(
+    repository: &Repository,
+    kept_count: usize,
+) -> Result<Vec<String>> {
+    let (mut counts, mut expired_ids) = (BTreeMap::<_, usize>::new(), Vec::new());
+    for id in repository.list_backup_ids().await? {
+        let count = counts.entry(repository.read_root(&id).await?.selection).or_default();
+        *count += 1;
+        if *count > kept_count {
+            expired_ids.push(id);
+        }
+    }
+    Ok(expired_ids)
+}
+
+pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result<DeleteReport> {
+    let deletion = repository.run_with_lock(LockKind::Delete, async |lock| {
+        let all_ids = repository.list_backup_ids().await?;
+        for id in &ids {
+            ensure!(all_ids.contains(id), "backup {id:?} does not exist");
+        }
+        let (deleted_ids, kept_ids): (Vec<_>, _) =
+            all_ids.into_iter().partition(|id| ids.contains(id));
+        let mut used_ids = FxHashSet::default();
+        for id in kept_ids {
+            (mark_used_objects(repository, &id, &mut used_ids).await).with_context(|| {
+                format!("nothing was deleted, because backup {id} cannot be read")
+            })?;
+        }
+        for id in &deleted_ids {
+            repository.store.delete(&Repository::format_root_path(id)).await?;
+        }
+
+        let objects = repository.store.list(Some(&TENANT_DIRECTORY.into()));
+        let unused_objects = objects.try_filter(|object| {
+            let object_id = parse_object_id(&object.location);
+            std::future::ready(object_id.is_some_and(|id| !used_ids.contains(&id)))
+        });
+        let unused_objects: Vec<_> = unused_objects.try_collect().await?;
+        for objects in unused_objects.chunks(MAX_OBJECTS_PER_DELETION) {
+            lock.check_validity()?;
+            let paths: Vec<_> = objects.iter().map(|object| Ok(object.location.clone())).collect();
+            repository
+                .store
+                .delete_stream(stream::iter(paths).boxed())
+                .try_collect::<Vec<Path>>()
+                .await?;
+        }
+        let freed_bytes = unused_objects.iter().map(|object| object.size).sum();
+        Ok(DeleteReport { deleted_ids, freed_bytes })
+    });
+    deletion.await
+}
+
+async fn mark_used_objects(
+    repository: &Repository,
+    backup_id: &str,
+    used_ids: &mut FxHashSet<ObjectId>,
+) -> Result<()> {
+    let mut tenants = repository.read_root(backup_id).await?.tenants;
+    tenants.retain(|tenant| used_ids.insert(tenant.manifest_id));
+    let mut manifests = stream::iter(tenants)
+        .map(async |tenant| anyhow::Ok((tenant.key, repository.read_manifest(&tenant).await?)))
+        .buffer_unordered(MAX_CONCURRENT_READS);
+    let mut index_ids = Vec::new();
+    while let Some((key, manifest)) = manifests.try_next().await? {
+        let ids = manifest.segments.values().map(|reference| reference.index_id);
+        index_ids.extend(ids.filter(|&id| used_ids.insert(id)).map(|id| (key, id)));
+    }
+    let mut indexes = stream::iter(index_ids)
+        .map(|(key, index_id)| repository.read_index(key, index_id))
+        .buffer_unordered(MAX_CONCURRENT_READS);
+    while let Some(index) = indexes.try_next().await? {
+        used_ids.extend(index.pack_page_counts.keys());
+    }
+    Ok(())
+}

@@ -1,0 +1,248 @@
+//! The stored format, version 1.
+//!
+//! | Path | Content |
+//! |---|---|
+//! | `backups/ID` | [`Root`] |
+//! | `tenants/KEY/manifest-OBJECT` | [`Manifest`] |
+//! | `tenants/KEY/index-OBJECT` | [`SegmentContent`] |
+//! | `tenants/KEY/pack-OBJECT` | The header, then blocks. A block is a `PageBatch` of images. |
+//! | `locks/KIND-OBJECT` | Empty |
+//!
+//! The header is [`MAGIC`] and the version as a little-endian `u32`. A metadata object is the header,
+//! its value in `pagefork_types::codec` as a size-prefixed LZ4 block, and a little-endian CRC-64/NVME
+//! of its path and the preceding bytes. A block's CRC-64/NVME is in its [`BlockLocation`].
+
+use std::{collections::BTreeMap, fmt};
+
+use anyhow::{Context, Result, ensure};
+use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
+use object_store::path::Path;
+use pagefork_protocol::backup::TenantDescription;
+use pagefork_types::{
+    Lsn, PageNumber, PageRange, SegmentIndex, TenantId, TimelineId, Timestamp, codec,
+};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+const MAGIC: &[u8; 8] = b"PFBACKUP";
+const FORMAT_VERSION: u32 = 1;
+
+pub const ROOT_DIRECTORY: &str = "backups";
+pub const TENANT_DIRECTORY: &str = "tenants";
+
+/// Random, so that no two writers use one path.
+pub type ObjectId = u128;
+
+/// Distinguishes tenants with the same name, and those of different clusters with the same ID.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TenantKey {
+    pub id: TenantId,
+    pub created_at: Timestamp,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum ObjectKind {
+    Manifest,
+    Index,
+    Pack,
+}
+
+impl fmt::Display for ObjectKind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Manifest => "manifest",
+            Self::Index => "index",
+            Self::Pack => "pack",
+        })
+    }
+}
+
+impl TenantKey {
+    pub fn format_path(self, kind: ObjectKind, object_id: ObjectId) -> Path {
+        let (id, time) = (self.id.0, self.created_at.0);
+        format!("{TENANT_DIRECTORY}/{id:016x}-{time:016x}/{kind}-{object_id:032x}").into()
+    }
+}
+
+/// Returns `None` for a path that [`TenantKey::format_path`] cannot produce.
+pub fn parse_object_id(path: &Path) -> Option<ObjectId> {
+    let (kind, object_id) = path.filename()?.split_once('-')?;
+    let is_valid = ["manifest", "index", "pack"].contains(&kind) && object_id.len() == 32;
+    ObjectId::from_str_radix(object_id, 16).ok().filter(|_| is_valid)
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Root {
+    pub created_at: Timestamp,
+    /// The sorted names that were requested. Empty for a backup of the whole cluster.
+    pub selection: Vec<String>,
+    /// Sorted by name.
+    pub tenants: Vec<TenantEntry>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantEntry {
+    pub name: String,
+    pub key: TenantKey,
+    /// That of the manifest's `description`.
+    pub fingerprint: u64,
+    pub manifest_id: ObjectId,
+    pub branch_count: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Manifest {
+    /// The tenant's last LSN at the position of the backup.
+    pub lsn: Lsn,
+    pub description: TenantDescription,
+    pub segments: BTreeMap<SegmentIndex, SegmentReference>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SegmentReference {
+    pub index_id: ObjectId,
+    /// The timelines that have an interval in the index.
+    pub timeline_ids: Vec<TimelineId>,
+}
+
+/// A position's pages are those of its timeline's intervals that end at or before it, applied in order
+/// to the pages at the timeline's fork point.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SegmentContent {
+    /// By timeline and last LSN.
+    pub intervals: BTreeMap<(TimelineId, Lsn), Interval>,
+    /// The number of pages that were written to each pack that is in use.
+    pub pack_page_counts: BTreeMap<ObjectId, u32>,
+}
+
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Interval {
+    /// They apply before the blocks.
+    pub discards: Vec<PageRange>,
+    /// The pages to take from each block. No page is in two of them.
+    pub blocks: BTreeMap<BlockLocation, VersionList>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BlockLocation {
+    pub pack_id: ObjectId,
+    pub offset: u32,
+    pub length: u32,
+    pub checksum: u64,
+}
+
+/// Ascending page numbers, each as its difference from the previous one, with the version's LSN.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct VersionList(Vec<(u32, Lsn)>);
+
+impl VersionList {
+    pub fn new(versions: &[(PageNumber, Lsn)]) -> Self {
+        let mut previous_number = 0;
+        let encode_version = |&(page_number, lsn): &(PageNumber, Lsn)| {
+            (page_number - std::mem::replace(&mut previous_number, page_number), lsn)
+        };
+        Self(versions.iter().map(encode_version).collect())
+    }
+
+    pub fn list_versions(&self) -> impl Iterator<Item = (PageNumber, Lsn)> {
+        self.0.iter().scan(0u32, |page_number, &(difference, lsn)| {
+            *page_number = page_number.wrapping_add(difference);
+            Some((*page_number, lsn))
+        })
+    }
+}
+
+pub fn create_header() -> Vec<u8> {
+    [&MAGIC[..], &FORMAT_VERSION.to_le_bytes()].concat()
+}
+
+pub fn compute_checksum(path: &Path, bytes: &[u8]) -> u64 {
+    let mut digest = Digest::new(Crc64Nvme);
+    digest.update(path.as_ref().as_bytes());
+    digest.update(bytes);
+    digest.finalize()
+}
+
+pub fn encode_object(path: &Path, value: &impl Serialize) -> Vec<u8> {
+    let mut bytes = create_header();
+    bytes.extend(lz4_flex::block::compress_prepend_size(&codec::encode(value)));
+    bytes.extend(compute_checksum(path, &bytes).to_le_bytes());
+    bytes
+}
+
+pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T> {
+    let (content, checksum) = bytes.split_last_chunk().context("it is truncated")?;
+    let (version, payload) = (content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
+        .context("it is truncated, or is not an object of a backup")?;
+    let version = u32::from_le_bytes(*version);
+    ensure!(
+        version == FORMAT_VERSION,
+        "it has format version {version}, and this release reads version {FORMAT_VERSION}"
+    );
+    ensure!(
+        compute_checksum(path, content) == u64::from_le_bytes(*checksum),
+        "its checksum does not match, so it is corrupt or truncated"
+    );
+    Ok(codec::decode(&lz4_flex::block::decompress_size_prepended(payload)?)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_protocol::{
+        backup::{BranchDescription, TimelineDescription},
+        quota::Quota,
+        retention::TimelineLink,
+        tenant::{Engine, TenantSettings, TimelineAttributes},
+    };
+    use pagefork_types::TenantLayout;
+
+    use super::*;
+
+    /// The description's types belong to the protocol. A change to them needs a new format version.
+    #[test]
+    fn keep_encoding_of_version_1() {
+        let attributes = TimelineAttributes { page_count: 9, engine_tag: 8 };
+        let description = TenantDescription {
+            engine: Engine::Postgres { major_version: 18 },
+            layout: TenantLayout { page_size: 64, pages_per_segment: 10 },
+            settings: TenantSettings {
+                retention_seconds: 7,
+                default_ttl_seconds: Some(6),
+                quota: Quota::MAX.apply_update(&[1, 2, 3, 4, 5, 6, 7].map(Some)),
+                is_restoring: false,
+            },
+            segments: vec![(SegmentIndex(0), Lsn(5))],
+            timelines: vec![TimelineDescription {
+                link: TimelineLink { id: TimelineId(3), parent_id: None, fork_lsn: Lsn(2) },
+                fork_attributes: attributes,
+                head_lsn: Lsn(5),
+                head_attributes: attributes,
+                branch: Some(BranchDescription {
+                    name: "a".into(),
+                    parent_name: None,
+                    created_at: Timestamp(4),
+                    is_protected: true,
+                    ttl_seconds: None,
+                }),
+            }],
+        };
+        let expected_bytes = [
+            &[1, 18, 64, 10, 7, 1, 6, 1, 2, 3, 4, 5, 6, 7, 0, 1, 0, 5][..],
+            &[1, 3, 0, 2, 9, 8, 5, 9, 8, 1, 1, b'a', 0, 4, 1, 0],
+        ];
+        assert_eq!(codec::encode(&description), expected_bytes.concat());
+    }
+
+    #[test]
+    fn reject_damaged_and_misplaced_objects() {
+        let (path, value) = (Path::from("a"), vec![7u64; 100]);
+        let bytes = encode_object(&path, &value);
+        assert_eq!(decode_object::<Vec<u64>>(&path, &bytes).unwrap(), value);
+        assert!(decode_object::<Vec<u64>>(&"b".into(), &bytes).is_err());
+        for index in 0..bytes.len() {
+            assert!(decode_object::<Vec<u64>>(&path, &bytes[..index]).is_err());
+            let mut damaged_bytes = bytes.clone();
+            damaged_bytes[index] ^= 2;
+            assert!(decode_object::<Vec<u64>>(&path, &damaged_bytes).is_err());
+        }
+    }
+}

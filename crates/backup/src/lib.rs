@@ -1,0 +1,51 @@
+//! Incremental backups of a cluster, to object storage or a directory, and their restore.
+//!
+//! Invariants:
+//! - An object never changes. A backup exists from the moment its root is written, which is last.
+//! - A page version is identified by its tenant, page number and LSN, and is stored once.
+//! - Each object is checked when it is read, and each page against its writer's checksum.
+
+mod blocks;
+mod cluster;
+mod create;
+mod delete;
+mod format;
+mod lock;
+mod repository;
+mod restore;
+mod segment_backup;
+mod segment_plan;
+mod tenant_restore;
+mod tree;
+mod verify;
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use anyhow::Result;
+pub use create::{CreateOptions, CreateReport, create_backup};
+pub use delete::{DeleteReport, delete_backups, list_expired_backups};
+pub use repository::{BackupSummary, BackupTenant, Repository};
+pub use restore::{RestoreOptions, RestoreReport, restore_backup};
+use tokio_util::task::AbortOnDropHandle;
+pub use verify::{VerifyReport, verify_backup};
+
+#[derive(Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    fn add_value(&self, value: usize) {
+        self.0.fetch_add(value as u64, Ordering::Relaxed);
+    }
+
+    pub fn get_value(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
+
+/// Starts `future` at once, on any thread. Dropping the result cancels it.
+fn spawn_task<T: Send + 'static>(
+    future: impl Future<Output = Result<T>> + Send + 'static,
+) -> impl Future<Output = Result<T>> + Send {
+    let task = AbortOnDropHandle::new(tokio::spawn(future));
+    async move { task.await? }
+}

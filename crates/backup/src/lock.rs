@@ -1,0 +1,114 @@
+//! Keeps a deletion from removing objects that a running backup has written or will reuse.
+//!
+//! Each side writes its lock and then lists the other's, so at least one of them sees the conflict.
+//! Ages come from the store's clock. A holder stops long before others ignore its lock.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering},
+    time::{Duration, SystemTime},
+};
+
+use anyhow::{Result, anyhow, ensure};
+use futures_util::TryStreamExt;
+use object_store::{ObjectStoreExt, path::Path};
+
+use crate::Repository;
+
+const LOCK_DIRECTORY: &str = "locks";
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(20);
+const VALID_SECONDS: u64 = 180;
+const EXPIRY_SECONDS: i64 = 600;
+
+#[derive(Clone, Copy)]
+pub enum LockKind {
+    Create,
+    Delete,
+}
+
+pub struct Lock {
+    path: Path,
+    start_time: SystemTime,
+    /// The time from `start_time` to the start of the last successful write.
+    renewal_seconds: AtomicU64,
+}
+
+impl Lock {
+    /// Uses the wall clock, which also advances while the machine is suspended.
+    fn get_age_seconds(&self) -> u64 {
+        self.start_time.elapsed().unwrap_or_default().as_secs()
+    }
+
+    /// Precedes each write or deletion that relies on the lock.
+    pub fn check_validity(&self) -> Result<()> {
+        ensure!(
+            self.get_age_seconds() <= self.renewal_seconds.load(Ordering::Relaxed) + VALID_SECONDS,
+            "the lock {} was not renewed within {VALID_SECONDS} s",
+            self.path
+        );
+        Ok(())
+    }
+
+    async fn renew_lock(&self, repository: &Repository) -> Result<()> {
+        let age_seconds = self.get_age_seconds();
+        repository.write_bytes(&self.path, Vec::new()).await?;
+        self.check_validity()?;
+        self.renewal_seconds.store(age_seconds, Ordering::Relaxed);
+        Ok(())
+    }
+
+    async fn check_conflicts(&self, repository: &Repository, other_command: &str) -> Result<()> {
+        let locks: Vec<_> =
+            repository.store.list(Some(&LOCK_DIRECTORY.into())).try_collect().await?;
+        let own_lock = locks.iter().find(|lock| lock.location == self.path);
+        let now =
+            own_lock.ok_or_else(|| anyhow!("the store does not list {}", self.path))?.last_modified;
+        for lock in &locks {
+            let name = lock.location.filename().unwrap_or_default();
+            if !name.starts_with(other_command) {
+                continue;
+            }
+            ensure!(
+                (now - lock.last_modified).num_seconds() > EXPIRY_SECONDS,
+                "`backup {other_command}` is running on this location. If it was killed, its lock \
+                 {} expires {EXPIRY_SECONDS} s later",
+                lock.location
+            );
+            // An expired lock that remains is ignored again.
+            let _ = repository.store.delete(&lock.location).await;
+        }
+        Ok(())
+    }
+}
+
+impl Repository {
+    pub(crate) async fn run_with_lock<T>(
+        &self,
+        kind: LockKind,
+        operation: impl AsyncFnOnce(&Lock) -> Result<T>,
+    ) -> Result<T> {
+        let (command, other_command) = match kind {
+            LockKind::Create => ("create", "delete"),
+            LockKind::Delete => ("delete", "create"),
+        };
+        let path = format!("{LOCK_DIRECTORY}/{command}-{:032x}", rand::random::<u128>()).into();
+        let lock = Lock { path, start_time: SystemTime::now(), renewal_seconds: 0.into() };
+        lock.renew_lock(self).await?;
+        let renewals = async {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                lock.renew_lock(self).await?;
+            }
+        };
+        let locked_operation = async {
+            lock.check_conflicts(self, other_command).await?;
+            operation(&lock).await
+        };
+        let result = tokio::select! {
+            result = locked_operation => result,
+            result = renewals => result,
+        };
+        // A lock that remains expires.
+        let _ = self.store.delete(&lock.path).await;
+        result
+    }
+}

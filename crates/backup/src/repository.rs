@@ -1,0 +1,263 @@
+//! The location that holds backups: its objects, and its list of backups.
+
+use std::{env, fs, sync::Arc, time::Duration};
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::{
+    ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
+    path::Path, prefix::PrefixStore,
+};
+use pagefork_types::Timestamp;
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    Counter,
+    format::{
+        BlockLocation, Manifest, ObjectId, ObjectKind, ROOT_DIRECTORY, Root, SegmentContent,
+        TenantEntry, TenantKey, compute_checksum, decode_object, encode_object,
+    },
+};
+
+/// Shorter than the time for which a lock stays valid without a renewal.
+const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Debug, thiserror::Error)]
+#[error("backup object {0} is damaged")]
+struct DamagedObject(Path);
+
+pub struct Repository {
+    pub(crate) store: Box<dyn ObjectStore>,
+    pub uploaded_bytes: Counter,
+    pub downloaded_bytes: Counter,
+}
+
+#[derive(Debug, Serialize)]
+pub struct BackupSummary {
+    pub id: String,
+    pub created_at: Option<jiff::Timestamp>,
+    /// `cluster`, `tenants`, or `damaged` if the root cannot be read.
+    pub scope: &'static str,
+    pub tenant_count: usize,
+    pub branch_count: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct BackupTenant {
+    pub name: String,
+    pub id: u64,
+    pub created_at: Option<jiff::Timestamp>,
+    pub branch_count: u64,
+}
+
+fn convert_time(time: Timestamp) -> Option<jiff::Timestamp> {
+    jiff::Timestamp::from_second((time.0 / 1_000_000) as i64).ok()
+}
+
+fn open_bucket(location: &str) -> Result<Box<dyn ObjectStore>> {
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let is_bucket_character = |it: char| it.is_ascii_alphanumeric() || ".-_".contains(it);
+    ensure!(
+        !bucket.is_empty() && bucket.chars().all(is_bucket_character),
+        "expected s3://BUCKET[/PREFIX], without credentials"
+    );
+    // Without these, the library would ask an instance metadata service.
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+        let value = env::var(name).unwrap_or_default();
+        ensure!(
+            !value.is_empty(),
+            "{name} is not set; an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
+        );
+        ensure!(
+            value.bytes().all(|byte| byte.is_ascii_graphic()),
+            "{name} contains white space or a character outside ASCII"
+        );
+    }
+    let retry_config = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() };
+    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry_config);
+    Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+}
+
+fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error {
+    match error {
+        object_store::Error::NotFound { .. } => anyhow!("backup object {path} is missing"),
+        error => anyhow!("cannot read backup object {path}: {error}"),
+    }
+}
+
+impl Repository {
+    /// `location` is `s3://BUCKET[/PREFIX]` or a directory, which is created if `may_create`.
+    pub fn open(location: &str, may_create: bool) -> Result<Arc<Self>> {
+        let store = match location.split_once("://") {
+            Some(("s3", location)) => open_bucket(location)?,
+            Some(_) => bail!("the location must be s3://BUCKET[/PREFIX] or a directory"),
+            None => {
+                ensure!(!location.is_empty(), "the location is empty");
+                let context = || format!("cannot open the directory {location:?}");
+                if may_create {
+                    use std::os::unix::fs::DirBuilderExt;
+                    let mut builder = fs::DirBuilder::new();
+                    builder.recursive(true).mode(0o700).create(location).with_context(context)?;
+                }
+                let store = LocalFileSystem::new_with_prefix(location).with_context(context)?;
+                Box::new(store.with_fsync(true))
+            }
+        };
+        let [uploaded_bytes, downloaded_bytes] = Default::default();
+        Ok(Arc::new(Self { store, uploaded_bytes, downloaded_bytes }))
+    }
+
+    pub(crate) async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
+        let length = bytes.len();
+        let result = self.store.put(path, bytes.into()).await;
+        result.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
+        self.uploaded_bytes.add_value(length);
+        Ok(())
+    }
+
+    pub(crate) async fn write_object(
+        &self,
+        key: TenantKey,
+        kind: ObjectKind,
+        value: &impl Serialize,
+    ) -> Result<ObjectId> {
+        let object_id = rand::random();
+        let path = key.format_path(kind, object_id);
+        self.write_bytes(&path, encode_object(&path, value)).await?;
+        Ok(object_id)
+    }
+
+    async fn read_object<T: DeserializeOwned>(&self, path: &Path) -> Result<T> {
+        let bytes = async { self.store.get(path).await?.bytes().await }.await;
+        let bytes = bytes.map_err(|error| describe_read_error(path, error))?;
+        self.downloaded_bytes.add_value(bytes.len());
+        decode_object(path, &bytes).with_context(|| DamagedObject(path.clone()))
+    }
+
+    pub(crate) async fn read_manifest(&self, tenant: &TenantEntry) -> Result<Manifest> {
+        self.read_object(&tenant.key.format_path(ObjectKind::Manifest, tenant.manifest_id)).await
+    }
+
+    pub(crate) async fn read_index(&self, key: TenantKey, id: ObjectId) -> Result<SegmentContent> {
+        self.read_object(&key.format_path(ObjectKind::Index, id)).await
+    }
+
+    pub(crate) async fn read_block(&self, key: TenantKey, block: BlockLocation) -> Result<Bytes> {
+        let path = key.format_path(ObjectKind::Pack, block.pack_id);
+        let range = u64::from(block.offset)..u64::from(block.offset) + u64::from(block.length);
+        let bytes = self.store.get_range(&path, range.clone()).await;
+        let bytes = bytes.map_err(|error| describe_read_error(&path, error))?;
+        self.downloaded_bytes.add_value(bytes.len());
+        ensure!(
+            compute_checksum(&path, &bytes) == block.checksum,
+            "backup object {path} is damaged: the checksum of bytes {range:?} does not match, so it \
+             is corrupt or truncated"
+        );
+        Ok(bytes)
+    }
+
+    pub(crate) fn format_root_path(backup_id: &str) -> Path {
+        Path::from_iter([ROOT_DIRECTORY, backup_id])
+    }
+
+    pub(crate) async fn read_root(&self, backup_id: &str) -> Result<Root> {
+        self.read_object(&Self::format_root_path(backup_id)).await
+    }
+
+    /// Returns each backup's sequence number and ID, newest first.
+    async fn list_numbered_ids(&self) -> Result<Vec<(u64, String)>> {
+        let objects: Vec<_> = (self.store.list(Some(&ROOT_DIRECTORY.into())).try_collect().await)
+            .map_err(|error| anyhow!("cannot list the backups: {error}"))?;
+        let parse_id = |object: &object_store::ObjectMeta| {
+            let id = object.location.filename()?;
+            Some((id.split_once('-')?.0.parse().ok()?, id.to_owned()))
+        };
+        let mut ids: Vec<_> = objects.iter().filter_map(parse_id).collect();
+        ids.sort_by(|left, right| right.cmp(left));
+        Ok(ids)
+    }
+
+    /// Newest first.
+    pub(crate) async fn list_backup_ids(&self) -> Result<Vec<String>> {
+        Ok(self.list_numbered_ids().await?.into_iter().map(|(_, id)| id).collect())
+    }
+
+    /// Publishes a backup. Its sequence number orders it, whatever the machine's clock shows.
+    pub(crate) async fn write_root(&self, root: &Root) -> Result<String> {
+        let number = self.list_numbered_ids().await?.first().map_or(1, |(last, _)| last + 1);
+        let id = format!("{number}-{:08x}", rand::random::<u32>());
+        let path = Self::format_root_path(&id);
+        self.write_bytes(&path, encode_object(&path, root)).await?;
+        Ok(id)
+    }
+
+    /// Returns the backup `backup_id`, or else the newest that contains every tenant of `names`, or
+    /// without names the newest of the whole cluster. Its `tenants` are reduced to `names`.
+    pub(crate) async fn find_backup(
+        &self,
+        backup_id: Option<&str>,
+        names: &[String],
+    ) -> Result<(String, Root)> {
+        let mut ids = self.list_backup_ids().await?;
+        if let Some(backup_id) = backup_id {
+            ids.retain(|id| id == backup_id);
+            ensure!(!ids.is_empty(), "backup {backup_id:?} does not exist");
+        }
+        for id in ids {
+            let mut root = self.read_root(&id).await?;
+            if names.is_empty() {
+                if root.selection.is_empty() || backup_id.is_some() {
+                    return Ok((id, root));
+                }
+            } else {
+                root.tenants.retain(|tenant| names.contains(&tenant.name));
+                if names.iter().all(|name| root.tenants.iter().any(|it| it.name == *name)) {
+                    return Ok((id, root));
+                }
+            }
+        }
+        match (backup_id, names) {
+            (_, []) => {
+                bail!("the location has no backup of a whole cluster; name a backup or a tenant")
+            }
+            (None, _) => bail!("no backup contains the tenants {names:?}"),
+            (Some(id), _) => bail!("backup {id:?} does not contain the tenants {names:?}"),
+        }
+    }
+
+    /// Newest first.
+    pub async fn list_backups(&self) -> Result<Vec<BackupSummary>> {
+        let mut summaries = Vec::new();
+        for id in self.list_backup_ids().await? {
+            let root = match self.read_root(&id).await {
+                Err(error) if !error.is::<DamagedObject>() => return Err(error),
+                result => result.ok(),
+            };
+            let tenants = root.as_ref().map_or(&[][..], |root| &root.tenants);
+            summaries.push(BackupSummary {
+                id,
+                created_at: root.as_ref().and_then(|root| convert_time(root.created_at)),
+                scope: match &root {
+                    Some(root) if root.selection.is_empty() => "cluster",
+                    Some(_) => "tenants",
+                    None => "damaged",
+                },
+                tenant_count: tenants.len(),
+                branch_count: tenants.iter().map(|tenant| tenant.branch_count).sum(),
+            });
+        }
+        Ok(summaries)
+    }
+
+    pub async fn list_tenants(&self, backup_id: &str) -> Result<Vec<BackupTenant>> {
+        let describe_tenant = |TenantEntry { name, key, branch_count, .. }| BackupTenant {
+            name,
+            id: key.id.0,
+            created_at: convert_time(key.created_at),
+            branch_count,
+        };
+        let (_, root) = self.find_backup(Some(backup_id), &[]).await?;
+        Ok(root.tenants.into_iter().map(describe_tenant).collect())
+    }
+}

@@ -1,0 +1,105 @@
+//! Restores the tenants of a backup. Each is restored whole or stays closed to clients.
+
+use std::sync::Arc;
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, stream};
+use pagefork_sdk::{ApiClient, ApiError};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use crate::{Counter, Repository, format::TenantEntry, spawn_task, tenant_restore::restore_tenant};
+
+const MAX_CONCURRENT_TENANTS: usize = 16;
+pub(crate) const MAX_CONCURRENT_BLOCKS: usize = 24;
+const MAX_REPORTED_FAILURES: usize = 20;
+
+#[derive(Default)]
+pub struct RestoreOptions {
+    /// `None` selects the newest backup that contains `tenants`.
+    pub backup_id: Option<String>,
+    /// Empty selects every tenant.
+    pub tenants: Vec<String>,
+    /// The new name of the only tenant of `tenants`.
+    pub new_name: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RestoreReport {
+    pub id: String,
+    pub restored_tenant_count: u64,
+    /// The tenants that an earlier run has restored from the same data.
+    pub skipped_tenant_count: u64,
+    /// Written to the cluster, and read back.
+    pub verified_pages: u64,
+    pub downloaded_bytes: u64,
+}
+
+pub(crate) struct RestoreJob {
+    pub client: ApiClient,
+    pub repository: Arc<Repository>,
+    pub blocks: Semaphore,
+    pub verified_pages: Counter,
+}
+
+/// A tenant that fails does not stop the others, unless the cause concerns all of them.
+pub async fn restore_backup(
+    client: &ApiClient,
+    repository: &Arc<Repository>,
+    options: RestoreOptions,
+) -> Result<RestoreReport> {
+    let RestoreOptions { backup_id, tenants, new_name } = options;
+    ensure!(new_name.is_none() || tenants.len() == 1, "a new name needs exactly one tenant");
+    let start_bytes = repository.downloaded_bytes.get_value();
+    let (id, root) = repository.find_backup(backup_id.as_deref(), &tenants).await?;
+    let job = Arc::new(RestoreJob {
+        client: client.clone(),
+        repository: repository.clone(),
+        blocks: Semaphore::new(MAX_CONCURRENT_BLOCKS),
+        verified_pages: Counter::default(),
+    });
+    let task_job = job.clone();
+    let start_restore = move |entry: TenantEntry| {
+        let name = new_name.clone().unwrap_or_else(|| entry.name.clone());
+        let task = spawn_task(restore_tenant(task_job.clone(), entry, name.clone()));
+        async move { (name, task.await) }
+    };
+    let mut results =
+        stream::iter(root.tenants).map(start_restore).buffer_unordered(MAX_CONCURRENT_TENANTS);
+    let (mut restored_tenant_count, mut skipped_tenant_count, mut failures) = (0, 0, Vec::new());
+    while let Some((name, result)) = results.next().await {
+        match result {
+            Ok(true) => restored_tenant_count += 1,
+            Ok(false) => skipped_tenant_count += 1,
+            Err(error) if error.downcast_ref().is_some_and(concerns_all_tenants) => {
+                return Err(error.context(format!("cannot restore tenant {name:?}")));
+            }
+            Err(error) => failures.push(format!("tenant {name:?}: {error:#}")),
+        }
+    }
+    if !failures.is_empty() {
+        let failure_count = failures.len();
+        failures.sort();
+        failures.truncate(MAX_REPORTED_FAILURES);
+        bail!(
+            "of backup {id}, {} tenants are restored and {failure_count} are not:\n{}",
+            restored_tenant_count + skipped_tenant_count,
+            failures.join("\n")
+        );
+    }
+    Ok(RestoreReport {
+        id,
+        restored_tenant_count,
+        skipped_tenant_count,
+        verified_pages: job.verified_pages.get_value(),
+        downloaded_bytes: repository.downloaded_bytes.get_value() - start_bytes,
+    })
+}
+
+fn concerns_all_tenants(error: &ApiError) -> bool {
+    matches!(error, ApiError::Connect { .. } | ApiError::InvalidResponse(_))
+        || matches!(
+            error.get_code(),
+            Some("unauthenticated" | "permission_denied" | "unavailable" | "route_not_found")
+        )
+}

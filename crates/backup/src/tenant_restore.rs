@@ -1,0 +1,321 @@
+//! Rebuilds one tenant's timeline tree from the root down, so that each page version is written once.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use anyhow::{Result, bail, ensure};
+use futures_util::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
+use pagefork_protocol::{
+    backup::{BeginRestore, MAX_TIMELINES_PER_RESTORE_STEP, RestoreStep, TenantDescription},
+    record::{Commit, Record, RecordOutcome},
+    retention::TimelineLink,
+    storage::ReadPages,
+    tenant::TimelineAttributes,
+};
+use pagefork_types::{
+    Lsn, PageBatch, PageBatchBuilder, PageRange, PageWrite, SegmentKey, StageId, TenantId,
+    TenantLayout, TimelineId, compute_page_checksum,
+};
+
+use crate::{
+    blocks::{BlockPart, visit_cluster_pages},
+    cluster::{send_request, submit_record},
+    format::{Manifest, TenantEntry, TenantKey},
+    restore::{MAX_CONCURRENT_BLOCKS, RestoreJob},
+    spawn_task,
+    tree::Tree,
+};
+
+const MAX_CONCURRENT_TIMELINES: usize = 16;
+const MAX_CONCURRENT_INDEXES: usize = 8;
+const MAX_DISCARDS_PER_COMMIT: usize = 4096;
+/// Small, so that the log can admit other tenants' records between chunks.
+const FULL_CHUNK_BYTES: usize = 256 * 1024;
+
+/// An interval across all segments.
+#[derive(Default)]
+struct IntervalContent {
+    discards: Vec<PageRange>,
+    blocks: Vec<BlockPart>,
+}
+
+struct TenantRestore {
+    job: Arc<RestoreJob>,
+    source_key: TenantKey,
+    tree: Tree,
+    intervals: BTreeMap<(TimelineId, Lsn), IntervalContent>,
+    tenant_id: TenantId,
+    layout: TenantLayout,
+    attempt: Lsn,
+}
+
+/// A new timeline, the one in the backup that it copies, and its head.
+#[derive(Clone, Copy)]
+struct TimelineCopy {
+    source_id: TimelineId,
+    link: TimelineLink,
+    head_lsn: Lsn,
+    attributes: TimelineAttributes,
+}
+
+/// Returns `false` if the tenant has already been restored from `entry`.
+pub async fn restore_tenant(
+    job: Arc<RestoreJob>,
+    entry: TenantEntry,
+    name: String,
+) -> Result<bool> {
+    let Manifest { description, segments, .. } = job.repository.read_manifest(&entry).await?;
+    let (engine, page_size) = (description.engine, description.layout.page_size);
+    let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
+    let (tenant_id, RecordOutcome::RestoreBegun { attempt, layout }) =
+        send_request(&job.client, &request).await?
+    else {
+        return Ok(false);
+    };
+
+    let (repository, source_key) = (job.repository.clone(), entry.key);
+    let mut indexes = stream::iter(segments.into_values())
+        .map(move |reference| {
+            let repository = repository.clone();
+            async move { repository.read_index(source_key, reference.index_id).await }
+        })
+        .buffered(MAX_CONCURRENT_INDEXES);
+    let mut intervals = BTreeMap::<_, IntervalContent>::new();
+    while let Some(index) = indexes.try_next().await? {
+        for (end, interval) in index.intervals {
+            let content = intervals.entry(end).or_default();
+            content.discards.extend(interval.discards);
+            content
+                .blocks
+                .extend(interval.blocks.iter().map(|(&at, list)| BlockPart::new(at, list)));
+        }
+    }
+    let tree = Tree::new(&description)?;
+    let restore = TenantRestore { job, source_key, tree, intervals, tenant_id, layout, attempt };
+    Arc::new(restore).restore_timelines(description).await?;
+    Ok(true)
+}
+
+/// Divides blocks into groups whose page ranges do not overlap, as those of one stage must not.
+fn group_blocks(blocks: &[BlockPart]) -> Vec<Vec<BlockPart>> {
+    let mut blocks = blocks.to_vec();
+    blocks.sort_by_key(|block| block.page_numbers.min());
+    let mut groups = Vec::<Vec<BlockPart>>::new();
+    for block in blocks {
+        let precedes_block = |last: &BlockPart| last.page_numbers.max() < block.page_numbers.min();
+        match groups.iter_mut().find(|group| group.last().is_some_and(precedes_block)) {
+            Some(group) => group.push(block),
+            None => groups.push(vec![block]),
+        }
+    }
+    groups
+}
+
+impl TenantRestore {
+    async fn submit_record(&self, record: Record) -> Result<RecordOutcome> {
+        submit_record(&self.job.client, self.tenant_id, record).await
+    }
+
+    async fn restore_timelines(self: Arc<Self>, description: TenantDescription) -> Result<()> {
+        let links = description.timelines.iter().map(|timeline| timeline.link);
+        let root_ids: Vec<_> = links.filter(|it| it.parent_id.is_none()).map(|it| it.id).collect();
+        let mut pending_copies = self.create_timelines(None, &root_ids).await?;
+        let (mut tasks, mut new_ids) = (FuturesUnordered::new(), BTreeMap::new());
+        loop {
+            while tasks.len() < MAX_CONCURRENT_TIMELINES
+                && let Some(copy) = pending_copies.pop()
+            {
+                new_ids.insert(copy.source_id, copy.link.id);
+                tasks.push(spawn_task(self.clone().restore_timeline(copy)));
+            }
+            let Some(children) = tasks.next().await else { break };
+            pending_copies.extend(children?);
+        }
+
+        // The branches come last, so that no TTL runs during the copy.
+        let attempt = self.attempt;
+        for timelines in description.timelines.chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
+            let timelines = timelines.iter().map(|it| (new_ids[&it.link.id], it.branch.clone()));
+            let step = RestoreStep::CompleteTimelines { attempt, timelines: timelines.collect() };
+            self.submit_record(Record::RestoreBackup(step)).await?;
+        }
+        let step = RestoreStep::Finish { attempt, settings: description.settings.into() };
+        self.submit_record(Record::RestoreBackup(step)).await.map(drop)
+    }
+
+    async fn create_timelines(
+        &self,
+        parent: Option<TimelineCopy>,
+        source_ids: &[TimelineId],
+    ) -> Result<Vec<TimelineCopy>> {
+        let parent_id = parent.map(|parent| parent.link.id);
+        let (fork_lsn, attributes) =
+            parent.map(|it| (it.head_lsn, it.attributes)).unwrap_or_default();
+        let mut copies = Vec::new();
+        for source_ids in source_ids.chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
+            let (attempt, count) = (self.attempt, source_ids.len() as u32);
+            let step = RestoreStep::CreateTimelines { attempt, parent_id, count };
+            let new_ids = match self.submit_record(Record::RestoreBackup(step)).await? {
+                RecordOutcome::TimelinesCreated(ids) if ids.len() == source_ids.len() => ids,
+                outcome => bail!("CreateTimelines returned {outcome:?}"),
+            };
+            copies.extend(source_ids.iter().zip(new_ids).map(|(&source_id, id)| TimelineCopy {
+                source_id,
+                link: TimelineLink { id, parent_id, fork_lsn },
+                head_lsn: fork_lsn,
+                attributes,
+            }));
+        }
+        Ok(copies)
+    }
+
+    /// Writes the timeline's positions in order, and returns the children that it has forked at them.
+    async fn restore_timeline(
+        self: Arc<Self>,
+        mut copy: TimelineCopy,
+    ) -> Result<Vec<TimelineCopy>> {
+        let (source_id, mut start_lsn, mut children) = (copy.source_id, Lsn::ZERO, Vec::new());
+        for position in &self.tree.positions[self.tree.find_positions(source_id)] {
+            let end_lsn = Lsn(position.lsn.0 + 1);
+            for (_, interval) in self.intervals.range((source_id, start_lsn)..(source_id, end_lsn))
+            {
+                for discards in interval.discards.chunks(MAX_DISCARDS_PER_COMMIT) {
+                    let commit = Commit { discards: discards.to_vec(), ..create_commit(&copy) };
+                    self.submit_commit(&mut copy, commit).await?;
+                }
+                for blocks in group_blocks(&interval.blocks) {
+                    self.commit_blocks(&mut copy, blocks, position.attributes).await?;
+                }
+            }
+            if copy.attributes != position.attributes {
+                let commit = Commit { attributes: position.attributes, ..create_commit(&copy) };
+                self.submit_commit(&mut copy, commit).await?;
+            }
+            children.extend(self.create_timelines(Some(copy), &position.child_ids).await?);
+            start_lsn = end_lsn;
+        }
+        Ok(children)
+    }
+
+    async fn submit_commit(&self, copy: &mut TimelineCopy, commit: Commit) -> Result<()> {
+        copy.attributes = commit.attributes;
+        match self.submit_record(Record::Commit(commit)).await? {
+            RecordOutcome::Committed(lsn) => copy.head_lsn = lsn,
+            outcome => bail!("a commit returned {outcome:?}"),
+        }
+        Ok(())
+    }
+
+    /// Commits ascending blocks, and reads their pages back.
+    async fn commit_blocks(
+        self: &Arc<Self>,
+        copy: &mut TimelineCopy,
+        blocks: Vec<BlockPart>,
+        mut attributes: TimelineAttributes,
+    ) -> Result<()> {
+        let last_page_number = blocks.last().and_then(|block| block.page_numbers.max());
+        attributes.page_count = (attributes.page_count.max(copy.attributes.page_count))
+            .max(last_page_number.map_or(0, |number| number.saturating_add(1)));
+        let mut commit = Commit { attributes, ..create_commit(copy) };
+        let staged_blocks = match &blocks[..] {
+            [block] if (block.location.length as usize) < FULL_CHUNK_BYTES => {
+                let (mut chunks, digest) = self.load_block(block).await?;
+                commit.pages = chunks.pop().unwrap_or_default();
+                vec![(block.clone(), digest)]
+            }
+            _ => {
+                let timeline_id = copy.link.id;
+                let record = Record::BeginStage { timeline_id, may_use_storage_reserve: false };
+                let stage_id = match self.submit_record(record).await? {
+                    RecordOutcome::StageBegun(stage_id) => *commit.stage_id.insert(stage_id),
+                    outcome => bail!("BeginStage returned {outcome:?}"),
+                };
+                let restore = self.clone();
+                stream::iter(blocks)
+                    .map(move |block| spawn_task(restore.clone().stage_block(stage_id, block)))
+                    .buffered(MAX_CONCURRENT_BLOCKS)
+                    .try_collect()
+                    .await?
+            }
+        };
+        self.submit_commit(copy, commit).await?;
+        let (restore, copy) = (self.clone(), *copy);
+        stream::iter(staged_blocks)
+            .map(move |(block, digest)| {
+                spawn_task(restore.clone().verify_block(copy, block, digest))
+            })
+            .buffer_unordered(MAX_CONCURRENT_BLOCKS)
+            .try_collect()
+            .await
+    }
+
+    /// Returns the block's pages in chunks, with checksums for the new tenant, and the sum of those.
+    async fn load_block(&self, block: &BlockPart) -> Result<(Vec<PageBatch>, u64)> {
+        let (mut chunks, mut chunk, mut digest) = (Vec::new(), PageBatchBuilder::default(), 0);
+        let add_page = |write: PageWrite<'_>, page: &[u8]| {
+            if chunk.get_size_bytes() >= FULL_CHUNK_BYTES {
+                chunks.push(chunk.take_batch());
+            }
+            let checksum = compute_page_checksum(self.tenant_id, write.page_number, page);
+            chunk.add_write(PageWrite { checksum, ..write });
+            digest += u64::from(checksum);
+        };
+        block.visit_pages(&self.job.repository, self.source_key, self.layout, add_page).await?;
+        chunks.push(chunk.take_batch());
+        Ok((chunks, digest))
+    }
+
+    async fn stage_block(
+        self: Arc<Self>,
+        stage_id: StageId,
+        block: BlockPart,
+    ) -> Result<(BlockPart, u64)> {
+        let _permit = self.job.blocks.acquire().await?;
+        let (chunks, digest) = self.load_block(&block).await?;
+        for pages in chunks {
+            self.submit_record(Record::AddStageChunk { stage_id, pages }).await?;
+        }
+        Ok((block, digest))
+    }
+
+    async fn verify_block(
+        self: Arc<Self>,
+        copy: TimelineCopy,
+        block: BlockPart,
+        expected_digest: u64,
+    ) -> Result<()> {
+        let _permit = self.job.blocks.acquire().await?;
+        let (layout, page_numbers) = (self.layout, Vec::from_iter(&block.page_numbers));
+        let mut segments = BTreeMap::<_, Vec<_>>::new();
+        for &page_number in &page_numbers {
+            segments.entry(layout.get_segment_index(page_number)).or_default().push(page_number);
+        }
+        let mut digest = 0;
+        for (index, page_numbers) in segments {
+            let (segment, lsn) = (SegmentKey { tenant_id: self.tenant_id, index }, copy.head_lsn);
+            let request =
+                ReadPages { segment, timeline: copy.link, lsn, wait_lsn: lsn, page_numbers };
+            let add_checksum = |write: PageWrite<'_>, _: &[u8]| digest += u64::from(write.checksum);
+            visit_cluster_pages(&self.job.client, &request, layout, add_checksum).await?;
+        }
+        ensure!(
+            digest == expected_digest,
+            "the pages from page_number={:?} on differ from the backup after their restore",
+            page_numbers.first()
+        );
+        self.job.verified_pages.add_value(page_numbers.len());
+        Ok(())
+    }
+}
+
+/// Returns a commit that changes nothing.
+fn create_commit(copy: &TimelineCopy) -> Commit {
+    Commit {
+        timeline_id: copy.link.id,
+        base_lsn: copy.head_lsn,
+        attributes: copy.attributes,
+        discards: Vec::new(),
+        stage_id: None,
+        pages: PageBatch::default(),
+        may_use_storage_reserve: false,
+    }
+}

@@ -1,0 +1,219 @@
+//! Builds a tenant from a backup.
+//!
+//! Invariant: until the last step, the tenant admits no lookup and no record but those of the restore.
+//! Each timeline has a placeholder branch meanwhile, which makes it writable and retains it.
+
+use std::collections::BTreeSet;
+
+use arcstr::ArcStr;
+use pagefork_protocol::{
+    backup::{BranchDescription, MAX_TIMELINES_PER_RESTORE_STEP, RestoreSource, RestoreStep},
+    record::RecordOutcome,
+    tenant::{Engine, TenantSettings},
+};
+use pagefork_types::{
+    BranchId, Lsn, Result, TimelineId, ensure, error, mix_bits, validate_branch_name,
+};
+
+use crate::{
+    Tenant,
+    branches::create_unprotected_state,
+    tenant::{ApplyContext, validate_settings},
+    timelines::{Branch, BranchState, ForkPoint, Timeline},
+};
+
+/// Sorts first, and begins no valid branch name.
+const PLACEHOLDER_PREFIX: char = '\0';
+
+impl Tenant {
+    pub(crate) fn apply_restore_step(
+        &mut self,
+        step: RestoreStep,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        match step {
+            RestoreStep::Begin { source, engine, page_size } => {
+                self.begin_restore(source, engine, page_size, context)
+            }
+            RestoreStep::CreateTimelines { attempt, parent_id, count } => {
+                self.check_restore_step(attempt, count as usize)?;
+                self.create_placeholders(parent_id, count, context)
+            }
+            RestoreStep::CompleteTimelines { attempt, timelines } => {
+                self.check_restore_step(attempt, timelines.len())?;
+                self.complete_timelines(timelines, context)
+            }
+            RestoreStep::Finish { attempt, settings } => {
+                self.check_restore_step(attempt, 0)?;
+                self.finish_restore(*settings, context)
+            }
+        }
+    }
+
+    fn begin_restore(
+        &mut self,
+        source: RestoreSource,
+        engine: Engine,
+        page_size: u32,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        if !self.settings.is_restoring {
+            ensure!(
+                self.last_restore.is_some_and(|(last_source, _)| last_source == source),
+                AlreadyExists,
+                "the tenant already exists, and a restore never overwrites one"
+            );
+            return Ok(RecordOutcome::Done);
+        }
+        ensure!(
+            (engine, page_size) == (self.engine, self.layout.page_size),
+            InvalidArgument,
+            "the backup has engine={engine:?} and page_size={page_size}, but the incomplete tenant \
+             has engine={:?} and page_size={}; delete it first",
+            self.engine,
+            self.layout.page_size
+        );
+        for &stage_id in self.stages.clone().keys() {
+            self.abort_stage(stage_id, context);
+        }
+        for &timeline_id in self.live_branches.clone().values() {
+            self.purge_branch(timeline_id, context);
+        }
+        let attempt = self.allocate_lsn();
+        self.last_restore = Some((source, attempt));
+        Ok(RecordOutcome::RestoreBegun { attempt, layout: self.layout })
+    }
+
+    fn check_restore_step(&self, attempt: Lsn, timeline_count: usize) -> Result<()> {
+        ensure!(
+            self.settings.is_restoring
+                && self.last_restore.is_some_and(|(_, last_attempt)| last_attempt == attempt),
+            TimelineReplaced,
+            "another restore of the tenant has started"
+        );
+        ensure!(
+            timeline_count <= MAX_TIMELINES_PER_RESTORE_STEP,
+            TooLarge,
+            "timeline_count={timeline_count} exceeds {MAX_TIMELINES_PER_RESTORE_STEP}"
+        );
+        Ok(())
+    }
+
+    fn find_placeholder(&self, timeline_id: TimelineId) -> Result<&Timeline> {
+        let is_placeholder = |branch: &Branch| branch.name.starts_with(PLACEHOLDER_PREFIX);
+        (self.timelines.get(&timeline_id).map(AsRef::as_ref))
+            .filter(|timeline: &&Timeline| timeline.branch.as_ref().is_some_and(is_placeholder))
+            .ok_or_else(|| {
+                error!(InvalidArgument, "timeline_id={timeline_id} is not being restored")
+            })
+    }
+
+    fn create_placeholders(
+        &mut self,
+        parent_id: Option<TimelineId>,
+        count: u32,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let parent = parent_id.map(|parent_id| self.find_placeholder(parent_id)).transpose()?;
+        let fork_point = parent.map_or_else(ForkPoint::default, |parent| ForkPoint {
+            timeline_id: parent_id,
+            lsn: parent.get_head_lsn(),
+            attributes: parent.get_head_attributes(),
+        });
+        let create_placeholder = |_| {
+            let timeline_id = self.create_timeline(fork_point, context);
+            let branch = Branch {
+                id: BranchId(timeline_id.0),
+                name: format!("{PLACEHOLDER_PREFIX}{timeline_id}").into(),
+                parent_name: None,
+                creator: None,
+                created_at: context.now,
+                state: BranchState::Permanent,
+            };
+            self.attach_branch(timeline_id, branch);
+            timeline_id
+        };
+        Ok(RecordOutcome::TimelinesCreated((0..count).map(create_placeholder).collect()))
+    }
+
+    fn complete_timelines(
+        &mut self,
+        timelines: Vec<(TimelineId, Option<BranchDescription>)>,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let (mut timeline_ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        let mut branches = Vec::new();
+        for (timeline_id, description) in &timelines {
+            self.find_placeholder(*timeline_id)?;
+            ensure!(
+                timeline_ids.insert(timeline_id),
+                InvalidArgument,
+                "timeline_id={timeline_id} is repeated"
+            );
+            let Some(description) = description else { continue };
+            let name = description.name.as_str();
+            validate_branch_name(name)?;
+            ensure!(
+                !self.live_branches.contains_key(name) && names.insert(name),
+                AlreadyExists,
+                "branch {name:?} already exists"
+            );
+            let state = if description.is_protected {
+                BranchState::Protected
+            } else {
+                create_unprotected_state(description.ttl_seconds.map(u64::from), context.now)?
+            };
+            let branch = Branch {
+                id: BranchId(timeline_id.0),
+                name: name.into(),
+                parent_name: description.parent_name.as_deref().map(ArcStr::from),
+                creator: None,
+                created_at: description.created_at,
+                state,
+            };
+            branches.push((*timeline_id, branch));
+        }
+
+        for (timeline_id, branch) in branches {
+            self.detach_branch(timeline_id);
+            // The positions between the fork point and the head are partial copies.
+            self.retention.remove_history(timeline_id);
+            let timeline = self.get_timeline_mut(timeline_id);
+            let head_lsn = timeline.get_head_lsn();
+            if head_lsn > timeline.link.fork_lsn {
+                timeline.get_commits_mut().retained_from = head_lsn;
+            }
+            timeline.created_at = branch.created_at;
+            self.attach_branch(timeline_id, branch);
+        }
+        for (timeline_id, _) in timelines.iter().filter(|(_, description)| description.is_none()) {
+            self.purge_branch(*timeline_id, context);
+        }
+        self.retention.increment_version();
+        Ok(RecordOutcome::Done)
+    }
+
+    fn finish_restore(
+        &mut self,
+        settings: TenantSettings,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        validate_settings(&settings)?;
+        ensure!(
+            (self.live_branches.get_min())
+                .is_none_or(|(name, _)| !name.starts_with(PLACEHOLDER_PREFIX)),
+            InvalidArgument,
+            "a timeline of the restore is incomplete"
+        );
+        self.settings = TenantSettings { is_restoring: false, ..settings };
+        // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
+        // ones too, must not become valid, so a restored tenant accepts only its own generation.
+        self.token_generation = (1 << 14) + (mix_bits(context.now.0) >> 49) as u16;
+        // Closes the epoch, so that each branch's next commit records the head that it supersedes.
+        self.advance_retention(context.now);
+        // No earlier time resolves, because the tenant was incomplete then.
+        self.time_index = Default::default();
+        self.time_index.add_entry(context.now, self.last_lsn);
+        Ok(RecordOutcome::Done)
+    }
+}

@@ -1,0 +1,171 @@
+//! Pins, which hold one position of a whole tenant for a backup.
+//!
+//! A pin is an O(1) copy of the timeline tree. It changes no branch's behavior: it only adds its
+//! positions and their ancestry to what storage nodes are told to retain.
+
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use pagefork_protocol::{
+    backup::{
+        BranchDescription, PIN_DURATION, PinAction, PinId, TenantDescription, TimelineDescription,
+    },
+    record::RecordOutcome,
+    retention::{RetainedTimeline, RetentionSnapshot},
+    tenant::{Principal, TenantSettings},
+};
+use pagefork_types::{Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, error};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Tenant,
+    deadlines::Deadline,
+    timelines::{BranchState, Timeline},
+};
+
+const MAX_PIN_COUNT: usize = 16;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Pin {
+    expires_at: Timestamp,
+    lsn: Lsn,
+    settings: TenantSettings,
+    segments: Vec<(SegmentIndex, Lsn)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    pub timelines: OrdMap<TimelineId, Arc<Timeline>>,
+}
+
+impl Pin {
+    /// Returns the live timelines and their ancestors, sorted by ID.
+    fn list_needed_timelines(&self) -> Vec<&Timeline> {
+        let mut needed_parent_ids = std::collections::BTreeSet::new();
+        let mut timelines = Vec::new();
+        for (timeline_id, timeline) in self.timelines.iter().rev() {
+            if needed_parent_ids.remove(timeline_id) || timeline.has_live_branch() {
+                needed_parent_ids.extend(timeline.link.parent_id);
+                timelines.push(&**timeline);
+            }
+        }
+        timelines.reverse();
+        timelines
+    }
+}
+
+impl Timeline {
+    fn has_live_branch(&self) -> bool {
+        self.branch.as_ref().is_some_and(|branch| branch.state.is_live())
+    }
+
+    fn create_description(&self) -> TimelineDescription {
+        let branch = self.branch.as_ref().filter(|branch| branch.state.is_live());
+        TimelineDescription {
+            link: self.link,
+            fork_attributes: self.fork_attributes,
+            head_lsn: self.get_head_lsn(),
+            head_attributes: self.get_head_attributes(),
+            branch: branch.map(|branch| BranchDescription {
+                name: branch.name.to_string(),
+                parent_name: branch.parent_name.as_deref().map(str::to_owned),
+                created_at: branch.created_at,
+                is_protected: matches!(branch.state, BranchState::Protected),
+                ttl_seconds: match branch.state {
+                    BranchState::Expiring { ttl_seconds, .. } => Some(ttl_seconds),
+                    _ => None,
+                },
+            }),
+        }
+    }
+}
+
+impl Tenant {
+    pub(crate) fn change_pin(
+        &mut self,
+        pin_id: PinId,
+        action: PinAction,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        let mut pin = if action == PinAction::Create {
+            ensure!(
+                self.pins.len() < MAX_PIN_COUNT,
+                QuotaExceeded,
+                "{MAX_PIN_COUNT} backups of the tenant are running, or ended within {PIN_DURATION:?}"
+            );
+            self.create_pin()
+        } else {
+            self.find_pin(pin_id)?.clone()
+        };
+        self.release_pin(pin_id);
+        if action != PinAction::Release {
+            pin.expires_at = now + PIN_DURATION;
+            self.deadlines.insert((pin.expires_at, Deadline::ReleasePin(pin_id)));
+            self.pins.insert(pin_id, pin);
+            self.retention.increment_version();
+        }
+        Ok(RecordOutcome::Done)
+    }
+
+    pub(crate) fn release_pin(&mut self, pin_id: PinId) {
+        if let Some(pin) = self.pins.remove(&pin_id) {
+            self.retention.increment_version();
+            self.deadlines.remove(&(pin.expires_at, Deadline::ReleasePin(pin_id)));
+        }
+    }
+
+    fn create_pin(&self) -> Pin {
+        let segments = self.segments.by_index.iter();
+        Pin {
+            expires_at: Timestamp::default(),
+            lsn: self.last_lsn,
+            settings: self.settings.clone(),
+            segments: segments.map(|(&index, segment)| (index, segment.last_write_lsn)).collect(),
+            timelines: self.timelines.clone(),
+        }
+    }
+
+    fn find_pin(&self, pin_id: PinId) -> Result<&Pin> {
+        self.pins.get(&pin_id).ok_or_else(|| {
+            error!(PositionNotRetained, "the backup's pin was not renewed within {PIN_DURATION:?}")
+        })
+    }
+
+    /// Takes time proportional to the number of timelines.
+    pub fn describe_pin(&self, pin_id: PinId) -> Result<(Lsn, TenantDescription)> {
+        let pin = self.find_pin(pin_id)?;
+        Ok((pin.lsn, self.create_description(pin)))
+    }
+
+    /// Takes time proportional to the number of timelines.
+    pub fn compute_fingerprint(&self) -> Option<u64> {
+        self.check_admission(Principal::Admin).ok()?;
+        Some(self.create_description(&self.create_pin()).compute_fingerprint())
+    }
+
+    fn create_description(&self, pin: &Pin) -> TenantDescription {
+        let timelines = pin.list_needed_timelines().into_iter();
+        TenantDescription {
+            engine: self.engine,
+            layout: self.layout,
+            settings: pin.settings.clone(),
+            segments: pin.segments.clone(),
+            timelines: timelines.map(Timeline::create_description).collect(),
+        }
+    }
+
+    pub(crate) fn add_pinned_positions(&self, snapshot: &mut RetentionSnapshot) {
+        if self.pins.is_empty() {
+            return;
+        }
+        for timeline in self.pins.values().flat_map(Pin::list_needed_timelines) {
+            let link = timeline.link;
+            if !self.timelines.contains_key(&link.id) {
+                snapshot.timelines.push(RetainedTimeline { link, retained_from: None });
+            }
+            if timeline.has_live_branch() {
+                snapshot.leases.push((link.id, timeline.get_head_lsn()));
+                snapshot.leases.extend(link.parent_id.map(|parent_id| (parent_id, link.fork_lsn)));
+            }
+        }
+        snapshot.timelines.sort_by_key(|timeline| timeline.link.id);
+        snapshot.timelines.dedup();
+    }
+}

@@ -1,0 +1,95 @@
+use pagefork_protocol::{
+    backup::{BranchDescription, PIN_DURATION, PinAction, RestoreStep},
+    record::{Record, RecordOutcome},
+    tenant::{Engine, Position, TenantSettings},
+};
+use pagefork_types::{ErrorCode, TenantId, Timestamp};
+
+use crate::fixture::*;
+
+#[test]
+fn retain_pinned_positions_until_pin_lapses() {
+    let mut fixture = Fixture::new();
+    let fork_lsn = fixture.write_branch("main", 1).unwrap();
+    let fork_id = fixture.fork_branch("fork", "main").unwrap().timeline_id;
+    let head_lsn = fixture.write_branch("fork", 2).unwrap();
+    let fingerprint = fixture.get_tenant().compute_fingerprint();
+    let change_pin = |action| Record::ChangePin { pin_id: 7, action };
+    fixture.append_record(change_pin(PinAction::Create)).unwrap();
+    assert_eq!(fixture.get_tenant().compute_fingerprint(), fingerprint);
+    fixture.write_branch("fork", 3).unwrap();
+    fixture.delete_branch("fork", true).unwrap();
+    assert_ne!(fixture.get_tenant().compute_fingerprint(), fingerprint);
+
+    fixture.advance_time(PIN_DURATION / 2);
+    fixture.append_record(change_pin(PinAction::Renew)).unwrap();
+    fixture.advance_time(PIN_DURATION / 2);
+    let tenant = fixture.get_tenant();
+    assert_eq!(Some(tenant.describe_pin(7).unwrap().1.compute_fingerprint()), fingerprint);
+    let (snapshot, links) =
+        (tenant.create_retention_snapshot(), tenant.list_ancestry(fork_id).unwrap());
+    assert_eq!(snapshot.timelines[1].link, links[0]);
+    assert!(
+        [(fork_id, head_lsn), (links[1].id, fork_lsn)]
+            .iter()
+            .all(|it| snapshot.leases.contains(it))
+    );
+
+    fixture.advance_time(PIN_DURATION / 2);
+    let later_snapshot = fixture.get_tenant().create_retention_snapshot();
+    assert!(later_snapshot.version > snapshot.version && later_snapshot.leases.is_empty());
+    assert_eq!(later_snapshot.timelines.len(), 1);
+    let result = fixture.append_record(change_pin(PinAction::Release));
+    assert_eq!(get_error_code(result), ErrorCode::PositionNotRetained);
+}
+
+#[test]
+fn fence_earlier_restore_and_hide_incomplete_tenant() {
+    let mut fixture = Fixture::new();
+    let (engine, page_size) = (Engine::Sqlite, LAYOUT.page_size);
+    let begin = |source| RestoreStep::Begin { source, engine, page_size };
+    let apply_step =
+        |fixture: &mut Fixture, step| fixture.append_record(Record::RestoreBackup(step));
+    assert_eq!(get_error_code(apply_step(&mut fixture, begin(1))), ErrorCode::AlreadyExists);
+
+    fixture.tenant_id = TenantId(2);
+    let settings = TenantSettings { is_restoring: true, ..Default::default() };
+    fixture.append_record(Record::CreateTenant { engine, layout: LAYOUT, settings }).unwrap();
+    let [(old_attempt, _), (attempt, timeline_id)] = [1, 2].map(|source| {
+        let Ok(RecordOutcome::RestoreBegun { attempt, .. }) =
+            apply_step(&mut fixture, begin(source))
+        else {
+            panic!("the restore has not begun")
+        };
+        let step = RestoreStep::CreateTimelines { attempt, parent_id: None, count: 1 };
+        let Ok(RecordOutcome::TimelinesCreated(ids)) = apply_step(&mut fixture, step) else {
+            panic!("no timeline was created")
+        };
+        (attempt, ids[0])
+    });
+    let finish = |attempt| RestoreStep::Finish { attempt, settings: Default::default() };
+    assert_eq!(
+        get_error_code(apply_step(&mut fixture, finish(attempt))),
+        ErrorCode::InvalidArgument
+    );
+    let branch = BranchDescription {
+        name: "main".into(),
+        parent_name: None,
+        created_at: Timestamp(5),
+        is_protected: false,
+        ttl_seconds: Some(60),
+    };
+    let timelines = vec![(timeline_id, Some(branch))];
+    apply_step(&mut fixture, RestoreStep::CompleteTimelines { attempt, timelines }).unwrap();
+    assert!(fixture.open_snapshot("main", Position::Head).is_err());
+    assert!(fixture.fork_branch("fork", "main").is_err());
+    assert_eq!(
+        get_error_code(apply_step(&mut fixture, finish(old_attempt))),
+        ErrorCode::TimelineReplaced
+    );
+
+    apply_step(&mut fixture, finish(attempt)).unwrap();
+    fixture.write_branch("main", 1).unwrap();
+    assert_eq!(apply_step(&mut fixture, begin(2)), Ok(RecordOutcome::Done));
+    assert_eq!(get_error_code(apply_step(&mut fixture, begin(1))), ErrorCode::AlreadyExists);
+}

@@ -1,0 +1,123 @@
+//! Bad input, damaged objects and interrupted commands.
+
+use std::{fs, time::SystemTime};
+
+use pagefork_protocol::backup::SummarizeTenants;
+use pagefork_sdk::CreateTenantRequest;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
+
+use crate::fixture::*;
+
+pub async fn refuse_bad_input() {
+    let (cluster, mut location) = (start_cluster("1MiB").await, Location::create_directory());
+    let token = load_tenant(&cluster.client, "acme", 1).await;
+    for (token, expected_status) in [(token.as_str(), 403), ("", 401)] {
+        let request = SummarizeTenants::Named("acme".into());
+        let result = send_request(&cluster.create_client(0, token), &request).await;
+        assert_eq!(result.unwrap_err().get_status(), Some(expected_status));
+    }
+    assert_contains(&location.capture_error(&cluster, "restore").await, "has no backup");
+    location.run_command(&cluster, "create").await;
+    cluster.client.create_tenant(&CreateTenantRequest::new("empty")).await.unwrap();
+    for (arguments, expected_text) in [
+        ("create --tenant missing", "does not exist"),
+        ("restore 9-0", "does not exist"),
+        ("restore --tenant missing", "no backup contains"),
+        ("restore --tenant acme --as empty", "never overwrites"),
+        ("restore --tenant acme --as a/b", "name"),
+        ("restore --tenant acme --tenant empty --as x", "exactly one tenant"),
+        ("delete ../backups --yes", "does not exist"),
+    ] {
+        assert_contains(&location.capture_error(&cluster, arguments).await, expected_text);
+    }
+    location.run_command(&cluster, "create --tenant empty").await;
+    location.run_command(&cluster, "restore --tenant empty --as copy").await;
+    cluster.client.execute_script("copy", "main", "CREATE TABLE t(a)").await.unwrap();
+    location.url += "/missing";
+    assert_contains(&location.capture_error(&cluster, "list").await, "cannot open the directory");
+}
+
+pub async fn report_damaged_objects() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 400).await;
+    let id = get_id(&location.run_command(&cluster, "create").await);
+    let arguments = format!("restore {id} --tenant acme --as copy");
+    let paths = location.list_files("");
+    assert_eq!(paths.len(), 6, "a root, a manifest, and an index and a pack for each segment");
+    for path in paths {
+        let (bytes, name) = (fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        let mut corrupt_bytes = bytes.clone();
+        corrupt_bytes[bytes.len() / 2] ^= 1;
+        for content in [Some(&corrupt_bytes[..]), Some(&bytes[..bytes.len() - 1]), Some(&[]), None]
+        {
+            content.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+            assert_contains(&location.capture_error(&cluster, &arguments).await, name);
+            assert_contains(&location.capture_error(&cluster, &format!("verify {id}")).await, name);
+            assert!(client.execute_sql("copy", "main", "SELECT 1").await.is_err());
+        }
+        fs::write(&path, bytes).unwrap();
+    }
+    assert_contains(&client.get_tenant("copy").await.unwrap_err().to_string(), "incomplete");
+    let second_id = get_id(&location.run_command(&cluster, "create").await);
+    assert_eq!(
+        location
+            .run_command(&cluster, &format!("list {second_id}"))
+            .await
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+    location.run_command(&cluster, &arguments).await;
+    assert_eq!(read_rows(client, "copy", "main").await, read_rows(client, "acme", "main").await);
+
+    // A deletion cannot tell which objects a damaged backup uses.
+    fs::write(&location.list_files("manifest")[0], "").unwrap();
+    let error = location.capture_error(&cluster, &format!("delete {id} --yes")).await;
+    assert_contains(&error, "nothing was deleted");
+    location.run_command(&cluster, "create --full").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, "verify").await;
+}
+
+/// A paused storage node holds each command at a point from which it cannot finish.
+pub async fn survive_killed_commands() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let (client, storage_id) = (&cluster.client, cluster.list_node_ids(NodeRole::Storage)[0]);
+    load_tenant(client, "acme", 600).await;
+    let first = location.run_command(&cluster, "create").await;
+    let expected_rows = read_rows(client, "acme", "main").await;
+    update_rows(client, "acme", "main", "true").await;
+
+    cluster.pause_node(storage_id).unwrap();
+    let mut backup = location.create_command(&cluster, "create").spawn().unwrap();
+    wait_until(async || !location.list_files("create-").is_empty(), TEST_TIMEOUT).await;
+    let deletion = format!("delete {} --yes", get_id(&first));
+    assert_contains(
+        &location.capture_error(&cluster, &deletion).await,
+        "`backup create` is running",
+    );
+    backup.kill().await.unwrap();
+
+    let arguments = "restore --tenant acme --as copy";
+    let mut restore = location.create_command(&cluster, arguments).spawn().unwrap();
+    let is_incomplete = async || {
+        client.get_tenant("copy").await.is_err_and(|error| error.to_string().contains("incomplete"))
+    };
+    wait_until(is_incomplete, TEST_TIMEOUT).await;
+    restore.kill().await.unwrap();
+    cluster.resume_node(storage_id).unwrap();
+    assert!(is_incomplete().await);
+    assert_eq!(location.run_command(&cluster, arguments).await["id"], first["id"]);
+    assert_eq!(read_rows(client, "copy", "main").await, expected_rows);
+
+    // The killed command's lock does not stop a backup, and stops a deletion only until it expires.
+    location.run_command(&cluster, "create --tenant acme").await;
+    let lock = fs::File::open(&location.list_files("create-")[0]).unwrap();
+    lock.set_modified(SystemTime::UNIX_EPOCH).unwrap();
+    let deletion = location.run_command(&cluster, &deletion).await;
+    assert!(deletion["freed_bytes"].as_u64() > Some(300 * ROW_BYTES), "{deletion}");
+    location.run_command(&cluster, "restore --tenant acme --as last").await;
+    assert_eq!(read_rows(client, "last", "main").await, read_rows(client, "acme", "main").await);
+}

@@ -1,0 +1,48 @@
+//! Backup and restore on real clusters.
+//!
+//! The S3 test is reported as ignored if SeaweedFS's `weed` is neither on `PATH` nor in
+//! `/opt/seaweedfs/bin`. With `PAGEFORK_REQUIRE_S3` set, as in CI, it fails instead.
+
+mod failures;
+mod fixture;
+mod page_model;
+mod pins;
+mod recovery;
+mod s3;
+
+use std::{env, process::ExitCode};
+
+use libtest_mimic::{Arguments, Trial};
+
+fn create_trial<F: Future<Output = ()>>(
+    name: &str,
+    test: impl FnOnce() -> F + Send + 'static,
+) -> Trial {
+    Trial::test(name, move || {
+        tokio::runtime::Runtime::new()?.block_on(test());
+        Ok(())
+    })
+}
+
+macro_rules! create_trial {
+    ($test:path) => {
+        create_trial(stringify!($test), $test)
+    };
+}
+
+fn main() -> ExitCode {
+    let is_s3_skipped = s3::find_server().is_none() && env::var_os("PAGEFORK_REQUIRE_S3").is_none();
+    let trials = vec![
+        create_trial!(failures::refuse_bad_input),
+        create_trial!(failures::report_damaged_objects),
+        create_trial!(failures::survive_killed_commands),
+        create_trial!(page_model::match_model_after_random_changes),
+        create_trial!(pins::keep_pinned_branch_during_collection),
+        create_trial!(pins::back_up_one_position_under_writes),
+        create_trial!(recovery::recover_from_directory),
+        create_trial!(recovery::separate_tenants_with_one_name),
+        create_trial!(recovery::share_pages_between_forks),
+        create_trial!(s3::recover_from_bucket).with_ignored_flag(is_s3_skipped),
+    ];
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}

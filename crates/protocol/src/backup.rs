@@ -1,0 +1,165 @@
+//! Backup and restore: requests to log and storage nodes, and those that `pagefork backup` sends to a
+//! query node over HTTP.
+//!
+//! [`TenantDescription`] is also part of the stored backup format.
+
+use pagefork_types::{
+    Lsn, PageNumber, PageRange, SegmentIndex, SegmentKey, TenantId, TenantLayout, TimelineId,
+    Timestamp,
+};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    define_request,
+    record::{Record, RecordOutcome},
+    retention::TimelineLink,
+    tenant::{Engine, TenantSettings, TimelineAttributes},
+};
+
+/// A request is a `POST` to this path plus its method number. Both bodies are in the wire encoding.
+pub const HTTP_PATH_PREFIX: &str = "/internal/backup/v1/";
+
+/// A random number chosen by the holder of a pin.
+pub type PinId = u64;
+/// A pin that is not renewed for this long lapses.
+pub const PIN_DURATION: std::time::Duration = std::time::Duration::from_secs(120);
+
+/// A pin keeps the head and the fork point that each live branch has at its creation readable, even
+/// if the branch is purged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum PinAction {
+    Create,
+    /// Like `Release`, it fails with `PositionNotRetained` if the pin has lapsed.
+    Renew,
+    Release,
+}
+
+/// A tenant's live branches at one position.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TenantDescription {
+    pub engine: Engine,
+    pub layout: TenantLayout,
+    pub settings: TenantSettings,
+    /// Each segment, with the LSN of its last record.
+    pub segments: Vec<(SegmentIndex, Lsn)>,
+    /// The live branches' timelines and their ancestors, sorted by ID.
+    pub timelines: Vec<TimelineDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimelineDescription {
+    pub link: TimelineLink,
+    pub fork_attributes: TimelineAttributes,
+    pub head_lsn: Lsn,
+    pub head_attributes: TimelineAttributes,
+    /// `None` for a timeline that only descendants read.
+    pub branch: Option<BranchDescription>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchDescription {
+    pub name: String,
+    pub parent_name: Option<String>,
+    pub created_at: Timestamp,
+    pub is_protected: bool,
+    pub ttl_seconds: Option<u32>,
+}
+
+/// Returns the tenant's last LSN and its description when the pin was created.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribePin {
+    pub tenant_id: TenantId,
+    pub pin_id: PinId,
+}
+define_request!(250, DescribePin => (Lsn, TenantDescription));
+
+/// A linearizable read of the checksum of a tenant's current [`TenantDescription`]. `None` for a
+/// tenant that is deleted, or is being restored.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetFingerprint {
+    pub tenant_id: TenantId,
+}
+define_request!(251, GetFingerprint => Option<u64>);
+
+impl TenantDescription {
+    pub fn compute_fingerprint(&self) -> u64 {
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &pagefork_types::codec::encode(self))
+    }
+}
+
+pub const MAX_LISTED_VERSIONS: usize = 2 << 20;
+
+/// Lists what a replica stores, from its indexes. Fails with `TooLarge` if that is more than
+/// [`MAX_LISTED_VERSIONS`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListVersions {
+    pub segment: SegmentKey,
+    pub wait_lsn: Lsn,
+    pub pages: PageRange,
+    /// Sorted. Each ends an interval of its timeline, which begins after the previous one.
+    pub interval_ends: Vec<(TimelineId, Lsn)>,
+}
+define_request!(330, ListVersions => Vec<(u32, IntervalChanges)>);
+
+/// The net effect of one interval. A response pairs it with its index, and omits empty ones.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IntervalChanges {
+    /// They apply before `versions`.
+    pub discards: Vec<PageRange>,
+    /// Each page's last version, unless it is discarded later in the interval. Ascending.
+    pub versions: Vec<(PageNumber, Lsn)>,
+}
+
+/// Identifies the stored copy of a tenant that a restore reads.
+pub type RestoreSource = u128;
+pub const MAX_TIMELINES_PER_RESTORE_STEP: usize = 128;
+
+/// The records that build a tenant which was created with `is_restoring`. Its pages arrive in
+/// ordinary commits. `attempt` fences an earlier restore that is still running.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RestoreStep {
+    /// Removes what earlier attempts have built. Outcome: `RestoreBegun`, or `Done` if a restore from
+    /// `source` is complete. Any other complete tenant gives `AlreadyExists`.
+    Begin { source: RestoreSource, engine: Engine, page_size: u32 },
+    /// Forks the head of `parent_id`. Outcome: `TimelinesCreated`.
+    CreateTimelines { attempt: Lsn, parent_id: Option<TimelineId>, count: u32 },
+    /// Gives each timeline its branch, if any, and removes its history. Outcome: `Done`.
+    CompleteTimelines { attempt: Lsn, timelines: Vec<(TimelineId, Option<BranchDescription>)> },
+    /// Opens the tenant to clients. Outcome: `Done`.
+    Finish { attempt: Lsn, settings: Box<TenantSettings> },
+}
+
+/// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SummarizeTenants {
+    Named(String),
+    After(Option<(String, TenantId)>),
+}
+define_request!(450, SummarizeTenants => Vec<TenantSummary>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TenantSummary {
+    pub name: String,
+    pub id: TenantId,
+    pub created_at: Timestamp,
+    /// See [`GetFingerprint`].
+    pub fingerprint: Option<u64>,
+}
+
+/// Over HTTP: creates the tenant unless it exists, and appends [`RestoreStep::Begin`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct BeginRestore {
+    pub name: String,
+    pub source: RestoreSource,
+    pub engine: Engine,
+    pub page_size: u32,
+}
+define_request!(451, BeginRestore => (TenantId, RecordOutcome));
+
+/// Over HTTP: appends a pin's record, a restore step, or a part of a commit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SubmitRecord {
+    pub tenant_id: TenantId,
+    pub record: Record,
+}
+define_request!(452, SubmitRecord => RecordOutcome);

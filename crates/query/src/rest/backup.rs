@@ -1,0 +1,194 @@
+//! Relays the requests of `pagefork backup` to the controller, the log and storage nodes. They need
+//! the admin token, and are not part of the public API.
+//!
+//! Pages bypass the cache and the tenant's quotas. Storage nodes and the log schedule them fairly
+//! between tenants, as they do every bulk read and staged chunk.
+
+use std::sync::Arc;
+
+use axum::{
+    Router,
+    body::to_bytes,
+    extract::{Request, State},
+    routing::post,
+};
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    Request as Message,
+    backup::{
+        BeginRestore, DescribePin, GetFingerprint, HTTP_PATH_PREFIX, ListVersions, RestoreStep,
+        SubmitRecord, SummarizeTenants, TenantSummary,
+    },
+    cluster::NodeState,
+    directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
+    quota::Quota,
+    record::{Record, RecordOutcome},
+    retention::ListReplicas,
+    storage::ReadPages,
+    tenant::{Engine, Principal, TenantSettings},
+};
+use pagefork_types::{
+    ErrorCode, Result, SegmentKey, TenantId, codec, ensure, error, mix_bits, validate_tenant_name,
+};
+
+use super::{
+    RestState, error::RestResult, idempotency::generate_random_key, request::RequestContext,
+};
+
+const MAX_BODY_BYTES: usize = 64 << 20;
+const MAX_SUMMARIES_PER_RESPONSE: u32 = 1000;
+const MAX_CONCURRENT_FINGERPRINTS: usize = 32;
+
+pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
+    // Has its own connections, so that other requests never wait behind a backup's frames.
+    let rpc = state.cluster.get_rpc_client().create_separate_client();
+    let cluster = Cluster::new(rpc, Vec::new(), state.cluster.subscribe_to_map());
+    Router::new()
+        .merge(create_route(&cluster, summarize_tenants))
+        .merge(create_route(&cluster, begin_restore))
+        .merge(create_route(&cluster, submit_record))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
+            cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
+        }))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListVersions| {
+            send_to_replica(&cluster, request.segment, 0, &request).await
+        }))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ReadPages| {
+            let stripe = request.page_numbers.first().copied().unwrap_or_default();
+            send_to_replica(&cluster, request.segment, stripe, &request).await
+        }))
+}
+
+fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
+    cluster: &Cluster,
+    handler: impl Fn(RequestContext, Cluster, M) -> F + Clone + Send + Sync + 'static,
+) -> Router<Arc<RestState>> {
+    let cluster = cluster.clone();
+    let serve_request = async move |State(state): State<Arc<RestState>>, request: Request| {
+        let (mut parts, body) = request.into_parts();
+        let context = RequestContext::new(state, &mut parts);
+        context.wait_for_keys().await?;
+        context.require_admin(None)?;
+        let body = (to_bytes(body, MAX_BODY_BYTES).await)
+            .map_err(|cause| error!(InvalidArgument, "cannot read the request body: {cause}"))?;
+        let message = codec::decode(&body).map_err(|cause| error!(InvalidArgument, "{cause}"))?;
+        // The audit log gets one event for each backup and two for each restored tenant.
+        if ![SummarizeTenants::METHOD, BeginRestore::METHOD, SubmitRecord::METHOD]
+            .contains(&M::METHOD)
+        {
+            context.exempt_from_audit();
+        }
+        RestResult::Ok(codec::encode(&handler(context, cluster, message).await?))
+    };
+    Router::new().route(&format!("{HTTP_PATH_PREFIX}{}", M::METHOD), post(serve_request))
+}
+
+async fn summarize_tenants(
+    context: RequestContext,
+    cluster: Cluster,
+    request: SummarizeTenants,
+) -> Result<Vec<TenantSummary>> {
+    context.set_audit_detail(&"start a backup");
+    let directory = &context.state.cluster;
+    let entries = match request {
+        SummarizeTenants::Named(name) => {
+            context.set_audit_tenant(&name);
+            vec![directory.query_controller(&ResolveTenant { name }).await?]
+        }
+        SummarizeTenants::After(after) => {
+            if after.is_some() {
+                context.exempt_from_audit();
+            }
+            let request = ListTenants { deleted: false, after, limit: MAX_SUMMARIES_PER_RESPONSE };
+            directory.query_controller(&request).await?
+        }
+    };
+    let cluster = &cluster;
+    let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| async move {
+        let request = GetFingerprint { tenant_id: id };
+        let fingerprint = cluster.query_partition(id.get_partition_id(), &request).await?;
+        Ok(TenantSummary { name, id, created_at, fingerprint })
+    };
+    let summaries = stream::iter(entries).map(summarize_tenant);
+    summaries.buffered(MAX_CONCURRENT_FINGERPRINTS).try_collect().await
+}
+
+async fn begin_restore(
+    context: RequestContext,
+    _: Cluster,
+    BeginRestore { name, source, engine, page_size }: BeginRestore,
+) -> Result<(TenantId, RecordOutcome)> {
+    context.set_audit_tenant(&name);
+    context.set_audit_detail(&"start a restore");
+    validate_tenant_name(&name)?;
+    let RestState { cluster, client, postgres, .. } = &*context.state;
+    if let Engine::Postgres { major_version } = engine {
+        postgres.select_engine(Some(major_version)).await?;
+    }
+    let settings = TenantSettings {
+        retention_seconds: 0,
+        default_ttl_seconds: None,
+        quota: Quota::MAX,
+        is_restoring: true,
+    };
+    let request_key = generate_random_key(&context);
+    let request = CreateTenant { request_key, name: name.clone(), engine, settings };
+    let entry = match cluster.submit_to_controller(&request).await {
+        Err(error) if error.code == ErrorCode::AlreadyExists => {
+            cluster.query_controller(&ResolveTenant { name }).await?
+        }
+        result => result?,
+    };
+    let record = Record::RestoreBackup(RestoreStep::Begin { source, engine, page_size });
+    Ok((entry.id, client.append_record(entry.id, Principal::Admin, record, None).await?))
+}
+
+async fn submit_record(
+    context: RequestContext,
+    _: Cluster,
+    SubmitRecord { tenant_id, record }: SubmitRecord,
+) -> Result<RecordOutcome> {
+    if let Record::RestoreBackup(RestoreStep::Finish { .. }) = record {
+        context.set_audit_detail(&format!("finish the restore of tenant_id={tenant_id}"));
+    } else {
+        ensure!(
+            record.is_part_of_restore() || matches!(record, Record::ChangePin { .. }),
+            InvalidArgument,
+            "the record is not part of a backup or restore"
+        );
+        context.exempt_from_audit();
+    }
+    context.state.client.append_record(tenant_id, Principal::Admin, record, None).await
+}
+
+/// Tries each replica once, healthy ones first, in an order that `stripe` selects.
+async fn send_to_replica<M: Message>(
+    cluster: &Cluster,
+    segment: SegmentKey,
+    stripe: u32,
+    request: &M,
+) -> Result<M::Response> {
+    let partition_id = segment.tenant_id.get_partition_id();
+    let mut replicas = cluster.query_partition(partition_id, &ListReplicas { segment }).await?;
+    let map = cluster.get_map();
+    let seed = mix_bits(segment.tenant_id.0 ^ u64::from(segment.index.0) << 32 ^ u64::from(stripe));
+    replicas.sort_by_key(|&node_id| {
+        let state = map.get_node(node_id).map(|node| node.state);
+        (state != Some(NodeState::Healthy), mix_bits(seed ^ u64::from(node_id.0)))
+    });
+    let mut last_error = error!(Unavailable, "the log knows no replica of segment {segment}");
+    for node_id in replicas {
+        match cluster.send_to_node(node_id, request).await {
+            Err(error) if error.code != ErrorCode::TooLarge => {
+                let context = format!("cannot read segment {segment} on node_id={node_id}");
+                last_error = error.add_context(context);
+                if last_error.code == ErrorCode::OutcomeUnknown {
+                    last_error.code = ErrorCode::Unavailable;
+                }
+            }
+            result => return result,
+        }
+    }
+    Err(last_error)
+}
