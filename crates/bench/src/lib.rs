@@ -32,6 +32,7 @@ use crate::{
     harness::{print_json_line, run_and_print, run_benchmark},
     noisy_neighbor::{NoisyNeighborOptions, run_noisy_neighbor},
     page_level::{
+        backup::{BackupOptions, run_backup},
         churn::{ChurnOptions, run_churn},
         depth::{DepthOptions, run_depth},
         fork::{ForkOptions, run_fork},
@@ -60,6 +61,8 @@ pub enum BenchCommand {
     NoisyNeighbor(Box<NoisyNeighborOptions>),
     /// Run the main job while one node at a time is killed, paused or lost.
     Failover(Box<FailoverOptions>),
+    /// Time and verify a first backup, an incremental one, and a restore into a new cluster.
+    Backup(BackupOptions),
     /// Measure the time until a cluster with very many tenants and branches serves again.
     Restart(RestartOptions),
     /// Load, scan, read and commit, beside the same engine on a local disk.
@@ -95,6 +98,9 @@ impl BenchCommand {
             }
             Self::Failover(options) => {
                 run_and_print(options.generator.clone(), run_failover(*options)).await
+            }
+            Self::Backup(options) => {
+                run_and_print(options.generator.clone(), run_backup(options)).await
             }
             Self::Restart(options) => {
                 run_and_print(options.generator.clone(), run_restart(options)).await

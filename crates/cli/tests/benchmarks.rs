@@ -57,6 +57,13 @@ async fn run_demo() {
 }
 
 #[tokio::test]
+async fn run_backup() {
+    let arguments = "bench backup --data-megabytes 4 --changed-pages 8 --idle-tenants 3";
+    let report = run_page_benchmark(arguments).await;
+    assert_eq!(report["second_backup"]["output"]["read_pages"], 8, "{report}");
+}
+
+#[tokio::test]
 async fn run_branch_jobs_at_url_and_remove_tenants() {
     let cluster = TestCluster::start(BINARY_PATH).await;
     let description = cluster.get_description();

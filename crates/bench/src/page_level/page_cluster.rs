@@ -117,6 +117,12 @@ impl PageCluster {
         Ok(tenant)
     }
 
+    /// Returns this cluster's copy of another cluster's tenant.
+    pub async fn find_restored_tenant(&self, source: PageTenant) -> Result<PageTenant> {
+        let id = TenantId(self.api_clients[0].get_tenant(&source.name).await?.id);
+        Ok(PageTenant { id, client: self.client.clone(), ..source })
+    }
+
     /// Loads tenants called `{prefix}-0` and so on.
     pub async fn load_tenants(
         &self,
