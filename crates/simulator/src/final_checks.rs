@@ -56,13 +56,15 @@ pub async fn check_replicas(worker: &mut Worker) {
     for tenant in worker.workload.list_live_tenants() {
         let branches = list_branches(&worker.cluster, &tenant).await;
         check_branch_list(&tenant, &branches);
-        let segments = list_segments(&worker.cluster, &tenant).await;
+        let mut segments = list_segments(&worker.cluster, &tenant).await;
         for branch in branches.iter().filter(|branch| branch.expires_at.is_none()) {
             for position in [Position::Head, Position::Lsn(branch.fork_lsn)] {
                 // The history check reports a failure to open the snapshot.
                 if let Some(opened) = worker.open_snapshot(&tenant, &branch.name, position).await {
                     worker.read_all_pages(&opened).await;
-                    check_snapshot_on_replicas(&worker.cluster, &opened, &segments).await;
+                    while !check_snapshot_on_replicas(&worker.cluster, &opened, &segments).await {
+                        segments = list_segments(&worker.cluster, &tenant).await;
+                    }
                 }
             }
         }
@@ -79,11 +81,12 @@ fn check_branch_list(tenant: &Tenant, branches: &[BranchInfo]) {
     assert_eq!(actual, expected, "the branches of tenant_id={}", tenant.id);
 }
 
+/// Returns `false` if a replica has moved, so that its successor is still unchecked.
 async fn check_snapshot_on_replicas(
     cluster: &Cluster,
     opened: &OpenedSnapshot,
     segments: &[SegmentInfo],
-) {
+) -> bool {
     let info = opened.snapshot.get_info();
     let check_replica = async |segment: &SegmentInfo, node_id: NodeId| {
         let request = ReadPages {
@@ -104,7 +107,7 @@ async fn check_snapshot_on_replicas(
                 if has_moved { Ok(None) } else { Err(error) }
             }
         };
-        let Some(batch) = wait_until(&goal, read_pages).await else { return };
+        let Some(batch) = wait_until(&goal, read_pages).await else { return false };
         let mut writes = batch.iter().peekable();
         for &page_number in &request.page_numbers {
             let mut page = vec![0; info.layout.page_size as usize];
@@ -113,10 +116,11 @@ async fn check_snapshot_on_replicas(
             }
             assert_page_equals(opened, page_number, &page);
         }
+        true
     };
     let replicas = segments.iter().flat_map(|it| it.replicas.iter().map(move |&id| (it, id)));
     let checks: Vec<_> = replicas.map(|(segment, id)| check_replica(segment, id)).collect();
-    futures_util::future::join_all(checks).await;
+    futures_util::future::join_all(checks).await.into_iter().all(|is_checked| is_checked)
 }
 
 /// Leaves one empty branch in each tenant whose retention period is short, and waits until garbage
