@@ -42,8 +42,11 @@ impl StatementKind {
     }
 }
 
-pub(crate) fn has_returning_clause(sql: &str) -> bool {
-    Tokens(sql).any(|token| token.eq_ignore_ascii_case("RETURNING"))
+/// Ignores token boundaries, because a missed clause would lose its rows, and [`Tokens`] differs from
+/// SQLite after a parameter, as in `?1RETURNING`.
+pub(crate) fn may_have_returning_clause(sql: &str) -> bool {
+    const KEYWORD: &[u8] = b"RETURNING";
+    sql.as_bytes().windows(KEYWORD.len()).any(|word| word.eq_ignore_ascii_case(KEYWORD))
 }
 
 /// Words, quoted strings and single punctuation characters, without whitespace and comments.

@@ -1,10 +1,9 @@
-//! A write that follows a commit through the same query node skips its lookup. Each case changes the
-//! branch through the other node in between.
+//! A write that follows a commit through the same query node skips its lookup.
 
 use pagefork_sdk::{ResetBranchRequest, UndeleteBranchRequest};
 use serde_json::json;
 
-use crate::fixture::{Fixture, HttpStream};
+use crate::fixture::{Fixture, HttpStream, MAIN_PATH, create_execute, extract_rows};
 
 const TENANT: &str = "acme";
 
@@ -64,4 +63,21 @@ async fn act_on_the_current_head_after_a_change_through_another_node() {
     stream.execute_sql(second, "INSERT INTO items VALUES (2, '')").await;
     stream.execute_sql(second, "COMMIT").await;
     assert_eq!(stream.query_rows(first, "SELECT id FROM items").await, json!([["1"], ["2"]]));
+}
+
+#[tokio::test]
+async fn return_the_rows_of_a_write_that_follows_a_commit() {
+    let fixture = Fixture::start().await;
+    // SQLite ends a numbered parameter at its last digit.
+    for sql in
+        ["DELETE FROM items WHERE id=?1 RETURNING id", "DELETE FROM items WHERE id=?1returning id"]
+    {
+        let statement = json!({"sql": sql, "args": [{"type": "integer", "value": "1"}]});
+        let requests = [
+            create_execute("INSERT INTO items VALUES (1, '')"),
+            json!({"type": "execute", "stmt": statement}),
+        ];
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
+        assert_eq!(extract_rows(&results[1]), json!([["1"]]), "{sql}");
+    }
 }

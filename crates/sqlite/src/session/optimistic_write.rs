@@ -9,7 +9,7 @@ use pagefork_types::ErrorCode;
 use super::{Action, Session};
 use crate::{
     Arguments, SqlError, SqlResult,
-    sql_text::{StatementKind, has_returning_clause},
+    sql_text::{StatementKind, may_have_returning_clause},
 };
 
 impl Session {
@@ -20,11 +20,11 @@ impl Session {
         arguments: Arguments<'_>,
     ) -> Option<SqlResult<()>> {
         // Rows would reach the client before the commit.
-        let returns_rows =
-            has_returning_clause(sql) || self.state.settings.0.contains_key("count_changes");
+        let may_return_rows =
+            may_have_returning_clause(sql) || self.state.settings.0.contains_key("count_changes");
         let is_plain =
             self.position == Position::Head && self.connection.is_none() && self.is_autocommit();
-        if returns_rows || !is_plain || self.is_cancelled {
+        if may_return_rows || !is_plain || self.is_cancelled {
             return None;
         }
         self.guessed_head = Some(self.engine.0.client.guess_head(&self.branch)?);
