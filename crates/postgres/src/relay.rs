@@ -1,10 +1,10 @@
 //! Relays a session between its client and its backend, and keeps a deposed owner from answering.
 //!
 //! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time
-//! - after the last request arrived, if the session was outside a transaction block. This does not
-//!   depend on clocks, and the confirmation runs while the statement does;
-//! - at most [`OWNERSHIP_LEASE`] before that, inside a transaction block or with
-//!   `--postgres-read-lease`. A takeover and a reset wait for [`LEASE_EXPIRY_DELAY`].
+//! - after the last request arrived. This does not depend on clocks, and the confirmation runs while
+//!   the statement does;
+//! - at most [`OWNERSHIP_LEASE`] before that, with `--postgres-read-lease`. A takeover and a reset
+//!   wait for [`LEASE_EXPIRY_DELAY`].
 //!
 //! The response to `BEGIN` is exempt, because it says nothing about the data.
 
@@ -84,8 +84,7 @@ impl Relay<'_> {
         while let Some(bytes) = buffer.read_bytes(&mut client).await {
             {
                 let (state, now) = (&mut *self.state.lock(), Instant::now());
-                let uses_lease = self.has_read_lease || state.responses.is_in_transaction;
-                let time = if uses_lease { now - OWNERSHIP_LEASE } else { now };
+                let time = if self.has_read_lease { now - OWNERSHIP_LEASE } else { now };
                 state.required_time = state.required_time.max(Some(time));
             }
             self.new_request.notify_one();

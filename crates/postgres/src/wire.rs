@@ -24,7 +24,6 @@ pub const BACKEND_KEY_DATA: u8 = b'K';
 pub const ERROR_RESPONSE: u8 = b'E';
 pub const PASSWORD_MESSAGE: u8 = b'p';
 pub const READY_FOR_QUERY: u8 = b'Z';
-const IDLE_STATUS: u8 = b'I';
 /// `CommandComplete` and `ReadyForQuery`.
 const BEGIN_RESPONSE: &[u8] = b"C\0\0\0\x0aBEGIN\0Z\0\0\0\x05T";
 
@@ -167,17 +166,12 @@ pub struct ResponseScanner {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     remaining_body_bytes: usize,
-    /// Whether the last `ReadyForQuery` reported a transaction block.
-    pub is_in_transaction: bool,
 }
 
 impl ResponseScanner {
     pub fn scan_bytes(&mut self, mut bytes: &[u8]) {
         while let [first_byte, rest @ ..] = bytes {
             if self.remaining_body_bytes > 0 {
-                if self.header[0] == READY_FOR_QUERY {
-                    self.is_in_transaction = *first_byte != IDLE_STATUS;
-                }
                 let byte_count = self.remaining_body_bytes.min(bytes.len());
                 self.remaining_body_bytes -= byte_count;
                 bytes = &bytes[byte_count..];
@@ -256,17 +250,14 @@ mod tests {
         }
 
         #[test]
-        fn scan_responses_in_any_chunks(
-            row in vec(any::<u8>(), 0..40), status in b'E'..=b'T', chunk_bytes in 1usize..20,
-        ) {
-            let bytes = [encode_message(b'Z', &[status]), encode_message(b'D', &row)].concat();
+        fn scan_responses_in_any_chunks(row in vec(any::<u8>(), 0..40), chunk_bytes in 1usize..20) {
+            let bytes = [encode_message(b'Z', b"I"), encode_message(b'D', &row)].concat();
             let mut scanner = ResponseScanner::default();
             for (index, chunk) in bytes.chunks(chunk_bytes).enumerate() {
                 scanner.scan_bytes(chunk);
                 let offset = index * chunk_bytes + chunk.len();
                 prop_assert_eq!(scanner.is_between_messages(), offset == 6 || offset == bytes.len());
             }
-            prop_assert_eq!(scanner.is_in_transaction, status != b'I');
         }
     }
 }

@@ -47,7 +47,9 @@ pub async fn keep_commits_of_killed_owner(major_version: u8) -> TestResult {
 }
 
 pub async fn fence_paused_owner(major_version: u8) -> TestResult {
-    check_paused_owner(Fixture::start(major_version).await?).await
+    let fixture = Fixture::start(major_version).await?;
+    check_fencing_without_delay(&fixture).await;
+    check_paused_owner(fixture).await
 }
 
 pub async fn fence_paused_owner_with_read_lease(major_version: u8) -> TestResult {
@@ -87,6 +89,20 @@ async fn check_paused_owner(fixture: Fixture) -> TestResult {
         assert_eq!(run_query(session, "SELECT array_agg(balance) FROM accounts").await, "{2}");
     }
     Ok(())
+}
+
+/// A deletion ends the ownership and waits for no lease. To the owner, that is the same as a takeover
+/// while its machine and its clock were suspended.
+async fn check_fencing_without_delay(fixture: &Fixture) {
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;
+    for (branch, sql) in [("a", "SELECT id FROM items"), ("b", "COMMIT; SELECT id FROM items")] {
+        fixture.fork_branch("main", branch, None).await;
+        let session = fixture.connect(0, branch).await;
+        run_query(&session, "BEGIN; SELECT id FROM items").await;
+        fixture.admin.delete_branch(TENANT, branch, true).await.unwrap();
+        let result = try_query(&session, sql).await;
+        assert!(result.is_err(), "{sql}: {result:?}");
+    }
 }
 
 pub async fn release_locks_of_killed_forwarder(major_version: u8) -> TestResult {
