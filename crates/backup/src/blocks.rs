@@ -10,7 +10,7 @@ use roaring::RoaringBitmap;
 
 use crate::{
     Repository,
-    cluster::send_request,
+    cluster::send_read,
     format::{BlockLocation, ObjectKind, TenantKey, VersionList},
 };
 
@@ -50,7 +50,7 @@ pub async fn visit_cluster_pages(
     layout: TenantLayout,
     visit: impl FnMut(PageWrite<'_>, &[u8]),
 ) -> Result<()> {
-    let batch = send_request(client, request).await?;
+    let batch = send_read(client, request).await?;
     let page_numbers = request.page_numbers.iter().copied();
     visit_batch(&batch, request.segment.tenant_id, layout, page_numbers, visit)
         .with_context(|| format!("segment {} returned wrong pages", request.segment))

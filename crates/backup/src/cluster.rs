@@ -6,35 +6,29 @@ use anyhow::Result;
 use bytes::Bytes;
 use pagefork_protocol::{
     Request,
-    backup::{HTTP_PATH_PREFIX, SubmitRecord},
+    backup::{HTTP_PATH_PREFIX, PinAction, SubmitRecord},
     record::{Record, RecordOutcome},
 };
-use pagefork_sdk::{ApiClient, ApiError, Method};
+use pagefork_sdk::{ApiClient, ApiError, Method, RawResponse};
 use pagefork_types::{TenantId, codec};
 use tokio::time::{self, Instant};
 
-/// How long a request is repeated while the cluster refuses it as overloaded or unavailable.
+/// How long a request is repeated while the cluster is overloaded or unavailable.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-pub async fn send_request<R: Request>(client: &ApiClient, request: &R) -> Result<R::Response> {
-    let path = format!("{HTTP_PATH_PREFIX}{}", R::METHOD);
-    let body = Bytes::from(codec::encode(request));
-    let (deadline, mut delay) = (Instant::now() + RETRY_TIMEOUT, MIN_RETRY_DELAY);
-    loop {
-        let response = client.send_raw(Method::POST, &path, &[], body.clone()).await?;
-        match response.check_status() {
-            Err(error)
-                if matches!(error.get_code(), Some("quota_exceeded" | "unavailable"))
-                    && Instant::now() < deadline =>
-            {
-                time::sleep(delay).await;
-                delay = MAX_RETRY_DELAY.min(delay * 2);
-            }
-            result => return Ok(codec::decode(&result?.body)?),
-        }
-    }
+/// For the first request about a tenant, so that a wrong URL fails at once.
+pub async fn send_first_request<R: Request>(
+    client: &ApiClient,
+    request: &R,
+) -> Result<R::Response> {
+    send_with_retries(client, request, is_refusal).await
+}
+
+/// Outlasts a restart of the query node.
+pub async fn send_read<R: Request>(client: &ApiClient, request: &R) -> Result<R::Response> {
+    send_with_retries(client, request, |error| is_transient(error) || error.may_be_applied()).await
 }
 
 pub async fn submit_record(
@@ -42,7 +36,40 @@ pub async fn submit_record(
     tenant_id: TenantId,
     record: Record,
 ) -> Result<RecordOutcome> {
-    send_request(client, &SubmitRecord { tenant_id, record }).await
+    // A pin can be created or renewed twice.
+    let is_idempotent =
+        matches!(record, Record::ChangePin { action, .. } if action != PinAction::Release);
+    let may_retry =
+        |error: &ApiError| is_transient(error) || is_idempotent && error.may_be_applied();
+    send_with_retries(client, &SubmitRecord { tenant_id, record }, may_retry).await
+}
+
+fn is_refusal(error: &ApiError) -> bool {
+    matches!(error.get_code(), Some("quota_exceeded" | "unavailable"))
+}
+
+fn is_transient(error: &ApiError) -> bool {
+    is_refusal(error) || matches!(error, ApiError::Connect { .. })
+}
+
+async fn send_with_retries<R: Request>(
+    client: &ApiClient,
+    request: &R,
+    may_retry: impl Fn(&ApiError) -> bool,
+) -> Result<R::Response> {
+    let path = format!("{HTTP_PATH_PREFIX}{}", R::METHOD);
+    let body = Bytes::from(codec::encode(request));
+    let (deadline, mut delay) = (Instant::now() + RETRY_TIMEOUT, MIN_RETRY_DELAY);
+    loop {
+        let response = client.send_raw(Method::POST, &path, &[], body.clone()).await;
+        match response.and_then(RawResponse::check_status) {
+            Err(error) if may_retry(&error) && Instant::now() < deadline => {
+                time::sleep(delay).await;
+                delay = MAX_RETRY_DELAY.min(delay * 2);
+            }
+            result => return Ok(codec::decode(&result?.body)?),
+        }
+    }
 }
 
 pub fn has_error_code(error: &anyhow::Error, code: &str) -> bool {

@@ -16,7 +16,7 @@ use tokio::{sync::Semaphore, time};
 
 use crate::{
     Counter, Repository,
-    cluster::{has_error_code, send_request, submit_record},
+    cluster::{has_error_code, send_first_request, send_read, submit_record},
     format::{Manifest, ObjectKind, Root, SegmentReference, TenantEntry, TenantKey},
     lock::LockKind,
     spawn_task,
@@ -131,12 +131,12 @@ fn get_key(summary: &TenantSummary) -> TenantKey {
 async fn summarize_tenants(client: &ApiClient, selection: &[String]) -> Result<Vec<TenantSummary>> {
     let mut summaries = Vec::new();
     for name in selection {
-        summaries.extend(send_request(client, &SummarizeTenants::Named(name.clone())).await?);
+        summaries.extend(send_first_request(client, &SummarizeTenants::Named(name.clone())).await?);
     }
     if selection.is_empty() {
         loop {
             let after = summaries.last().map(|last| (last.name.clone(), last.id));
-            let page = send_request(client, &SummarizeTenants::After(after)).await?;
+            let page = send_first_request(client, &SummarizeTenants::After(after)).await?;
             if page.is_empty() {
                 break;
             }
@@ -213,7 +213,7 @@ impl BackupJob {
     ) -> Result<TenantEntry> {
         let key = get_key(summary);
         let (lsn, description) =
-            send_request(&self.client, &DescribePin { tenant_id: key.id, pin_id }).await?;
+            send_read(&self.client, &DescribePin { tenant_id: key.id, pin_id }).await?;
         let previous = match previous {
             Some(entry) => Some(self.repository.read_manifest(&entry).await?),
             None => None,

@@ -63,10 +63,10 @@ fn open_bucket(location: &str) -> Result<Box<dyn ObjectStore>> {
         "expected s3://BUCKET[/PREFIX], without credentials"
     );
     // Without these, the library would ask an instance metadata service.
-    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"] {
+    for name in ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_SESSION_TOKEN"] {
         let value = env::var(name).unwrap_or_default();
         ensure!(
-            !value.is_empty(),
+            !value.is_empty() || name == "AWS_SESSION_TOKEN",
             "{name} is not set; an s3:// location needs AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         );
         ensure!(

@@ -15,7 +15,7 @@ use pagefork_types::{Lsn, PageBatch, PageBatchBuilder, PageEncoding, SegmentInde
 
 use crate::{
     blocks::visit_cluster_pages,
-    cluster::{has_error_code, send_request},
+    cluster::{has_error_code, send_read},
     create::PinnedTenant,
     format::{
         BlockLocation, ObjectId, ObjectKind, SegmentContent, SegmentReference, VersionList,
@@ -78,7 +78,7 @@ impl PinnedTenant {
         let mut all_changes = BTreeMap::<_, IntervalChanges>::new();
         while let Some(pages) = ranges.pop() {
             request.pages = pages.clone();
-            let response = match send_request(&self.job.client, &request).await {
+            let response = match send_read(&self.job.client, &request).await {
                 Err(error) if has_error_code(&error, "too_large") && pages.len() > 1 => {
                     let middle = pages.start.midpoint(pages.end);
                     ranges.extend([middle..pages.end, pages.start..middle]);

@@ -18,7 +18,7 @@ use pagefork_types::{
 
 use crate::{
     blocks::{BlockPart, visit_cluster_pages},
-    cluster::{send_request, submit_record},
+    cluster::{send_first_request, submit_record},
     format::{Manifest, TenantEntry, TenantKey},
     restore::{MAX_CONCURRENT_BLOCKS, RestoreJob},
     spawn_task,
@@ -67,7 +67,7 @@ pub async fn restore_tenant(
     let (engine, page_size) = (description.engine, description.layout.page_size);
     let request = BeginRestore { name, source: entry.manifest_id, engine, page_size };
     let (tenant_id, RecordOutcome::RestoreBegun { attempt, layout }) =
-        send_request(&job.client, &request).await?
+        send_first_request(&job.client, &request).await?
     else {
         return Ok(false);
     };

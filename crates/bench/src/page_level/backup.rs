@@ -15,11 +15,12 @@ use pagefork_types::MAIN_BRANCH;
 use serde::Serialize;
 
 use super::{
-    page_cluster::PageCluster,
+    page_cluster::{PageCluster, PageTenant},
     pages::{PAGE_SIZE, PAGES_PER_MEGABYTE, PageVersion},
 };
 use crate::{
     harness::GeneratorOptions,
+    latency::{LatencyHistogram, LatencySummary},
     targets::{Target, TargetReport},
     temporary_cluster::{ClusterOptions, TemporaryCluster},
 };
@@ -27,6 +28,8 @@ use crate::{
 const TENANT: &str = "backup";
 const RETENTION_SECONDS: u64 = 60;
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(20);
+const PROBE_INTERVAL: Duration = Duration::from_millis(2);
+const NEIGHBOR_PAGE_COUNT: u32 = 16;
 const PAGES_PER_CHECK: usize = 256;
 const CONCURRENT_CHECKS: usize = 8;
 
@@ -64,10 +67,37 @@ struct CommandFigures {
     /// Of the command's process, at its last sample.
     peak_resident_bytes: u64,
     cpu_seconds: BTreeMap<&'static str, f64>,
+    /// Of another tenant, while the command runs.
+    neighbor_reads: LatencySummary,
+    neighbor_commits: LatencySummary,
     output: serde_json::Value,
 }
 
-async fn run_command(cluster: &PageCluster, name: &str, location: &str) -> Result<CommandFigures> {
+/// Reads and commits one page at a time, until it is dropped or fails.
+async fn probe_neighbor(
+    neighbor: &PageTenant,
+    [reads, commits]: &mut [LatencyHistogram; 2],
+) -> Result<std::convert::Infallible> {
+    let snapshot = neighbor.open_snapshot(MAIN_BRANCH, Position::Head).await?;
+    for page_number in (1..neighbor.page_count).cycle() {
+        reads.record_latency(
+            neighbor.verify_page(&snapshot, page_number, Default::default()).await?,
+        );
+        let start = Instant::now();
+        let head = neighbor.open_snapshot(MAIN_BRANCH, Position::Head).await?;
+        neighbor.commit_pages(head, 0..1, PageVersion::from_edit(page_number)).await?;
+        commits.record_latency(start.elapsed());
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
+    unreachable!("the cycle has no end")
+}
+
+async fn run_command(
+    cluster: &PageCluster,
+    neighbor: &PageTenant,
+    name: &str,
+    location: &str,
+) -> Result<CommandFigures> {
     eprintln!("Running `backup {name}`");
     let description = cluster.temporary.nodes.get_description();
     let roles_before = cluster.temporary.sample_roles().await?;
@@ -82,14 +112,21 @@ async fn run_command(cluster: &PageCluster, name: &str, location: &str) -> Resul
     let process_id = process.id().context("the command has no process ID")?;
     let mut output = std::pin::pin!(process.wait_with_output());
     let (mut peak_resident_bytes, mut command_seconds) = (0, 0.0);
-    let output = loop {
-        if let Ok(output) = tokio::time::timeout(SAMPLE_INTERVAL, &mut output).await {
-            break output?;
+    let wait_for_exit = async {
+        loop {
+            if let Ok(output) = tokio::time::timeout(SAMPLE_INTERVAL, &mut output).await {
+                break output;
+            }
+            if let Ok(usage) = ResourceUsage::read_process(process_id) {
+                peak_resident_bytes = peak_resident_bytes.max(usage.peak_resident_bytes);
+                command_seconds = usage.cpu_time.as_secs_f64();
+            }
         }
-        if let Ok(usage) = ResourceUsage::read_process(process_id) {
-            peak_resident_bytes = peak_resident_bytes.max(usage.peak_resident_bytes);
-            command_seconds = usage.cpu_time.as_secs_f64();
-        }
+    };
+    let mut latencies = Default::default();
+    let output = tokio::select! {
+        output = wait_for_exit => output?,
+        Err(error) = probe_neighbor(neighbor, &mut latencies) => return Err(error),
     };
     let seconds = start.elapsed().as_secs_f64();
     ensure!(output.status.success(), "`backup {name}` failed: {}", output.status);
@@ -100,6 +137,8 @@ async fn run_command(cluster: &PageCluster, name: &str, location: &str) -> Resul
         seconds,
         peak_resident_bytes,
         cpu_seconds: cpu_seconds.chain([("command", command_seconds)]).collect(),
+        neighbor_reads: latencies[0].get_summary(),
+        neighbor_commits: latencies[1].get_summary(),
         output: serde_json::from_slice(&output.stdout)?,
     })
 }
@@ -119,14 +158,18 @@ pub async fn run_backup(options: BackupOptions) -> Result<TargetReport<BackupFig
     eprintln!("Loading {} MB", options.data_megabytes);
     let tenant = source.load_tenant(TENANT.into(), page_count, RETENTION_SECONDS).await?;
     source.load_tenants("idle", options.idle_tenants, 1, RETENTION_SECONDS).await?;
-    let first_backup = run_command(&source, "create", &location).await?;
+    let neighbor =
+        source.load_tenant("neighbor-1".into(), NEIGHBOR_PAGE_COUNT, RETENTION_SECONDS).await?;
+    let first_backup = run_command(&source, &neighbor, "create", &location).await?;
     let head = tenant.open_snapshot(MAIN_BRANCH, Position::Head).await?;
     tenant.commit_pages(head, (0..page_count).step_by(stride as usize), changed_version).await?;
-    let second_backup = run_command(&source, "create", &location).await?;
+    let second_backup = run_command(&source, &neighbor, "create", &location).await?;
     drop(source);
 
     let target = start_cluster().await?;
-    let restore = run_command(&target, "restore", &location).await?;
+    let neighbor =
+        target.load_tenant("neighbor-2".into(), NEIGHBOR_PAGE_COUNT, RETENTION_SECONDS).await?;
+    let restore = run_command(&target, &neighbor, "restore", &location).await?;
     eprintln!("Comparing every page with the model");
     let tenant = target.find_restored_tenant(tenant).await?;
     let head = tenant.open_snapshot(MAIN_BRANCH, Position::Head).await?;
@@ -150,10 +193,13 @@ pub async fn run_backup(options: BackupOptions) -> Result<TargetReport<BackupFig
     let data_bytes = u64::from(page_count) * PAGE_SIZE as u64;
     let compute_rate = |figures: &CommandFigures| data_bytes as f64 / 1e6 / figures.seconds;
     let read_pages = second_backup.output["read_pages"].as_f64().context("no read_pages")?;
-    let changed_page_count = f64::from(page_count.div_ceil(stride));
+    // The neighbor changes one page.
+    let changed_page_count = f64::from(page_count.div_ceil(stride) + 1);
+    let neighbor_p99_ms = first_backup.neighbor_reads.p99_ms.max(restore.neighbor_reads.p99_ms);
     let targets = vec![
         Target::require_at_least("first backup, MB/s", compute_rate(&first_backup), 100.0),
         Target::require_at_least("restore, MB/s", compute_rate(&restore), 100.0),
+        Target::require_at_most("p99 page read of a neighbor, ms", neighbor_p99_ms, 20.0),
         Target::require_at_most(
             "pages read per changed page",
             read_pages / changed_page_count,

@@ -121,3 +121,30 @@ pub async fn survive_killed_commands() {
     location.run_command(&cluster, "restore --tenant acme --as last").await;
     assert_eq!(read_rows(client, "last", "main").await, read_rows(client, "acme", "main").await);
 }
+
+pub async fn outlast_node_restarts() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 600).await;
+    let expected_rows = read_rows(&cluster.client, "acme", "main").await;
+    let node_ids = [NodeRole::Query, NodeRole::Log, NodeRole::Storage]
+        .map(|role| cluster.list_node_ids(role)[0]);
+    cluster.pause_node(node_ids[2]).unwrap();
+    let restart_nodes = async {
+        wait_until(async || !location.list_files("create-").is_empty(), TEST_TIMEOUT).await;
+        cluster.kill_nodes(&node_ids).await;
+        for node_id in node_ids {
+            cluster.start_node(node_id).await.unwrap();
+        }
+    };
+    tokio::join!(location.run_command(&cluster, "create"), restart_nodes);
+    location.run_command(&cluster, "restore --tenant acme --as copy").await;
+    assert_eq!(
+        read_rows(
+            &cluster.create_client(0, &cluster.get_description().admin_token),
+            "copy",
+            "main"
+        )
+        .await,
+        expected_rows
+    );
+}

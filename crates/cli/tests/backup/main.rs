@@ -35,6 +35,7 @@ fn main() -> ExitCode {
     let trials = vec![
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
+        create_trial!(failures::outlast_node_restarts),
         create_trial!(failures::survive_killed_commands),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
