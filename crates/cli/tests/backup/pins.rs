@@ -22,12 +22,12 @@ pub async fn keep_pinned_branch_during_collection() {
         send_request(client, &SubmitRecord { tenant_id, record }).await
     };
     let mut reads = Vec::new();
-    for pin_id in [1, 2] {
-        fork_branch(client, "acme", "fork", "main").await;
+    for (pin_id, name) in [(1, "first"), (2, "second")] {
+        fork_branch(client, "acme", name, "main").await;
         let sql = format!("INSERT INTO t SELECT NULL, randomblob({ROW_BYTES}) FROM t, t, t");
-        client.execute_script("acme", "fork", &sql).await.unwrap();
+        client.execute_script("acme", name, &sql).await.unwrap();
         change_pin(pin_id, PinAction::Create).await.unwrap();
-        client.delete_branch("acme", "fork", true).await.unwrap();
+        client.delete_branch("acme", name, true).await.unwrap();
         let (_, description) =
             send_request(client, &DescribePin { tenant_id, pin_id }).await.unwrap();
         let ((index, wait_lsn), fork) = (description.segments[0], &description.timelines[1]);
