@@ -17,8 +17,8 @@ The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faul
 | 6 | A restarted replica serves a child before it has its ancestors' writes | storage `wait_for_ancestors_or_fail_after_a_power_loss` |
 | 7 | A fork without writes cannot read its parent | process `read_chains_of_unwritten_forks`; layers `read_through_forks_without_writes` |
 | 8 | Truncated pages reappear when the database grows again | layers `keep_truncated_pages_zero_after_growth`; `send_truncation_to_every_overlapped_segment` in `crates/catalog` |
-| 9 | Code assumes pages of 4,096 bytes | process `match_local_sqlite_at_every_page_size` |
-| 10 | Pages shift at SQLite's lock page, 1 GiB into the file | process `match_local_sqlite_past_the_lock_page_with_bounded_memory` |
+| 9 | Code assumes pages of 4,096 bytes | process `import_fork_and_export_every_page_size`, `match_local_sqlite_at_every_page_size` |
+| 10 | Pages shift at SQLite's lock page, 1 GiB into the file | process `import_fork_and_export_past_the_lock_page`, `match_local_sqlite_past_the_lock_page_with_bounded_memory` |
 | 11 | A prefetched page is used after a commit has replaced it | process `prefetch_no_old_version_into_a_small_cache`; `resolve_to_position_with_equal_content` in `crates/client` |
 | 12 | Two writers commit on the same base | node `refuse_a_delayed_writer_whichever_log_node_fails_meanwhile`; `accept_one_of_two_commits_on_the_same_base` in `crates/catalog` |
 | 13 | A failover discards acknowledged commits | replication `keep_acknowledged_commits_when_the_live_nodes_swap` |
@@ -36,8 +36,6 @@ The simulator (`match_the_model_without_faults`, `keep_the_guarantees_under_faul
 
 `node` is `crates/node/tests/faults/`, and `replication` is `crates/replication/tests/groups/`. Rows 18 and 19 use
 simulated disks only.
-
-Rows 9 and 10 load and compare through SQL. They need a file import and export too, once those exist.
 
 ## Tests that could not fail
 

@@ -213,3 +213,32 @@ async fn yield_in_work_that_skips_the_progress_handler() {
         assert!(poll_count > 4, "{sql:.50}: poll_count={poll_count}");
     }
 }
+
+#[tokio::test]
+async fn classify_an_imported_schema_and_keep_the_result_after_a_schema_change() {
+    const RUN_COUNT: usize = 20;
+    for (schema, is_expensive) in [
+        ("CREATE TABLE t(a); CREATE VIEW v AS SELECT a LIKE a FROM t", false),
+        ("CREATE TABLE t(a); CREATE INDEX i ON t(instr(a, a))", true),
+    ] {
+        // The engine initializes SQLite first.
+        let (store, file) = (TestStore::start().await, tempfile::NamedTempFile::new().unwrap());
+        rusqlite::Connection::open(&file).unwrap().execute_batch(schema).unwrap();
+        let chunks = futures_util::stream::iter([Ok(std::fs::read(file).unwrap().into())]);
+        let import = store.engine.begin_import(&create_address("main")).await.unwrap();
+        import.import_file(chunks, None).await.unwrap();
+        for script in ["SELECT 1", "CREATE TABLE u(a)"] {
+            run_script(&mut store.open_session("main"), script).await;
+            let (engine, mut observer) = (store.create_engine(|_| {}), ThreadObserver(0));
+            for _ in 0..RUN_COUNT {
+                let (mut session, sql) = (open_session(&engine, 1), "INSERT INTO t VALUES (1)");
+                observer = run_task(engine.clone(), 1, async move {
+                    session.execute(sql, Arguments::default(), &mut observer).await.unwrap();
+                    observer
+                })
+                .await;
+            }
+            assert_eq!(observer.0 == RUN_COUNT, is_expensive, "{schema}; {script}");
+        }
+    }
+}
