@@ -9,10 +9,10 @@ pub fn create_progress_bar() -> ProgressBar {
 }
 
 pub(crate) fn begin_phase(progress: &ProgressBar, name: &'static str, size_bytes: Option<u64>) {
-    progress.reset();
     progress.set_message(name);
     match size_bytes {
         Some(size_bytes) => progress.set_length(size_bytes),
         None => progress.unset_length(),
     }
+    progress.reset();
 }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
-use pagefork_sdk::{ApiClient, ExportOptions, is_postgres_url};
+use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
 use pagefork_transfer::{
     Import, ImportSource, TransferSummary, create_progress_bar, export_to_file, export_to_writer,
 };
@@ -90,7 +90,7 @@ impl ImportCommand {
         }
         let ((tenant, branch), file) =
             self.tenant.zip(self.branch).zip(self.file).expect("clap requires the arguments");
-        let url = client.get_branch(&tenant, &branch).await?.url;
+        let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&url) {
             let url = select_database(&url, self.database.as_deref());
             let connection = client.connect_postgres(&url).await.map_err(convert_error)?;
@@ -104,6 +104,15 @@ impl ImportCommand {
         }
         ensure!(self.database.is_none(), "--database applies only to a PostgreSQL tenant");
 
+        // The server refuses this too, but only after the source has been read, which can take long.
+        if logical_bytes > 0 {
+            let result =
+                client.execute_sql(&tenant, &branch, "SELECT name FROM sqlite_schema LIMIT 1");
+            ensure!(
+                result.await?.rows.is_empty(),
+                "branch {branch:?} is not empty; import into a new tenant, or drop all tables and views first"
+            );
+        }
         let source = match is_standard_stream(&file) {
             true => ImportSource::StandardInput,
             false => ImportSource::Path(file.clone()),

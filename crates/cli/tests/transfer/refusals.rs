@@ -77,6 +77,11 @@ async fn refuse_branch_with_tables_reader_and_tenant_over_quota() {
     fixture.create_tenant("acme").await;
     client.execute_sql("acme", "main", "CREATE TABLE t AS SELECT 'kept' AS a").await.unwrap();
     assert_contains(&fixture.run_pagefork(&arguments).await.unwrap_err(), "is not empty");
+    let content = fs::read(fixture.get_path("app.db")).unwrap();
+    assert_eq!(
+        client.send_raw(Method::PUT, DATABASE_PATH, &[], content).await.unwrap().status,
+        409
+    );
     assert_eq!(fixture.query_text("acme", "main", "SELECT a FROM t").await, "kept");
     client.execute_sql("acme", "main", "DROP TABLE t").await.unwrap();
 
