@@ -129,6 +129,7 @@ pub async fn start_log_node(
 
     let (is_stopping, mut stop_receiver) = watch::channel(false);
     let handle = LogNodeHandle { node: node.clone(), is_stopping };
+    let mut request_receiver = host.subscribe_to_requested_groups();
     let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
     opener.apply_map(false).await?;
     tokio::spawn(async move {
@@ -137,6 +138,7 @@ pub async fn start_log_node(
                 biased;
                 Ok(()) = map_receiver.changed() => {}
                 Ok(()) = stop_receiver.changed() => {}
+                Ok(()) = request_receiver.changed() => {}
                 // The groups follow their member lists for as long as the process runs.
                 else => std::future::pending().await,
             }
@@ -163,7 +165,8 @@ impl PartitionOpener {
         let map = context.cluster.get_map();
         let node_id = map.find_node(&context.address).map(|node| node.id);
         // The node may hold a partition from an earlier assignment, and drops it only while it is open.
-        let stored_ids = self.host.list_unopened_groups();
+        let mut stored_ids = self.host.list_unopened_groups();
+        stored_ids.extend(&*self.host.subscribe_to_requested_groups().borrow());
         for partition in &map.partitions {
             let partition_id = partition.id;
             if !node_id.is_some_and(|node_id| partition.replicas.contains(&node_id))

@@ -28,7 +28,7 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
         Ok(get_verified_replica(&groups, target)?.log.get_term())
     });
     router.add_route(groups.clone(), async |groups, request: GetReplicaStatus| {
-        groups.get_group(request.group_id)?.get_status()
+        groups.request_group(request.group_id)?.get_status()
     });
     router.add_route(groups.clone(), async |groups, CheckRemoval(key)| {
         let membership = groups.get_group(key.group_id)?.confirm_membership().await?;

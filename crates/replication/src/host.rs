@@ -1,7 +1,7 @@
 //! A node's WAL, connections and groups.
 
 use std::{
-    collections::{BTreeMap, btree_map},
+    collections::{BTreeMap, BTreeSet, btree_map},
     marker::PhantomData,
     sync::Arc,
     time::Duration,
@@ -73,16 +73,26 @@ impl Node {
 }
 
 #[derive(Default)]
-pub(crate) struct OpenGroups(RwLock<BTreeMap<u32, Arc<GroupState>>>);
+pub(crate) struct OpenGroups {
+    groups: RwLock<BTreeMap<u32, Arc<GroupState>>>,
+    requested_ids: watch::Sender<BTreeSet<u32>>,
+}
 
 impl OpenGroups {
     pub fn get_group(&self, group_id: u32) -> Result<Arc<GroupState>> {
-        let group = self.0.read().get(&group_id).cloned();
+        let group = self.groups.read().get(&group_id).cloned();
         group.ok_or_else(|| error!(Unavailable, "group {group_id} is not open on this node"))
     }
 
+    /// Like [`Self::get_group`], and asks the host's owner to open a group that is not open.
+    pub fn request_group(&self, group_id: u32) -> Result<Arc<GroupState>> {
+        self.get_group(group_id).inspect_err(|_| {
+            self.requested_ids.send_if_modified(|group_ids| group_ids.insert(group_id));
+        })
+    }
+
     pub fn list_groups(&self) -> Vec<Arc<GroupState>> {
-        self.0.read().values().cloned().collect()
+        self.groups.read().values().cloned().collect()
     }
 }
 
@@ -156,6 +166,12 @@ impl<S: StateMachine> ReplicationHost<S> {
         self.unopened_groups.lock().keys().copied().collect()
     }
 
+    /// Returns the groups whose status a peer has asked for while they were not open. Each of them must
+    /// be opened: this node may be a voter that has lost its disk, and the others wait for it to say so.
+    pub fn subscribe_to_requested_groups(&self) -> watch::Receiver<BTreeSet<u32>> {
+        self.open_groups.requested_ids.subscribe()
+    }
+
     /// Starts this node's part in a group, and returns without waiting for peers or for recovery.
     ///
     /// `state_machine` must be in its initial state. `members` holds the addresses that should
@@ -183,7 +199,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             identity_writer: Default::default(),
             is_recovery_forced: self.node.config.force_recovery.into(),
         });
-        match self.open_groups.0.write().entry(group_id) {
+        match self.open_groups.groups.write().entry(group_id) {
             btree_map::Entry::Vacant(entry) => entry.insert(group.clone()),
             _ => return Err(error!(AlreadyExists, "group {group_id} is already open")),
         };

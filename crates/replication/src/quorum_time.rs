@@ -10,6 +10,8 @@ use crate::raft_types::{Membership, ReplicaId};
 
 /// Keeps the drift of the monotonic clock from accumulating.
 const MAX_APPLIED_TIME_AGE: Duration = Duration::from_secs(60);
+/// A slower response would leave room for a clock that is ahead by the whole delay.
+const MAX_REPORT_UNCERTAINTY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct PeerClocks {
@@ -22,7 +24,9 @@ pub(crate) struct PeerClocks {
 
 impl PeerClocks {
     pub fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
-        self.reports.lock().insert(replica_id, (time, [sent_at, Instant::now()]));
+        let now = Instant::now();
+        let earliest_time = now - (now - sent_at).min(MAX_REPORT_UNCERTAINTY);
+        self.reports.lock().insert(replica_id, (time, [earliest_time, now]));
     }
 
     pub fn record_applied_time(&self, time: Timestamp) {

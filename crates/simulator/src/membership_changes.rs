@@ -3,7 +3,10 @@
 //! The operator trusts the cluster's answers: the disk of a removed node is erased at once, and a node
 //! that is reported safe to stop loses its power. A wrong answer then shows as lost data or an outage.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefork_membership::{Cluster, ClusterHealth};
 use pagefork_protocol::{
@@ -19,6 +22,7 @@ use crate::{cluster::Node, faults::FaultInjector, final_checks::wait_until, work
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_DRAIN_DURATION: Duration = Duration::from_secs(20);
+const ANSWER_DESCRIPTION: &str = "the controller answers the operator";
 const MAX_PAUSE: Duration = Duration::from_secs(2);
 
 pub struct Operator<'a, 'b> {
@@ -54,22 +58,39 @@ impl Operator<'_, '_> {
         let host = node.host.get_name();
         tracing::info!(host, "draining a node");
         let deadline = Instant::now() + drain_duration;
+        let may_be_removed = AtomicBool::new(false);
+        let remove_node = async || {
+            let result = self.cluster.submit_to_controller(&RemoveNode { node_id }).await;
+            let is_unknown =
+                result.as_ref().is_err_and(|error| error.code == ErrorCode::OutcomeUnknown);
+            may_be_removed.fetch_or(is_unknown, Relaxed);
+            convert_refusal(result)
+        };
         if submit_change(&self.cluster, &DrainNode { node_id, is_draining: true }).await {
             self.workload.count_event("drains");
             while Instant::now() < deadline {
                 // A later rollback would give a removed node a disk that the cluster refuses.
                 if !self.injector.is_unreliable(node)
-                    && submit_change(&self.cluster, &RemoveNode { node_id }).await
+                    && wait_until(ANSWER_DESCRIPTION, &remove_node).await
                 {
-                    tracing::info!(host, "erasing a removed node");
-                    self.workload.count_event("removed_nodes");
-                    return node.host.get_disk().wipe_content();
+                    return self.erase_node(node);
                 }
                 time::sleep(POLL_INTERVAL).await;
             }
         }
         tracing::info!(host, "cancelling a drain");
-        submit_change(&self.cluster, &DrainNode { node_id, is_draining: false }).await;
+        // The cancellation fences a removal whose outcome was unknown, or shows that it was applied.
+        if !submit_change(&self.cluster, &DrainNode { node_id, is_draining: false }).await
+            && may_be_removed.load(Relaxed)
+        {
+            self.erase_node(node);
+        }
+    }
+
+    fn erase_node(&self, node: &Node) {
+        tracing::info!(host = node.host.get_name(), "erasing a removed node");
+        self.workload.count_event("removed_nodes");
+        node.host.get_disk().wipe_content();
     }
 
     async fn restart_if_safe(&self, node: &Node, node_id: NodeId) {
@@ -85,14 +106,18 @@ impl Operator<'_, '_> {
 
 /// Repeats `request` until its outcome is known. Returns whether it was applied.
 pub async fn submit_change<R: Request>(cluster: &Cluster, request: &R) -> bool {
-    let submit = async || match cluster.submit_to_controller(request).await {
+    let submit = async || convert_refusal(cluster.submit_to_controller(request).await);
+    wait_until(ANSWER_DESCRIPTION, submit).await
+}
+
+fn convert_refusal<T>(result: Result<T>) -> Result<bool> {
+    match result {
         Ok(_) => Ok(true),
         Err(error) if matches!(error.code, ErrorCode::NodeRequired | ErrorCode::NodeNotFound) => {
             Ok(false)
         }
         Err(error) => Err(error),
-    };
-    wait_until("the controller answers the operator", submit).await
+    }
 }
 
 /// Waits until no replica moves. With `allows_problems`, nodes may be down.
