@@ -8,7 +8,11 @@
 //!   that changes nothing else on the first page leaves that page out.
 //! - Two positions with the same nonzero `engine_tag` have the same schema and file format.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot};
@@ -58,6 +62,9 @@ pub(crate) struct WriteAccess {
     pub client: Client,
     pub branch: Arc<BranchAddress>,
     pub lock: Option<BranchLock>,
+    /// Set if the snapshot is a guess. A statement that is still running then is interrupted: on outdated
+    /// data it might never end.
+    pub guess_deadline: Option<Instant>,
 }
 
 pub(crate) struct Transaction {
@@ -113,6 +120,12 @@ impl Transaction {
 
     pub fn get_tenant_id(&self) -> TenantId {
         self.snapshot.get_tenant_id()
+    }
+
+    /// Returns `false` once the commit has begun.
+    pub fn is_guess_expired(&self) -> bool {
+        let deadline = self.write_access.as_ref().and_then(|access| access.guess_deadline);
+        deadline.is_some_and(|deadline| Instant::now() >= deadline)
     }
 
     pub fn get_size_bytes(&self) -> u64 {

@@ -189,7 +189,7 @@ impl FileSession {
         }
         let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
         self.get_transaction()?.write_access =
-            Some(WriteAccess { client, branch, lock: Some(lock) });
+            Some(WriteAccess { client, branch, lock: Some(lock), guess_deadline: None });
         Ok(FileResponse::Locked)
     }
 

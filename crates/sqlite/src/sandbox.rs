@@ -12,6 +12,7 @@ use crate::{
     SqlError,
     context::{Context, ContextPointer},
     coroutine,
+    database_file::Transaction,
     expensive_functions::is_expensive_function,
     functions::replace_functions,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
@@ -88,7 +89,10 @@ pub(crate) unsafe fn configure_option(
 }
 
 extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
-    coroutine::yield_if_due().is_err().into()
+    let is_guess_expired = coroutine::get_active_context().is_some_and(|(context, _)| {
+        context.file.borrow().transaction.as_ref().is_some_and(Transaction::is_guess_expired)
+    });
+    (is_guess_expired || coroutine::yield_if_due().is_err()).into()
 }
 
 unsafe extern "C" fn authorize_action(

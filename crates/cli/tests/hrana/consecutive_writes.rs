@@ -47,6 +47,14 @@ async fn act_on_the_current_head_after_a_change_through_another_node() {
     second.reset_branch(TENANT, "reset", &request).await.unwrap();
     assert_eq!(execute(first, "reset", "DELETE FROM items").await.unwrap(), 0);
 
+    // On the purged predecessor, this statement would never end.
+    create_written_branch("recreated").await;
+    second.delete_branch(TENANT, "recreated", true).await.unwrap();
+    fixture.create_branch("recreated").await;
+    let sql = "WITH RECURSIVE s(n) AS (SELECT id FROM items UNION ALL SELECT n + 1 FROM s)
+        INSERT INTO items (name) SELECT count(*) FROM s";
+    assert_eq!(execute(first, "recreated", sql).await.unwrap(), 1);
+
     create_written_branch("old-name").await;
     second.delete_branch(TENANT, "old-name", false).await.unwrap();
     let request = UndeleteBranchRequest { new_name: Some("new-name".into()), ..Default::default() };

@@ -18,6 +18,7 @@ use crate::{
 
 /// An open transaction checks this often that its branch and its token are still valid.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_GUESS_DURATION: Duration = Duration::from_millis(10);
 
 impl Session {
     pub(super) fn get_busy_timeout(&self) -> Duration {
@@ -88,6 +89,7 @@ impl Session {
             client: engine.client.clone(),
             branch: branch.clone(),
             lock,
+            guess_deadline: (!self.is_head_confirmed).then(|| Instant::now() + MAX_GUESS_DURATION),
         });
         Ok(Some(Transaction::new(snapshot, write_access, engine.scratch_space.clone())))
     }
