@@ -4,6 +4,7 @@
 //! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_POSTGRES` set, as in CI, it fails instead.
 
 mod access;
+mod backup;
 mod benchmarks;
 mod branches;
 mod clients;
@@ -50,6 +51,7 @@ fn main() -> ExitCode {
         access::close_sessions_of_invalid_tokens: [15],
         access::require_tls: [18],
         access::refuse_other_engine_and_bad_input: [15],
+        backup::restore_running_branches: [18],
         benchmarks::keep_guarantees_under_faults: [15],
         benchmarks::run_churn: [15],
         benchmarks::run_demo: [15],
