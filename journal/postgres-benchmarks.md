@@ -64,9 +64,14 @@ and its figures have no proxy.
 I expected the ownership check to matter for writes. With the read lease they did not improve (331 and 3,262 a second, against 387 and 2,835), while single-statement
 reads became 2.2 and 3.5 times faster. The rest of the reads' gap, 42% of the local rate with 16 clients, is presumably the proxy.
 
+This profile and these figures precede `1e84834`, which confirms ownership for every statement instead of every transaction. On the idle machine that took `tpcb-like`
+from 322 and 2,202 transactions a second to 201 and 1,340, and `simple-update` from 387 and 2,835 to 271 and 1,995.
+
 ## Open
 
 - PostgreSQL tenants slow quiet tenants far more than SQLite tenants do: 17 ms against 4.4 beside runaway queries, in runs of different sizes. The instances' cgroup weighs as much as one thread for each
-  core, and may burst to ten times its quota, so backends can delay the query node's threads. That is a guess; a lower weight was not tried.
+  core, and may burst to ten times its quota, so backends can delay the query node's threads. Two consecutive runs at `3a634ce` confirm the weight:
+  with `cpu.shares` at 64, the quiet p99 page read fell from 16.9 to 2.5 ms beside runaway queries, and from 65 to 7.0 ms in `all`. There the storm and the load
+  fell from all of their quotas to 85% and 80%. Whether busy SQLite tenants or other programs then starve the instances was not measured.
 - `churn` exceeded its target with PostgreSQL tenants. The run had no control without them, and the busy machine slows compaction.
 - The standard data set, which starts 3,100 instances, had not loaded after 330 s and 4,200 CPU-seconds.
