@@ -64,4 +64,9 @@ samples were in the kernel's context switch and wake-up functions.
 
 The target of 80% of a local server is missed. A commit is within 1.2 times a replicated append, so the gap
 is the append itself: three replicas syncing one busy disk, against one local sync. A bulk load is bound by
-round trips, because version 15 extends a table and writes WAL one page per request.
+round trips, because version 15 extends a table and writes WAL one page per request. A trace at scale 5 had
+15,749 writes of relations and 5,030 of WAL, at about 100 µs each, and only 29 syncs of WAL. Half of the query
+node's samples were in context switches and wake-ups.
+
+The scan above prefetched 2 MiB ahead. The distance now grows to 8 MiB. A cold scan of 600,000 pgbench rows took
+255 and 344 ms before, and 146 and 208 ms after, in alternating runs.

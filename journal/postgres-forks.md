@@ -77,8 +77,31 @@ A closed loop of: commit on the parent, fork, first row, 20 reads, 5 commits, de
 | Depth 30 | 8 | 47 | 99, 209 ms | 98, 49, 28, 9 ms | 5,937 |
 | Depth 30 | 24 | 106 | 120, 193 ms | 87, 31, 14, 4 ms | 3,163 |
 
-The bytes include the parent's checkpoints. A fork at an old LSN still replays all WAL since the
-checkpoint before it: 3.7 s after the 20,000 updates.
+The bytes include the parent's checkpoints.
+
+## Checkpoints ahead of forks
+
+With only the above, the first fork after a large write waited for its checkpoint, and a fork at an old
+LSN replayed up to `max_wal_size`: 3.7 s after the 20,000 updates. A branch that persists now also takes a
+checkpoint when it is idle, and every 10 s under load, once it has 128 KiB to replay.
+
+| Case | Result |
+|---|---|
+| The fork call at once after 20,000 updates, three runs | 598, 1,294 and 895 ms |
+| The same 4 s later, alternating with those | 17, 26 and 45 ms |
+| First row of forks at six LSNs of a `pgbench -N` run at 870 transactions a second | 0.5 to 1.7 s. Five wrote 102 bytes, and one 249 KB |
+
+The periodic checkpoint costs a busy branch: that run fell from about 1,000 to between 590 and 740
+transactions a second around each one. It had no control run, and no other interval was measured.
+
+A fork's second start still commits its recovered pages. Deferring again was only reasoned about: every
+start would repeat the replay, and short sessions would lengthen it without bound.
+
+## Unlogged tables
+
+A fork of a cleanly stopped parent kept their rows, and a fork of a running one did not. Never committing a
+clean shutdown would be consistent too, but every idle stop would lose those rows and autovacuum's counters.
+Instead a new fork's `pg_control` is set to "in production", which is what a crash just after a start leaves.
 
 ## Not done
 

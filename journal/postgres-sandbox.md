@@ -25,6 +25,28 @@ The development machine has cgroup v1, so v2 was run once in an emulated Linux 6
 mount's helper process made the cgroup look shared, which disabled every limit. With that fixed, a busy loop under a quota of 100 ms a
 second used 1.1 s of CPU in 10 s. An unprivileged node, with `fusermount3` and a user namespace, was also run once. Neither is in the tests.
 
+## Limits without cgroups
+
+On cgroup v2, a node that shares its cgroup or is unprivileged cannot create one, and its instances had no CPU limit. A cgroup from `up`
+would help only where `up` itself has a delegated one, so the node pauses processes with SIGSTOP instead. The quota alone was not enough:
+its default is 16 cores. So a tenant is also held to half of the machine.
+
+One run each on 4 cores of a busy machine, with 40 looping sessions in one tenant and a 4.7 ms query in another:
+
+| Limit | Cores of all instances | The other tenant's mean latency |
+|---|---|---|
+| cgroups | 3.2 | 5.0 ms |
+| Pauses | 2.0 | 34 ms |
+
+Between pauses all 40 processes compete, so such sessions now also get nice 10. One run with that, on a busier machine, had 1.2
+cores, and 15 ms against 11 ms without the looping sessions.
+
+## The weight of all instances
+
+Their cgroup has the weight of one thread per core. A lower one protects the node's own threads from busy instances, but lets any other
+load starve every instance. With 4 sessions and 4 busy processes on 4 cores of a busy machine, one run each, the same query took 23 ms
+at 4,096 shares, 49 ms at 1,024 and 165 ms at 64.
+
 ## Read tokens and asynchronous commits
 
 | Option | Why it fails |

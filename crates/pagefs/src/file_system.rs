@@ -163,12 +163,30 @@ impl Transaction<'_> {
                 self.free_orphan(orphan.inode_id)?;
             }
         }
+        if let Some((_, page)) = self.read_control_file()? {
+            self.file_system.control = ControlState::decode(&page);
+        }
+        Ok(())
+    }
+
+    fn read_control_file(&self) -> FileResult<Option<(InodeId, Bytes)>> {
         let [directory_name, control_name] = postgres::CONTROL_PATH;
         if let Some(directory) = self.find_file(InodeId::ROOT, directory_name)?
             && let Some(file) = self.find_file(directory.inode_id, control_name)?
         {
             let page = self.read_file_page(&self.read_inode(file.inode_id)?, 0)?;
-            self.file_system.control = ControlState::decode(&page);
+            return Ok(Some((file.inode_id, page)));
+        }
+        Ok(None)
+    }
+
+    /// Makes PostgreSQL's next start a crash recovery, although it was shut down cleanly. PostgreSQL
+    /// itself reports a `pg_control` that is missing or invalid.
+    pub fn force_recovery(&mut self) -> FileResult<()> {
+        if let Some((id, page)) = self.read_control_file()?
+            && let Some(page) = postgres::set_in_production(&page)
+        {
+            self.write_file(id, 0, &page)?;
         }
         Ok(())
     }

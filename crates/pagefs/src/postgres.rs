@@ -18,6 +18,8 @@ const LOCAL_PARENTS: [&[u8]; 6] =
 const CONTROL_STATE_OFFSET: usize = 16;
 const CONTROL_REDO_OFFSET: usize = 40;
 const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
+/// `PG_CONTROL_MAX_SAFE_SIZE`
+const MAX_CONTROL_BYTES: usize = 512;
 const DB_SHUTDOWNED: u32 = 1;
 const DB_IN_PRODUCTION: u32 = 6;
 
@@ -48,6 +50,20 @@ pub(crate) fn find_wal_positions(offset: u64, data: &[u8]) -> Option<Range<u64>>
     let start = data.get(WAL_PAGE_ADDRESS_OFFSET..).filter(|_| is_aligned)?.get_u64_le();
     let word_count = data.as_chunks().0.iter().rposition(|word| *word != [0; 8])? + 1;
     (start != 0).then(|| start..start.saturating_add(word_count as u64 * 8))
+}
+
+/// Returns `pg_control` as a running server has it, or `None` if its checksum is invalid.
+pub(crate) fn set_in_production(page: &[u8]) -> Option<Vec<u8>> {
+    let compute_checksum = |bytes: &[u8]| crc_fast::crc32_iscsi(bytes).to_le_bytes();
+    // The checksum follows the fields, whose size depends on the version.
+    let checksum_offset = (CONTROL_REDO_OFFSET..MAX_CONTROL_BYTES)
+        .step_by(4)
+        .find(|&offset| page[offset..].starts_with(&compute_checksum(&page[..offset])))?;
+    let mut page = page.to_vec();
+    page[CONTROL_STATE_OFFSET..][..4].copy_from_slice(&DB_IN_PRODUCTION.to_le_bytes());
+    let checksum = compute_checksum(&page[..checksum_offset]);
+    page[checksum_offset..][..4].copy_from_slice(&checksum);
+    Some(page)
 }
 
 /// The fields of `pg_control` that decide which WAL a start replays.

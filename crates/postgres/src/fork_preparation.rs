@@ -1,23 +1,30 @@
-//! Bounds the WAL that a fork of a running branch replays, with one checkpoint that all its forks
+//! Bounds the WAL that a fork of a running branch replays, with checkpoints that all its forks
 //! share. This only saves time: a fork is exact without it.
 
-use std::{sync::Arc, time::Duration};
+use std::{convert::Infallible, sync::Arc, time::Duration};
 
-use futures_util::FutureExt;
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{define_request, tenant::Engine};
 use pagefork_rpc::Router;
 use pagefork_types::{TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
-use tokio::time;
+use tokio::time::{self, Instant};
 
-use crate::Service;
+use crate::{Service, server::Server};
 
 /// With more WAL than this to replay, a fork starts a checkpoint for later forks. The measurements
 /// behind both sizes are in journal/postgres-forks.md.
 const CHECKPOINT_REDO_BYTES: u64 = 8 << 10;
 /// With more than this, the checkpoint takes less time than the replay, so the fork waits for it.
 const WAIT_REDO_BYTES: u64 = 128 << 10;
+/// A branch with more than [`WAIT_REDO_BYTES`] takes a checkpoint once it has written no WAL for the
+/// first interval, and at the latest after the second.
+const IDLE_INTERVAL: Duration = Duration::from_millis(500);
+const BUSY_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -55,7 +62,34 @@ async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_i
     if redo_bytes <= CHECKPOINT_REDO_BYTES {
         return;
     }
-    let start_checkpoint = || {
+    let checkpoint = start_checkpoint(&server);
+    if redo_bytes > WAIT_REDO_BYTES {
+        let _ = time::timeout(PREPARATION_TIMEOUT, checkpoint).await;
+    }
+}
+
+/// Takes checkpoints before any fork asks for one. A fork at the head of an idle branch then need not
+/// wait, and one at an earlier position replays little. A new fork is left alone, because a checkpoint
+/// would copy its parent's changes.
+pub async fn run_checkpoints(server: &Arc<Server>) -> Infallible {
+    let (mut previous_bytes, mut deadline) = (0, Instant::now() + BUSY_CHECKPOINT_INTERVAL);
+    loop {
+        time::sleep(IDLE_INTERVAL).await;
+        let redo_bytes = server.volume.get_redo_bytes();
+        let is_idle = redo_bytes == std::mem::replace(&mut previous_bytes, redo_bytes);
+        if redo_bytes > WAIT_REDO_BYTES && server.volume.is_persisting() {
+            if !is_idle && Instant::now() < deadline {
+                continue;
+            }
+            start_checkpoint(server).await;
+        }
+        deadline = Instant::now() + BUSY_CHECKPOINT_INTERVAL;
+    }
+}
+
+/// Joins a running checkpoint, if there is one. It continues if the result is dropped.
+fn start_checkpoint(server: &Arc<Server>) -> Shared<BoxFuture<'static, ()>> {
+    let spawn_task = || {
         let server = server.clone();
         let task = tokio::spawn(async move {
             let checkpoint = async {
@@ -63,14 +97,11 @@ async fn prepare_local_fork(service: &Service, PrepareFork(tenant_id, timeline_i
                 server.volume.persist().await
             };
             if let Err(error) = checkpoint.await {
-                tracing::debug!(%error, "cannot checkpoint for a fork");
+                tracing::debug!(%error, "cannot take a checkpoint");
             }
             server.checkpoint.lock().take();
         });
         task.map(drop).boxed().shared()
     };
-    let checkpoint = server.checkpoint.lock().get_or_insert_with(start_checkpoint).clone();
-    if redo_bytes > WAIT_REDO_BYTES {
-        let _ = time::timeout(PREPARATION_TIMEOUT, checkpoint).await;
-    }
+    server.checkpoint.lock().get_or_insert_with(spawn_task).clone()
 }

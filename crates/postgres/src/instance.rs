@@ -5,6 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pagefork_protocol::ownership::OwnerInfo;
+use pagefork_scheduler::Priority;
 use pagefork_types::{Error, Result, error};
 use pagefork_volume::Volume;
 use rustix::process::Signal;
@@ -15,8 +16,11 @@ use tokio::{
 };
 
 use crate::{
-    Service, get_major_version,
+    Service,
+    fork_preparation::run_checkpoints,
+    get_major_version,
     installation::{Installation, select_installation},
+    pacing::pace_processes,
     registry::Instance,
     relay::LEASE_EXPIRY_DELAY,
     sandbox::{Program, Sandbox},
@@ -59,7 +63,11 @@ async fn try_run_instance(
     let runtime = service.get_runtime().await?;
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = select_installation(&runtime.installations, Some(major_version))?;
+    let priority = Priority::from_protection(info.snapshot.is_protected);
+    let start_permit = service.start_queue.acquire_permit(tenant.id, priority).await?;
     let mut sandbox = runtime.take_sandbox().await?;
+    let paced_processes =
+        runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
     // The previous owner may still answer for this long.
@@ -74,6 +82,7 @@ async fn try_run_instance(
         if time::timeout(START_TIMEOUT, log.read_until(READY_LINE)).await != Ok(true) {
             return Err(log.create_error("PostgreSQL did not start"));
         }
+        drop(start_permit);
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         if is_new {
             volume.persist().await?;
@@ -81,18 +90,22 @@ async fn try_run_instance(
         if !lease_duration.is_zero() {
             time::sleep_until(lease_end).await;
         }
-        instance.set_server(Server::new(volume.clone(), socket_file));
+        let server = Server::new(volume.clone(), socket_file);
+        instance.set_server(server.clone());
         let _instance_count = service.metrics.count_instance(started_at.elapsed());
         tokio::select! {
             () = instance.wait_until_stopping(service.idle_timeout) => {}
+            never = run_checkpoints(&server) => match never {},
             () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
         }
         Ok(stop_server(&sandbox, &mut log).await)
     };
+    let pace = async { Some(pace_processes(service, tenant, paced_processes?, priority).await) };
     let result = tokio::select! {
         biased;
         error = volume.wait_until_fenced() => Err(error),
         result = serve => result,
+        Some(error) = pace => Err(error),
     };
     if let Err(error) = &result {
         instance.set_stop_reason(error.clone());

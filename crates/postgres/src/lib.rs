@@ -17,12 +17,14 @@ mod installation;
 mod instance;
 mod metrics;
 mod options;
+mod pacing;
 mod registry;
 mod relay;
 mod runtime;
 mod sandbox;
 mod server;
 mod session;
+mod start_queue;
 mod tenant;
 mod user_name;
 mod wire;
@@ -38,6 +40,7 @@ use pagefork_protocol::{
     tenant::{Engine, Position, Principal},
 };
 use pagefork_rpc::Router;
+use pagefork_scheduler::Isolation;
 use pagefork_types::{MAIN_BRANCH, Result, TenantId, error};
 use quick_cache::sync::Cache;
 use tokio::sync::OnceCell;
@@ -45,7 +48,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cancellation::CancelKeys, forwarding::ForwardedSessions, metrics::Metrics, registry::Registry,
-    runtime::Runtime,
+    runtime::Runtime, start_queue::StartQueue,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
@@ -61,6 +64,7 @@ const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
 
 pub struct PostgresConfig {
     pub options: PostgresOptions,
+    pub isolation: Isolation,
     pub client: Client,
     pub cluster: Cluster,
     pub authenticator: Authenticator,
@@ -89,6 +93,8 @@ struct Service {
     volume_memory_bytes: u64,
     idle_timeout: Duration,
     max_instance_count: usize,
+    core_count: u64,
+    start_queue: StartQueue,
     runtime: OnceCell<Runtime>,
     registry: Registry,
     cancel_keys: CancelKeys,
@@ -110,9 +116,13 @@ impl PostgresService {
         router: &mut Router,
         registry: &mut prometheus_client::registry::Registry,
     ) -> Self {
+        let max_instance_count = config.options.get_max_instances();
+        let core_count = std::thread::available_parallelism().map_or(1, |count| count.get() as u64);
         let service = Arc::new(Service {
             idle_timeout: Duration::from_secs(config.options.idle_timeout_seconds.into()),
-            max_instance_count: config.options.get_max_instances(),
+            max_instance_count,
+            core_count,
+            start_queue: StartQueue::new(config.isolation, core_count, max_instance_count),
             options: config.options,
             client: config.client,
             cluster: config.cluster,

@@ -43,6 +43,12 @@ pub struct PostgresOptions {
     // journal/postgres-stale-reads.md.
     #[arg(long = "postgres-read-lease")]
     pub(crate) has_read_lease: bool,
+    /// Create no cgroups. Limit instances by pausing their processes, as a node does that is not
+    /// permitted to create any.
+    // It gains no speed, and is off because pauses are coarser than the kernel's limits. Turn it on
+    // where another program manages the node's cgroup. See journal/postgres-sandbox.md.
+    #[arg(long = "postgres-no-cgroups")]
+    pub(crate) has_no_cgroups: bool,
 }
 
 impl PostgresOptions {
@@ -77,6 +83,7 @@ impl PostgresOptions {
         arguments
             .extend(self.max_instances.map(|count| format!("--postgres-max-instances={count}")));
         arguments.extend(self.has_read_lease.then(|| "--postgres-read-lease".into()));
+        arguments.extend(self.has_no_cgroups.then(|| "--postgres-no-cgroups".into()));
         Ok(arguments)
     }
 }

@@ -192,7 +192,7 @@ fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> 
             error!(QuotaExceeded, "all {max_count} instances of this query node have connections")
         });
     }
-    let create_tenant = || (Tenant::new(tenant_id), 0);
+    let create_tenant = || (Tenant::new(tenant_id, service.core_count), 0);
     let (tenant, count) = registry.tenants.entry(tenant_id).or_insert_with(create_tenant);
     *count += 1;
     let instance = Instance::new();

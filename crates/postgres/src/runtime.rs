@@ -37,16 +37,17 @@ impl Runtime {
             memory_budget_bytes: service.volume_memory_bytes,
         };
         // Precedes the mount, which starts a process.
-        let own_cgroup = Cgroup::find_own_cgroup();
+        let own_cgroup = (!service.options.has_no_cgroups).then(Cgroup::find_own_cgroup);
         let mount = Mount::new(service.client.clone(), mount_config)?;
-        let warn_about_cgroups = |cause: &anyhow::Error| {
-            tracing::warn!(
-                "PostgreSQL instances have no CPU limit, and a memory limit only per process, \
-                 because the node cannot create cgroups ({cause:#}); run it as root on cgroup v1, \
-                 or alone in a delegated cgroup (systemd: Delegate=yes)"
+        let report_cause = |cause: &anyhow::Error| {
+            tracing::info!(
+                "PostgreSQL instances are limited by pausing their processes, because the node \
+                 cannot create cgroups ({cause:#}); for smoother limits run it as root on cgroup \
+                 v1, or alone in a delegated cgroup (systemd: Delegate=yes)"
             );
         };
-        let cgroup = own_cgroup.and_then(Cgroup::create_root).inspect_err(warn_about_cgroups).ok();
+        let cgroup = own_cgroup
+            .and_then(|result| result.and_then(Cgroup::create_root).inspect_err(report_cause).ok());
         let spawner_config = SpawnerConfig {
             root_directory,
             read_only_paths: list_sandbox_paths(&installations),

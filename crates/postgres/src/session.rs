@@ -111,7 +111,9 @@ async fn serve_local_session(
     role: Role,
     termination: impl Future<Output = Error>,
 ) -> Result<()> {
-    let login = lease.server.open_connection(role, &request.database, &request.settings).await?;
+    let login = lease.server.open_connection(role, &request.database, &request.settings).await;
+    // A backend on a fenced volume reports an I/O error, unless it is killed first.
+    let login = lease.server.volume.check_is_unfenced().and(login)?;
     let Some(cancel_key) = login.cancel_key else {
         return wire::send_bytes(client, &login.response).await;
     };

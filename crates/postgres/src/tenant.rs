@@ -1,13 +1,16 @@
 //! The CPU of one tenant's instances on this node.
 //!
 //! The kernel divides the CPU equally between tenants. To hold the quota, their cgroup's usage is
-//! charged to it periodically, and the cgroup's limit follows the balance.
+//! charged to it periodically, and the cgroup's limit follows the balance. Without cgroups, `pacing`
+//! does both.
 
 use std::{io, sync::Arc, time::Duration};
 
 use pagefork_client::TenantQuota;
 use pagefork_protocol::quota::Rate;
+use pagefork_scheduler::TokenBucket;
 use pagefork_types::{Result, TenantId};
+use parking_lot::Mutex;
 use tokio::{sync::OnceCell, task, time};
 
 use crate::{Service, metrics::CpuCounter, runtime::Runtime, sandbox::TenantCgroup};
@@ -17,15 +20,22 @@ const CHARGE_INTERVAL: Duration = Duration::from_millis(100);
 const BURST_FACTOR: u64 = 10;
 /// With debt, the tenant runs at this fraction of its rate until it has paid.
 const DEBT_DIVISOR: u64 = 2;
+/// Without cgroups the kernel divides the CPU between processes, so a tenant gets half of each core.
+const SHARE_MICROS_PER_CORE: u64 = 500_000;
+const SHARE_BURST_DURATION: Duration = Duration::from_millis(200);
 
 pub struct Tenant {
     pub id: TenantId,
+    /// Microseconds of CPU time. It applies only without cgroups.
+    pub machine_share: Mutex<TokenBucket>,
     cgroup: OnceCell<Arc<TenantCgroup>>,
 }
 
 impl Tenant {
-    pub fn new(id: TenantId) -> Arc<Self> {
-        Arc::new(Self { id, cgroup: OnceCell::new() })
+    pub fn new(id: TenantId, core_count: u64) -> Arc<Self> {
+        let rate = core_count * SHARE_MICROS_PER_CORE;
+        let share = TokenBucket::new(rate, SHARE_BURST_DURATION, time::Instant::now());
+        Arc::new(Self { id, machine_share: share.into(), cgroup: OnceCell::new() })
     }
 
     pub async fn get_cgroup(

@@ -92,6 +92,7 @@ pub async fn start_query_node(
 
     let postgres_config = PostgresConfig {
         options: postgres,
+        isolation,
         client: client.clone(),
         cluster: cluster.clone(),
         authenticator: authenticator.clone(),

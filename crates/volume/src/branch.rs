@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
 
-use crate::{commits::Commits, policy::PersistPolicy};
+use crate::{commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy};
 
 /// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -26,12 +26,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A read of this size comes from the kernel's readahead, and so from a scan.
 const SCAN_READ_BYTES: u32 = 64 << 10;
 const PREFETCH_WINDOW_BYTES: u64 = 1 << 20;
-/// How many windows a prefetch is ahead of the scan.
-const PREFETCH_DISTANCE: u64 = 2;
+/// How many windows a prefetch is ahead of the scan, at most.
+const MAX_PREFETCH_DISTANCE: u64 = 8;
 
 pub(crate) struct Branch {
     pub client: Client,
     quota: TenantQuota,
+    pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
     pub uid: u32,
     pub gid: u32,
@@ -133,8 +134,10 @@ impl Branch {
         user: (u32, u32),
         state: BranchState,
     ) -> Self {
+        let quota = client.get_tenant_quota(claim.tenant_id);
         Self {
-            quota: client.get_tenant_quota(claim.tenant_id),
+            cpu_meter: CpuMeter::new(quota.clone()),
+            quota,
             client,
             claim,
             uid: user.0,
@@ -247,10 +250,15 @@ impl Branch {
         if length < SCAN_READ_BYTES || window_start >= offset + u64::from(length) {
             return Vec::new();
         }
-        let start = window_start + PREFETCH_DISTANCE * PREFETCH_WINDOW_BYTES;
+        // The distance grows by one window at a time, so that a short scan fetches little extra.
+        let find_prefetch_offset =
+            |index: u64| (index + index.min(MAX_PREFETCH_DISTANCE - 1) + 1) * PREFETCH_WINDOW_BYTES;
+        let window_index = window_start / PREFETCH_WINDOW_BYTES;
+        let (start, end) =
+            (find_prefetch_offset(window_index), find_prefetch_offset(window_index + 1));
         let result = self.try_operation(&FetchedPages::default(), |file_system, _, source| {
             file_system.run_transaction(source, |transaction| {
-                transaction.read_file(id, start, PREFETCH_WINDOW_BYTES as u32)
+                transaction.read_file(id, start, (end - start) as u32)
             })
         });
         match result {

@@ -110,12 +110,12 @@ impl Branch {
     pub fn start_commit_tasks(self: &Arc<Self>) {
         for domain in [Domain::Wal, Domain::Data] {
             let branch = self.clone();
-            tokio::spawn(async move {
+            tokio::spawn(self.cpu_meter.clone().measure_task(async move {
                 let commits = branch.fenced.run_until_cancelled(branch.run_commits(domain));
                 if let Some(Err(error)) = commits.await {
                     branch.fence_branch(error);
                 }
-            });
+            }));
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod branch;
 mod commits;
+mod cpu_meter;
 mod encoding;
 mod fuse;
 mod mount;

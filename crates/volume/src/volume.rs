@@ -56,6 +56,11 @@ impl Volume {
         self.0.branch.commit_domain(Domain::Data).await
     }
 
+    /// Returns whether a checkpoint is committed. In a new fork it is not.
+    pub fn is_persisting(&self) -> bool {
+        self.0.branch.state.lock().policy.phase == Phase::Persisting
+    }
+
     /// Returns how much WAL a fork of the head would replay.
     pub fn get_redo_bytes(&self) -> u64 {
         let state = self.0.branch.state.lock();
@@ -66,6 +71,11 @@ impl Volume {
     /// a commit or another check began after `since`.
     pub async fn confirm_ownership(&self, since: Instant) -> Result<()> {
         self.0.branch.confirm_ownership(since).await
+    }
+
+    /// Fails with the cause before any file operation fails because of it.
+    pub fn check_is_unfenced(&self) -> Result<()> {
+        self.0.branch.check_is_unfenced()
     }
 
     /// Returns why the volume can no longer be used. From then on, its files fail with `EIO`.

@@ -1,5 +1,7 @@
+use jiff::{SignedDuration, Timestamp};
 use pagefork_sdk::{
-    CreateTenantRequest, QuotaUpdate, ResetBranchRequest, UpdateTenantRequest, Value,
+    CreateBranchRequest, CreateTenantRequest, QuotaUpdate, ResetBranchRequest, UpdateTenantRequest,
+    Value,
 };
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use tempfile::TempDir;
@@ -33,6 +35,28 @@ pub async fn isolate_forks(major_version: u8) -> TestResult {
     assert_eq!(run_query(&fixture.connect(1, "past").await, LIST_ITEMS).await, "1");
     assert_eq!(run_query(&fixture.connect(1, "child").await, LIST_ITEMS).await, "1,2,4");
     assert_eq!(run_query(&fixture.connect(1, "main").await, LIST_ITEMS).await, "1,2,3");
+    Ok(())
+}
+
+pub async fn fork_at_timestamp(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE TABLE items (id integer)").await;
+    let mut times = Vec::new();
+    for id in 1..=2 {
+        run_query(&main, &format!("BEGIN; INSERT INTO items VALUES ({id}); COMMIT")).await;
+        let time = Timestamp::now() + SignedDuration::from_secs(1);
+        wait_until(async || Timestamp::now() > time, TEST_TIMEOUT).await;
+        times.push(time);
+    }
+    run_query(&main, "TRUNCATE items").await;
+    run_query(&main, "CHECKPOINT").await;
+    for (time, expected_items) in times.into_iter().zip(["1", "1,2"]) {
+        let request = CreateBranchRequest { timestamp: Some(time), ..Default::default() };
+        let url = fixture.admin.create_branch(TENANT, &request).await.unwrap().url;
+        let fork = connect_url(&url, &fixture.token).await.unwrap();
+        assert_eq!(run_query(&fork, LIST_ITEMS).await, expected_items);
+    }
     Ok(())
 }
 

@@ -112,27 +112,40 @@ pub async fn separate_instances(major_version: u8) -> TestResult {
 }
 
 pub async fn limit_memory_and_cpu(major_version: u8) -> TestResult {
-    let arguments = ["--postgres-memory-limit=128MiB"];
+    check_limits(major_version, true).await
+}
+
+pub async fn limit_memory_and_cpu_without_cgroups(major_version: u8) -> TestResult {
+    check_limits(major_version, false).await
+}
+
+async fn check_limits(major_version: u8, uses_cgroups: bool) -> TestResult {
+    let mut arguments = vec!["--postgres-memory-limit=128MiB"];
+    arguments.extend((!uses_cgroups).then_some("--postgres-no-cgroups"));
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
     let session = fixture.connect(0, "main").await;
     let result = try_query(&session, "SELECT length(repeat('x', 200000000))").await;
     assert_contains(&describe_error(result), "53200 out of memory");
 
     let [postmaster] = list_node_postmasters(&fixture).try_into().unwrap();
-    if !fs::read_to_string(postmaster.join("cgroup")).unwrap().contains("/instance-") {
+    let has_cgroup = fs::read_to_string(postmaster.join("cgroup")).unwrap().contains("/instance-");
+    if has_cgroup != uses_cgroups {
+        assert!(uses_cgroups, "the node created a cgroup despite {arguments:?}");
         return Err(Skip("the query node is not permitted to create cgroups".into()));
     }
     // Each of these sessions is within the limit of a process, but their sum exceeds the instance's.
     run_query(&session, "CREATE TABLE items AS SELECT 1 AS id").await;
     let fill_memory = "SELECT set_config('test.value', repeat('x', 20000000), false) IS NULL";
     let mut sessions = Vec::new();
-    while let Ok(session) = connect_url(&fixture.format_url(0, "main"), &fixture.token).await
+    while sessions.len() < 10
+        && let Ok(session) = connect_url(&fixture.format_url(0, "main"), &fixture.token).await
         && try_query(&session, fill_memory).await.is_ok()
         && !sessions.iter().any(tokio_postgres::Client::is_closed)
     {
         sessions.push(session);
-        assert!(sessions.len() < 10, "the instance holds 200 MB");
     }
+    // A sample follows the allocation, whereas a cgroup prevents it.
+    assert!(!uses_cgroups || sessions.len() < 10, "the instance holds 200 MB");
     wait_until(async || !postmaster.exists(), TEST_TIMEOUT).await;
     let session = fixture.connect(0, "main").await;
     assert_eq!(run_query(&session, "SELECT id FROM items").await, "1");
@@ -147,5 +160,12 @@ pub async fn limit_memory_and_cpu(major_version: u8) -> TestResult {
     assert_contains(&describe_error(result), "57014");
     let cpu_seconds = fixture.read_metric("cpu_seconds_total").await - previous_seconds;
     assert!(0.0 < cpu_seconds && cpu_seconds < 2.0, "cpu_seconds={cpu_seconds}");
+
+    // The tenant also pays for the node's work on its files, which the metric excludes.
+    let is_file_system_charged = async || {
+        let charged_millis = fixture.admin.get_usage(TENANT).await.unwrap().sql_cpu_millis;
+        charged_millis as f64 / 1000.0 > fixture.read_metric("cpu_seconds_total").await + 0.01
+    };
+    wait_until(is_file_system_charged, TEST_TIMEOUT).await;
     Ok(())
 }

@@ -175,6 +175,38 @@ pub async fn keep_commits_after_a_clean_stop(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn empty_unlogged_tables_in_a_fork_of_a_stopped_parent(major_version: u8) -> TestResult {
+    const COUNT_ROWS: &str = "SELECT count(*) FROM scratch";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let sql = "CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id";
+    run_query(&fixture.connect(0, "main").await, sql).await;
+    wait_until_stopped(&fixture).await;
+    fixture.fork_branch("main", "fork", None).await;
+    for (branch, expected_count) in [("fork", "0"), ("main", "1"), ("fork", "0")] {
+        let row_count = run_query(&fixture.connect(0, branch).await, COUNT_ROWS).await;
+        assert_eq!(row_count, expected_count, "branch={branch}");
+        wait_until_stopped(&fixture).await;
+    }
+    Ok(())
+}
+
+/// `logical_bytes` changes only when a checkpoint is committed. The session keeps the instance running.
+pub async fn checkpoint_idle_and_busy_branches(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(0, "main").await;
+    for (table, statement) in [("idle", "SELECT 1"), ("busy", "INSERT INTO busy VALUES (0)")] {
+        let initial_bytes = get_usage(&fixture).await.logical_bytes;
+        let sql = format!("CREATE TABLE {table} AS SELECT generate_series(1, 50000)");
+        run_query(&session, &sql).await;
+        let is_committed = async || {
+            run_query(&session, statement).await;
+            get_usage(&fixture).await.logical_bytes > initial_bytes + 1_000_000
+        };
+        wait_until(is_committed, TEST_TIMEOUT).await;
+    }
+    Ok(())
+}
+
 pub async fn keep_temporary_files_out_of_the_log(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;

@@ -6,6 +6,7 @@
 
 mod cgroups;
 mod channel;
+mod process_tree;
 mod root;
 mod spawner;
 
@@ -34,6 +35,7 @@ use self::{
 pub use self::{
     cgroups::{Cgroup, TenantCgroup},
     channel::{Program, SpawnerConfig},
+    process_tree::ProcessTree,
     root::{DATA_DIRECTORY, FILES_DIRECTORY},
     spawner::run_sandbox_spawner,
 };
@@ -215,6 +217,10 @@ impl Sandbox {
             FileType::Socket => Ok(file),
             file_type => Err(io::Error::other(format!("{name} is a {file_type:?}, not a socket"))),
         }
+    }
+
+    pub fn get_process_tree(&self) -> io::Result<ProcessTree> {
+        ProcessTree::from_pidfd(self.pidfd.get_ref())
     }
 
     pub fn send_signal(&self, signal: Signal) {

@@ -26,6 +26,7 @@ use self::{
 use crate::{
     branch::{FetchedPages, OperationResult},
     commits::Flush,
+    cpu_meter::CpuMeter,
     mount::BranchTable,
 };
 
@@ -53,9 +54,11 @@ fn send_empty_reply(reply: ReplyEmpty, result: OperationResult<()>) {
 }
 
 impl FuseAdapter {
+    /// Every request for a volume starts with this call, which selects the tenant that pays for it.
     fn find_node(&self, number: INodeNo) -> Result<(Target, Node), Errno> {
         let (volume_id, node) = decode_node(number);
         let branch = self.table.get_branch(volume_id).ok_or(Errno::ENOENT)?;
+        branch.cpu_meter.begin_request();
         Ok((Target { volume_id, branch }, node))
     }
 
@@ -70,7 +73,7 @@ impl FuseAdapter {
     fn run_request(&self, request: impl Future<Output = ()> + Send + 'static) {
         let (_runtime_guard, mut request) = (self.runtime.enter(), Box::pin(request));
         if request.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
-            self.runtime.spawn(request);
+            self.runtime.spawn(CpuMeter::get_current_meter().measure_task(request));
         }
     }
 
@@ -285,7 +288,8 @@ impl Filesystem for FuseAdapter {
         };
         let page_numbers = branch.list_prefetch_pages(id, offset, length);
         if !page_numbers.is_empty() {
-            self.runtime.spawn(branch.clone().prefetch_pages(page_numbers));
+            let prefetch = branch.clone().prefetch_pages(page_numbers);
+            self.runtime.spawn(branch.cpu_meter.clone().measure_task(prefetch));
         }
         self.run_request(async move {
             let read = branch.run_transaction(|files| files.read_file(id, offset, length));
