@@ -43,8 +43,9 @@ cores, and 15 ms against 11 ms without the looping sessions.
 
 ## The weight of all instances
 
-Their cgroup has the weight of one thread per core. A lower one protects the node's own threads from busy instances, but lets any other
-load starve every instance. With 4 sessions and 4 busy processes on 4 cores of a busy machine, one run each, the same query took 23 ms
+Their cgroup first had the weight of one thread per core. Busy instances then delayed the node's own threads: quiet tenants' p99 page read
+was 17 ms beside runaway queries and 65 ms beside every kind of noise. At 64 shares (**chosen**) it was 2.5 and 7.0 ms, in one run. The
+price is that any other load that saturates the cores slows every instance. With 4 sessions and 4 busy processes on 4 cores of a busy machine, one run each, the same query took 23 ms
 at 4,096 shares, 49 ms at 1,024 and 165 ms at 64.
 
 ## Read tokens and asynchronous commits

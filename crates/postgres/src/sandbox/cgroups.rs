@@ -21,6 +21,10 @@ use procfs::process::Process;
 /// Short, so that a tenant at its limit is slowed evenly instead of stalled.
 const CPU_PERIOD_MICROS: u64 = 20_000;
 const MIN_CPU_QUOTA_MICROS: u64 = 1000;
+/// All instances together have 1/16 of one thread's weight, on cgroup v2 and v1, so that they do not
+/// delay the node's threads, which serve every tenant. See journal/postgres-sandbox.md.
+const ROOT_CPU_WEIGHT: u64 = 6;
+const ROOT_CPU_SHARES: u64 = 64;
 /// The leaf into which a node moves itself on cgroup v2, where an inner cgroup has no processes.
 const NODE_LEAF_NAME: &str = "pagefork-node";
 
@@ -44,11 +48,9 @@ impl Cgroup {
     /// Also creates it again, because a spawner that has ended removes it.
     fn set_up_root(&self) -> io::Result<()> {
         self.list_directories().iter().try_for_each(fs::create_dir_all)?;
-        // With the default weight, all instances together would count as one of the node's threads.
-        let core_count = std::thread::available_parallelism()?.get() as u64;
         match self.is_version_2 {
-            true => write_value(&self.cpu_directory, "cpu.weight", (100 * core_count).min(10_000)),
-            false => write_value(&self.cpu_directory, "cpu.shares", 1024 * core_count),
+            true => write_value(&self.cpu_directory, "cpu.weight", ROOT_CPU_WEIGHT),
+            false => write_value(&self.cpu_directory, "cpu.shares", ROOT_CPU_SHARES),
         }
     }
 
