@@ -28,6 +28,7 @@ mod pool;
 mod pragma;
 mod read_ahead;
 mod sandbox;
+mod scan_admission;
 mod scheduler;
 mod session;
 mod spill_file;

@@ -68,6 +68,11 @@ impl Permit {
         self.amount
     }
 
+    /// Returns the amount of all tenants' permits.
+    pub fn get_node_usage(&self) -> usize {
+        self.limiter.node_usage.load(Relaxed)
+    }
+
     /// Returns the amount of all permits of this one's tenant.
     pub fn get_tenant_usage(&self) -> usize {
         *self.limiter.get_shard(self.tenant_id).lock().get(&self.tenant_id).unwrap_or(&0)

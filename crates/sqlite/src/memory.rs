@@ -21,6 +21,7 @@ pub(crate) struct MemoryBudget {
     limiter: Arc<Limiter>,
     headroom_bytes: usize,
     max_account_bytes: usize,
+    max_uncontended_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -35,6 +36,7 @@ impl MemoryBudget {
             limiter: Limiter::new(limit),
             headroom_bytes: max_tenant_bytes / 4,
             max_account_bytes,
+            max_uncontended_bytes: max_bytes / 2,
         }
     }
 
@@ -46,6 +48,17 @@ impl MemoryBudget {
     pub fn acquire_spare_bytes(&self, tenant_id: TenantId, size_bytes: usize) -> Option<Permit> {
         let mut permit = self.create_permit(tenant_id);
         permit.grow_leaving(size_bytes, self.headroom_bytes).is_ok().then_some(permit)
+    }
+
+    /// Like [`Self::acquire_spare_bytes`], but only from the first half of the node's memory.
+    pub fn acquire_uncontended_bytes(
+        &self,
+        tenant_id: TenantId,
+        size_bytes: usize,
+    ) -> Option<Permit> {
+        let node_bytes = self.create_permit(tenant_id).get_node_usage() + size_bytes;
+        let is_uncontended = node_bytes <= self.max_uncontended_bytes;
+        is_uncontended.then(|| self.acquire_spare_bytes(tenant_id, size_bytes))?
     }
 
     pub fn create_account(&self, tenant_id: TenantId) -> MemoryAccount {

@@ -10,7 +10,7 @@ use pagefork_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Permit, SqlResult, coroutine, spill_file::ScratchSpace};
+use crate::{Permit, SqlResult, coroutine, scan_admission::ScanPermit, spill_file::ScratchSpace};
 
 /// A table's leaves alternate with those of its indexes, so a scan skips pages.
 const MAX_SCAN_STRIDE: PageNumber = 16;
@@ -20,6 +20,8 @@ const MIN_WINDOW_PAGES: PageNumber = 8;
 const TRACKED_RUN_COUNT: usize = 4;
 const MAX_WINDOW_PAGES: PageNumber = 256;
 const MAX_PREFETCH_DISTANCE: PageNumber = 4 * MAX_WINDOW_PAGES;
+/// A scan needs a [`ScanPermit`] to continue past this many pages.
+const ADMISSION_DISTANCE: PageNumber = 32;
 
 pub(crate) struct ReadAhead {
     space: Arc<ScratchSpace>,
@@ -30,6 +32,7 @@ pub(crate) struct ReadAhead {
     is_descending: bool,
     /// The page after which the first window began.
     start_page_number: PageNumber,
+    scan_permit: Option<ScanPermit>,
 }
 
 #[derive(Clone, Copy)]
@@ -45,18 +48,20 @@ struct Window {
     task: Option<AbortOnDropHandle<Result<Vec<Bytes>>>>,
     /// Empty if the prefetch failed.
     pages: Vec<Bytes>,
-    _memory_permit: Permit,
+    /// `None` if the scan's permit covers the pages.
+    memory_permit: Option<Permit>,
 }
 
 impl ReadAhead {
     pub fn new(space: Arc<ScratchSpace>) -> Self {
         let (runs, windows) = Default::default();
-        Self { space, runs, windows, is_descending: false, start_page_number: 0 }
+        Self { space, runs, windows, is_descending: false, start_page_number: 0, scan_permit: None }
     }
 
     /// Precedes a change of snapshot.
     pub fn clear(&mut self) {
         self.runs.clear();
+        self.scan_permit = None;
         self.windows.clear();
     }
 
@@ -110,6 +115,13 @@ impl ReadAhead {
         else {
             return Ok(None);
         };
+        if self.scan_permit.is_none()
+            && page_number.abs_diff(self.start_page_number) >= ADMISSION_DISTANCE
+        {
+            let ScratchSpace { scan_admission, memory_budget, .. } = &*self.space;
+            let admit_scan = scan_admission.admit_scan(memory_budget, snapshot.get_tenant_id());
+            self.scan_permit = Some(coroutine::block_on(admit_scan)?);
+        }
         self.extend_windows(snapshot, page_number);
         if let Some(task) = self.windows[index].task.take()
             && let Ok(Ok(pages)) = coroutine::block_on(task)?
@@ -149,12 +161,22 @@ impl ReadAhead {
         if start >= end {
             return false;
         }
-        let size_bytes = (end - start) as usize * snapshot.get_info().layout.page_size as usize;
-        let budget = &self.space.memory_budget;
-        let Some(_memory_permit) = budget.acquire_spare_bytes(snapshot.get_tenant_id(), size_bytes)
-        else {
-            return false;
+        let page_size = snapshot.get_info().layout.page_size as usize;
+        let size_bytes = (end - start) as usize * page_size;
+        let covered_windows = self.windows.iter().filter(|window| window.memory_permit.is_none());
+        let covered_bytes: usize =
+            covered_windows.map(|window| window.range.len() * page_size).sum();
+        let reserved_bytes = self.scan_permit.as_ref().map_or(0, ScanPermit::get_reserved_bytes);
+        let is_covered = covered_bytes + size_bytes <= reserved_bytes;
+        let (budget, tenant_id) = (&self.space.memory_budget, snapshot.get_tenant_id());
+        let memory_permit = match (is_covered, reserved_bytes) {
+            (true, _) => None,
+            (false, 0) => budget.acquire_spare_bytes(tenant_id, size_bytes),
+            (false, _) => budget.acquire_uncontended_bytes(tenant_id, size_bytes),
         };
+        if !is_covered && memory_permit.is_none() {
+            return false;
+        }
         let snapshot = snapshot.clone();
         let task = tokio::spawn(async move { snapshot.read_pages(start..end).await });
         let task = Some(AbortOnDropHandle::new(task));
@@ -162,7 +184,7 @@ impl ReadAhead {
             range: start..end,
             task,
             pages: Vec::new(),
-            _memory_permit,
+            memory_permit,
         });
         true
     }

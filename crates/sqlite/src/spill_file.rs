@@ -8,7 +8,9 @@ use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
 use pagefork_types::TenantId;
 
-use crate::{Limit, Limiter, Permit, SqlResult, memory::MemoryBudget};
+use crate::{
+    Limit, Limiter, Permit, SqlResult, memory::MemoryBudget, scan_admission::ScanAdmission,
+};
 
 const MAX_RESERVED_BYTES: u64 = 1 << 30;
 const RESERVED_VOLUME_DIVISOR: u64 = 16;
@@ -23,6 +25,7 @@ const DISK_LIMIT: Limit =
 pub(crate) struct ScratchSpace {
     directory: PathBuf,
     pub memory_budget: MemoryBudget,
+    pub scan_admission: ScanAdmission,
     file_limiter: Arc<Limiter>,
     disk_limiter: Arc<Limiter>,
 }
@@ -30,7 +33,13 @@ pub(crate) struct ScratchSpace {
 impl ScratchSpace {
     pub fn new(directory: PathBuf, memory_budget: MemoryBudget) -> Arc<Self> {
         let [file_limiter, disk_limiter] = [FILE_LIMIT, DISK_LIMIT].map(Limiter::new);
-        Arc::new(Self { directory, memory_budget, file_limiter, disk_limiter })
+        Arc::new(Self {
+            directory,
+            memory_budget,
+            scan_admission: ScanAdmission::default(),
+            file_limiter,
+            disk_limiter,
+        })
     }
 
     // Never inlined: `tempfile` uses thread-local storage.
