@@ -211,8 +211,13 @@ impl CommitBuilder {
         };
         self.wait_for_chunks(MAX_CHUNKS_IN_FLIGHT - 1).await?;
         let pages: PageBatch = self.chunk_pages.take_batch();
+        let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
+        let permit = quota.acquire_staging_permit(pages.as_bytes().len() as u64, priority).await?;
         let record = Record::AddStageChunk { stage_id, pages };
-        self.chunks_in_flight.spawn(append_stage_record(client, tenant_id, principal, record));
+        self.chunks_in_flight.spawn(async move {
+            let _permit = permit;
+            append_stage_record(client, tenant_id, principal, record).await
+        });
         Ok(())
     }
 

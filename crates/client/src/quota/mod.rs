@@ -9,10 +9,15 @@ mod connections;
 mod metrics;
 mod reporter;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagefork_protocol::quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport};
-use pagefork_scheduler::{Priority, TokenBucket};
+use pagefork_scheduler::{
+    FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, TokenBucket,
+};
 use pagefork_types::{Result, TenantId, error};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
@@ -31,6 +36,8 @@ const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(1);
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// Without a grant within this time, the default quota applies until one arrives.
 const FIRST_GRANT_TIMEOUT: Duration = Duration::from_millis(500);
+/// Twice what the log admits at once. More would only fill its queue, which then refuses new commits.
+const MAX_STAGING_BYTES: u64 = 4 << 20;
 
 /// One tenant's quota on this node. Clones share their state.
 #[derive(Clone)]
@@ -42,6 +49,8 @@ struct SharedState {
     state: Mutex<QuotaState>,
     /// Notified after each report, and when a connection closes.
     state_changed: Notify,
+    /// One permit per byte of the chunks in flight, of all of the tenant's commits.
+    staging_permits: OnceLock<FairSemaphore>,
 }
 
 struct QuotaState {
@@ -79,7 +88,28 @@ impl TenantQuota {
             reported_at: now,
         };
         let (state, state_changed) = (Mutex::new(state), Notify::new());
-        Self(Arc::new(SharedState { tenant_id, report_queue, state, state_changed }))
+        let staging_permits = OnceLock::new();
+        Self(Arc::new(SharedState {
+            tenant_id,
+            report_queue,
+            state,
+            state_changed,
+            staging_permits,
+        }))
+    }
+
+    /// Waits until the tenant has less than `MAX_STAGING_BYTES` of chunks in flight from this node.
+    pub(crate) async fn acquire_staging_permit(
+        &self,
+        size_bytes: u64,
+        priority: Priority,
+    ) -> Result<Permit> {
+        let config = SemaphoreConfig::new(Isolation::Enabled, MAX_STAGING_BYTES, usize::MAX);
+        let permits = self.0.staging_permits.get_or_init(|| FairSemaphore::new(config));
+        let tenant_id = self.0.tenant_id;
+        let request =
+            PermitRequest { tenant_id, priority, cost: size_bytes, permit_count: size_bytes };
+        Ok(permits.acquire_permit(request).await?)
     }
 
     /// Charges new work, and waits until the tenant has paid for it. `cost` may be 0 for work that is

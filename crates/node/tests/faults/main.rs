@@ -1,6 +1,7 @@
 //! Runs whole clusters of real nodes in virtual time, with specific faults.
 
 mod admission;
+mod bulk_load;
 mod cluster;
 mod controllers;
 mod disks;

@@ -28,7 +28,7 @@ pub struct TestTenant {
 }
 
 /// Returns an incompressible page.
-fn generate_page(page_number: PageNumber, version: u32) -> Bytes {
+pub fn generate_page(page_number: PageNumber, version: u32) -> Bytes {
     let mut page = vec![0; 4096];
     SeededRandom::seed_from_u64(u64::from(version) << 32 | u64::from(page_number))
         .fill_bytes(&mut page);
