@@ -9,7 +9,7 @@ use pagefork_launcher::ResourceUsage;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const PURGE_DELAY_MILLIS: c_long = 10_000;
-/// What a busy storage process needs whatever its budget: code, threads, and RPC and I/O buffers.
+/// What a busy log or storage process needs whatever its budget: code, threads, and RPC and I/O buffers.
 const PROCESS_BYTES: u64 = 128 << 20;
 /// More than a process allocates between two checks.
 const HEADROOM_BYTES: u64 = 80 << 20;

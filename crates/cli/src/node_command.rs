@@ -62,6 +62,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             start_controller_node(environment, listener, config, controller_config).await?;
         }
         NodeRole::Log => {
+            config.memory_budget_bytes = memory::limit_resident_memory(config.memory_budget_bytes);
             let log_config = options.create_log_config(&join_secret)?;
             let log_node = start_node(environment, listener, config, async |context, router| {
                 start_log_node(context, log_config, router).await

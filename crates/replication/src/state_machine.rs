@@ -182,7 +182,11 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         let bytes = node.environment.run_blocking(encode).await;
         while self.replica.get_raft().is_ok() {
             match self.replica.snapshots.write_snapshot(&self.meta, &bytes).await {
-                Ok(snapshot) => return Ok(snapshot.into()),
+                Ok(snapshot) => {
+                    // Unmapping a large buffer would block the runtime's thread for tens of milliseconds.
+                    node.environment.run_blocking(move || drop(bytes)).await;
+                    return Ok(snapshot.into());
+                }
                 Err(error) => tracing::warn!(%error, "cannot write a snapshot; retrying"),
             }
             tokio::time::sleep(DISK_RETRY_DELAY).await;
