@@ -142,12 +142,7 @@ pub(crate) async fn append_record(
             TooLarge,
             "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
         );
-        {
-            let state = partition.machine.0.read();
-            if let Some(leader) = &state.leader {
-                leader.delivery.check_disk_space(&state.catalog, tenant_id, pages)?;
-            }
-        }
+        partition.machine.check_disk_space(tenant_id, pages).await?;
         // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
         let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
         while partition.machine.0.read().catalog.get_backlog_share(tenant_id)

@@ -3,38 +3,67 @@
 //! Without this, the backlog would grow past what those nodes can hold in memory, and they could then
 //! serve no read of the segment's newest pages.
 
+use std::time::Duration;
+
 use pagefork_catalog::Catalog;
 use pagefork_protocol::storage::DiskSpaceStatus;
 use pagefork_types::{NodeId, PageBatch, Result, SegmentKey, TenantId, ensure};
+use tokio::time::{self, Instant};
 
 use super::{Delivery, trimmer::MIN_DURABLE_REPLICA_COUNT};
+use crate::partition::PartitionMachine;
+
+/// Exceeds the age of a node's report: it measures its disk every 250 ms, and is polled every 500 ms.
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
+
+impl PartitionMachine {
+    /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
+    ///
+    /// A refusal that depends on a new report waits, because the other nodes may have freed space before it.
+    pub async fn check_disk_space(&self, tenant_id: TenantId, pages: &PageBatch) -> Result<()> {
+        let check_reports = |min_low_duration| {
+            let state = self.0.read();
+            state.leader.as_ref().map_or(Ok(()), |leader| {
+                leader.delivery.check_reports(&state.catalog, tenant_id, pages, min_low_duration)
+            })
+        };
+        if check_reports(Duration::ZERO).is_ok() {
+            return Ok(());
+        }
+        check_reports(CONFIRMATION_DELAY)?;
+        time::sleep(CONFIRMATION_DELAY).await;
+        check_reports(Duration::ZERO)
+    }
+}
 
 impl Delivery {
     pub(super) fn record_disk_space(&self, node_id: NodeId, status: DiskSpaceStatus) {
         let status = Some(status).filter(|status| *status != DiskSpaceStatus::default());
-        if self.low_space_nodes.read().get(&node_id) == status.as_ref() {
+        if self.low_space_nodes.read().get(&node_id).map(|(status, _)| status) == status.as_ref() {
             return;
         }
         tracing::warn!(%node_id, ?status, "a storage node's free disk space crossed a limit");
         let mut nodes = self.low_space_nodes.write();
-        nodes.remove(&node_id);
-        nodes.extend(status.map(|status| (node_id, status)));
+        let low_since = nodes.remove(&node_id).map_or_else(Instant::now, |(_, time)| time);
+        nodes.extend(status.map(|status| (node_id, (status, low_since))));
     }
 
-    /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
-    pub fn check_disk_space(
+    /// Ignores the nodes that have been low on space for less than `min_low_duration`.
+    fn check_reports(
         &self,
         catalog: &Catalog,
         tenant_id: TenantId,
         pages: &PageBatch,
+        min_low_duration: Duration,
     ) -> Result<()> {
         let low_nodes = self.low_space_nodes.read();
         if low_nodes.is_empty() {
             return Ok(());
         }
         let is_writable = |node_id: &&NodeId| {
-            let status = low_nodes.get(node_id);
-            status.is_none_or(|status| {
+            let status =
+                low_nodes.get(node_id).filter(|(_, time)| time.elapsed() >= min_low_duration);
+            status.is_none_or(|(status, _)| {
                 !status.is_low && !status.refused_tenant_ids.contains(&tenant_id)
             })
         };
