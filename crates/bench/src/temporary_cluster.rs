@@ -55,6 +55,9 @@ pub struct ClusterOptions {
     /// The same for the query nodes.
     #[arg(long = "query-option", value_name = "OPTION", allow_hyphen_values = true)]
     pub query_options: Vec<String>,
+    /// The same for the log nodes.
+    #[arg(long = "log-option", value_name = "OPTION", allow_hyphen_values = true)]
+    pub log_options: Vec<String>,
     /// Options of `pagefork node` for the controllers.
     #[arg(skip)]
     pub controller_options: Vec<String>,
@@ -104,6 +107,7 @@ impl ClusterOptions {
         );
         config.query =
             create_role(self.query_nodes, self.query_memory_megabytes, self.query_cache_megabytes);
+        config.log.extra_arguments.extend_from_slice(&self.log_options);
         config.query.extra_arguments.extend_from_slice(&self.query_options);
         config.storage.extra_arguments.extend_from_slice(&self.storage_options);
         config.controller.extra_arguments.extend_from_slice(&self.controller_options);

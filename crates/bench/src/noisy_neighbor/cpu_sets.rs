@@ -1,6 +1,6 @@
 //! Gives each storage and query node of a temporary cluster cores of its own, as on separate machines.
 //!
-//! A process inherits the cores of the thread that starts it, and sizes its thread pools by them.
+//! A process inherits the cores of the thread that starts it.
 
 use anyhow::{Result, ensure};
 use pagefork_launcher::NodeRole;
@@ -42,7 +42,16 @@ pub async fn start_pinned_cluster(
         }
     }
 
-    let cluster = TemporaryCluster::start(options).await?;
+    // The launcher would divide only the shared cores between the worker threads of all roles.
+    let mut options = options.clone();
+    for (node_options, thread_count) in [
+        (&mut options.log_options, (shared_cores.len() / 2 / options.log_nodes.max(1)).max(1)),
+        (&mut options.storage_options, storage_core_count),
+        (&mut options.query_options, query_core_count),
+    ] {
+        node_options.insert(0, format!("--worker-threads={thread_count}"));
+    }
+    let cluster = TemporaryCluster::start(&options).await?;
     for (role, cores) in [
         (NodeRole::Storage, storage_cores.chunks(storage_core_count)),
         (NodeRole::Query, query_cores.chunks(query_core_count)),
