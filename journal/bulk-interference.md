@@ -1,0 +1,58 @@
+# Bulk work beside quiet requests, and overload
+
+## Problem
+
+Beside a bulk load, a quiet page request had a p99 of 26 to 37 ms, of which about 20 ms lay outside the storage read. At ten
+times the capacity, completed work fell to 25%, and log nodes peaked at 106% of their memory budget.
+
+## The trace
+
+`perf record` with stack samples and context switches covered all nodes for 5 s of `bulk-load`, in the dev profile, at a load
+average above 100. A burst is the time between two voluntary sleeps of a runtime thread, preemption included.
+
+| Node | Bursts over 5 ms | Their total | Longest |
+|---|---|---|---|
+| The busiest log node | 72 | 1,272 ms | 138 ms |
+| The other log nodes | 36, 42 | 434, 377 ms | 54, 40 ms |
+| Storage nodes | 5 to 15 | 37 to 108 ms | 15 ms |
+| Each thread of a query node | 2 to 5 | 11 to 28 ms | 8 ms |
+
+Socket writes, copies, socket reads and encryption led the samples of the busiest node's bursts. The catalog's lock and page
+faults were not among the first five, and the query nodes' threads were not the cause. On one log node, `munmap` led.
+
+## Changes
+
+Their gains were not measured one by one.
+
+| Cause | Change |
+|---|---|
+| A connection's task ran until Tokio's budget of 128 socket operations was spent, which is megabytes. A lookup waits for the leader's thread twice and for a follower's once | It yields after 64 KiB |
+| The runtime's thread freed a snapshot's buffer, which is the presumed source of `munmap` | A blocking thread frees it |
+| The benchmark pinned itself before the launcher counted the cores. Each log node and each 2-core storage node had **one** runtime thread, and each 6-core query node three | The benchmark sets the thread counts. This corrects the measurement, not the product |
+| 16 commits with 12 chunks in flight each filled the log's queue. It refused an insert of a tenant within its quota, and refused chunks are sent again | 4 MiB of chunks in flight per tenant and query node |
+| Log nodes kept freed memory for 10 s, and set nothing aside for the process | They use the storage node's [mechanism](storage-memory.md) |
+| Prefetching took the SQL memory that other scans' pager caches then needed | Admission of long scans |
+
+## Admission of scans
+
+Only the last option was built.
+
+| Option | Why, or why not |
+|---|---|
+| Admit statements while memory is free | A statement starts with almost none, so hundreds pass at once |
+| A fair semaphore for all scans | Endless statements and idle transactions of one tenant would hold the permits that others wait for |
+| Reserve 4 MiB at a scan's 32nd page. When memory is short, queue behind the tenant's own scan | Chosen. Short scans and nodes with free memory never wait |
+
+## Throughput with network delay
+
+One tenant loaded 23 to 27 MB/s on separate machines, when a commit had 4 chunks in flight instead of 12. In virtual time, with
+1 ms in each direction and no limit on bandwidth or CPU, one commit now loads 574 MB/s and 32 commits 862 MB/s
+(`crates/node/tests/faults/bulk_load.rs`). The windows of commits, log admission and delivery therefore do not explain it.
+
+Two causes remain, and neither was tested. The leader sends each byte five times, which is 1 Gbit/s at 25 MB/s. A storage
+node's lowest rate of bulk work, 64 MiB/s, leaves about 22 MB/s if flushes and compaction move each byte three times.
+
+## A race that the new timing exposed
+
+A fault test frees one storage node's disk as it fills another's. The second node's report could arrive first, and the leader
+then refused writes although two replicas had space. A write that depends on a report under 800 ms old now waits and checks again.
