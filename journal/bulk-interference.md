@@ -43,6 +43,24 @@ Only the last option was built.
 | A fair semaphore for all scans | Endless statements and idle transactions of one tenant would hold the permits that others wait for |
 | Reserve 4 MiB at a scan's 32nd page. When memory is short, queue behind the tenant's own scan | Chosen. Short scans and nodes with free memory never wait |
 
+## Result
+
+One run of `--phases bulk-load,many-tenants,overload --phase-seconds 15 --quiet-tenants 400 --load-megabytes 600`, in the dev
+profile, at a load average near 90. The earlier figures come from a full run on an idle machine, so the comparison is rough.
+
+| Figure | Before | After |
+|---|---|---|
+| Completed work in `overload`, relative to `many-tenants` | 25% | 82% |
+| Scans that failed in `overload` | Over 25,000 in 40 s | 1,167 in 15 s, and 560 inserts |
+| Peak memory of log nodes, of their budget | 106% | 93% |
+| The loader's use of its quota | 77% | 94% |
+| Page request p99 in `many-tenants` and `overload` | 28 and 20.2 ms | 19.9 and 25 ms |
+| Page request p50 and p99 in `bulk-load`, both on the busy machine | 4.7 and 43 ms | 2.5 and 61 ms |
+
+The run shows no gain in the p99 of `bulk-load`: its storage reads alone had a p99 of 48 ms, on a disk shared with other work.
+The 82% is mostly inserts, and scans alone kept 41%. The last errors were still the SQL memory limit, presumably because
+80 concurrent inserts per node are not subject to admission.
+
 ## Throughput with network delay
 
 One tenant loaded 23 to 27 MB/s on separate machines, when a commit had 4 chunks in flight instead of 12. In virtual time, with

@@ -47,7 +47,9 @@ runs of 5 to 230 ms in the kernel's zeroing of new pages, mostly on log nodes. W
 tenant's p99 page read went from 20 to 14 ms in `bulk-load`, from 43 to 17 ms in `all`, and from 68 to 34 ms in `many-tenants`.
 Log and storage nodes now turn them off. What that costs in CPU time was not measured.
 
-## What still misses
+## What missed
+
+[A later entry](bulk-interference.md) follows up on the first and the last.
 
 - Under writes, a page request spends about 20 ms of its p99 outside the storage read, presumably in the head lookup. Huge pages
   explain little of that, and the cause is not known.
