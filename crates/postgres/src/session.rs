@@ -1,6 +1,9 @@
 //! An authenticated session: finds or becomes the branch's owner, and logs in to its instance.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, ConnectionPermit};
@@ -111,10 +114,13 @@ async fn serve_local_session(
     role: Role,
     termination: impl Future<Output = Error>,
 ) -> Result<()> {
+    let start_time = Instant::now();
     let login = lease.server.open_connection(role, &request.database, &request.settings).await;
     // A backend on a fenced volume reports an I/O error, unless it is killed first.
     let login = lease.server.volume.check_is_unfenced().and(login)?;
     let Some(cancel_key) = login.cancel_key else {
+        // A deposed owner's refusal may come from outdated catalogs.
+        lease.server.volume.confirm_ownership(start_time).await?;
         return wire::send_bytes(client, &login.response).await;
     };
     let mut backend = Backend::new(lease.server.clone(), login.stream, cancel_key);
