@@ -61,14 +61,22 @@ The run shows no gain in the p99 of `bulk-load`: its storage reads alone had a p
 The 82% is mostly inserts, and scans alone kept 41%. The last errors were still the SQL memory limit, presumably because
 80 concurrent inserts per node are not subject to admission.
 
+**Failed attempt.** A second run also queued a heavy tenant's writes behind its own slot while memory was short. It reached 84%,
+with 1,108 failed scans and 404 failed inserts, so that code was dropped. It reserved nothing, so a burst of inserts could still
+pass at once. In that run, `bulk-load` had a page request p99 of 19.6 ms and a page read p99 of 10.5 ms, the last two phases had
+page request p99s of 26 ms, and the loader got 58% of its quota. Two inserts of `many-tenants` failed after waiting 10 s for a
+storage node to apply their tenant's records.
+
 ## Throughput with network delay
 
 One tenant loaded 23 to 27 MB/s on separate machines, when a commit had 4 chunks in flight instead of 12. In virtual time, with
 1 ms in each direction and no limit on bandwidth or CPU, one commit now loads 574 MB/s and 32 commits 862 MB/s
 (`crates/node/tests/faults/bulk_load.rs`). The windows of commits, log admission and delivery therefore do not explain it.
 
-Two causes remain, and neither was tested. The leader sends each byte five times, which is 1 Gbit/s at 25 MB/s. A storage
+Two causes remain, and neither was tested by itself. The leader sends each byte five times, which is 1 Gbit/s at 25 MB/s. A storage
 node's lowest rate of bulk work, 64 MiB/s, leaves about 22 MB/s if flushes and compaction move each byte three times.
+The two runs above point to the second: the loader got 26 and 25 MB/s under quotas of 28 and 43 MB/s, while the storage nodes
+reduced their rate 39 and 35 times. Its 94% therefore reflects a low quota, not a gain.
 
 ## A race that the new timing exposed
 
