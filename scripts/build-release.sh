@@ -11,8 +11,9 @@ output_directory=$(realpath --canonicalize-missing "${1:-$repository/target/dist
 binary=${PAGEFORK_BINARY:-}
 extension=${PAGEFORK_EXTENSION:-$repository/target/release/libpagefork.so}
 if [[ -z $binary ]]; then
-  cargo build --release --locked --package pagefork --package pagefork-extension \
-    --manifest-path "$repository/Cargo.toml" --target-dir "$repository/target"
+  # Cargo finds .cargo/config.toml through the working directory, not through --manifest-path.
+  (cd "$repository" &&
+    cargo build --release --locked --package pagefork --package pagefork-extension --target-dir target)
   binary=$repository/target/release/pagefork
 fi
 

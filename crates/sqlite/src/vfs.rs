@@ -16,7 +16,7 @@ use pagefork_types::{
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 
 use crate::{
-    SqlError, SqlResult, allocator::MEMORY_METHODS, context::Context, coroutine,
+    SqlError, SqlResult, SqliteEngine, allocator::MEMORY_METHODS, context::Context, coroutine,
     page_cache_hook::install_page_cache_hook, temporary_file::TemporaryFile,
 };
 
@@ -35,7 +35,10 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
                 Internal,
                 "SQLite was initialized before the first SqliteEngine was created"
             );
+            // Memory statistics hold a process-wide mutex during every allocation.
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
             install_page_cache_hook();
+            SqliteEngine::provide_math_functions();
             let vfs = sqlite3_vfs {
                 iVersion: 2,
                 szOsFile: size_of::<OpenFile>() as c_int,

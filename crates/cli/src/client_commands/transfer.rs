@@ -9,6 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytesize::ByteSize;
 use clap::Args;
 use pagefork_sdk::{ApiClient, Branch, ExportOptions, is_postgres_url};
+use pagefork_sqlite::SqliteEngine;
 use pagefork_transfer::{
     Import, ImportSource, TransferSummary, create_progress_bar, export_to_file, export_to_writer,
 };
@@ -83,6 +84,8 @@ pub struct ExportCommand {
 
 impl ImportCommand {
     pub async fn run(self, client: &ApiClient, output: &mut Output) -> Result<()> {
+        // A dump or an integrity check can evaluate them in the local SQLite.
+        SqliteEngine::provide_math_functions();
         let checks_integrity = !self.skip_integrity_check;
         if let Some(directory) = &self.directory {
             let import = import_directory(client, directory, self.jobs, checks_integrity, output);

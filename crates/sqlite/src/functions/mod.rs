@@ -1,5 +1,6 @@
 //! Replaces the built-in functions through which one connection could affect another.
 
+mod math;
 mod search;
 
 use std::{ffi::c_int, ptr, slice};
@@ -18,7 +19,9 @@ pub(crate) unsafe fn replace_functions(database: *mut ffi::sqlite3) {
         unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
     // `fts3_tokenizer` returns and accepts memory addresses. The authorizer alone cannot refuse it,
     // because it does not see the expressions of a schema.
-    let functions: [(_, c_int, c_int, Option<Function>); 9] = [
+    let functions: [(_, c_int, c_int, Option<Function>); 11] = [
+        (c"load_extension", 1, 0, None),
+        (c"load_extension", 2, 0, None),
         (c"fts3_tokenizer", 1, 0, None),
         (c"fts3_tokenizer", 2, 0, None),
         (c"randomblob", 1, 0, Some(return_random_blob)),
