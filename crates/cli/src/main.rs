@@ -41,6 +41,14 @@ Environment:
   PAGEFORK_LOG                             The log filter, such as debug or info,pagefork_log=debug
   PAGEFORK_LOG_FORMAT                      text, or json for one object per line";
 
+const CLUSTER_EXAMPLES: &str = "\
+Examples:
+  pagefork cluster init --output-dir credentials
+  pagefork cluster status --wait --safe-to-stop 10.0.0.1:7711
+  pagefork cluster drain 10.0.0.4:7711 10.0.0.4:7712
+  pagefork cluster remove 10.0.0.4:7711 10.0.0.4:7712
+  pagefork cluster verify";
+
 const COMPLETION_EXAMPLES: &str = "\
 Examples:
   pagefork completions bash > ~/.local/share/bash-completion/completions/pagefork
@@ -63,12 +71,12 @@ enum Command {
     Up(UpCommand),
     #[command(flatten)]
     Client(ClientCommand),
-    /// Create a cluster's credentials, show its nodes, or verify its replicas.
-    #[command(subcommand)]
+    /// Create a cluster's credentials, show, drain or remove its nodes, or verify its replicas.
+    #[command(subcommand, after_help = CLUSTER_EXAMPLES)]
     Cluster(ClusterCommand),
     /// Run one node of a cluster.
     Node(Box<NodeOptions>),
-    /// Run a benchmark, on a temporary cluster or against --url.
+    /// Run a benchmark, on a temporary cluster. branch-jobs and noisy-neighbor also take --url.
     #[command(subcommand)]
     Bench(BenchCommand),
     /// Run clients while nodes fail, and check every reply against the guarantees.

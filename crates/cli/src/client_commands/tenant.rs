@@ -23,6 +23,7 @@ Examples:
   pagefork tenant update acme --default-ttl 1h
   pagefork tenant update acme --quota max_branches=500,write_bytes_per_second=20MiB
   pagefork tenant usage acme --json
+  pagefork tenant top --limit 5
   pagefork tenant delete acme && pagefork tenant undelete acme";
 
 const TENANT_FIELDS: &[&str] = &[
