@@ -28,7 +28,7 @@ named the code. It is `timeline_replaced` (11 of 11,038 operations in the first 
 `position_not_retained` (5 of 31,736; each overlapped its branch's purge). The checker now accepts the first only once a deletion
 has started, and the second only while a purge overlaps. The author of the log reviewed both rules and documented the codes.
 
-## Runs on separate machines
+## The first audit: SQLite
 
 14 virtual machines of 2 cores (AMD EPYC, a round trip of 2 ms through tunnels, up to 39% CPU steal): 6 for log nodes and
 controllers, 4 for storage, 3 for query nodes and 1 for the clients. Two clusters shared them, one with three log replicas on 4
@@ -69,7 +69,7 @@ in the long run. The latencies of these runs say nothing about the product's spe
 On one machine, `fault-test --duration 150` passed seeds 11 to 14 at c04e654 and 21 to 24 at 83b4683, with 412,218
 operations and 333 faults in all.
 
-## Findings
+### Findings
 
 None lost data or gave a wrong answer.
 
@@ -87,3 +87,72 @@ None lost data or gave a wrong answer.
 
 Not audited: promise 5 (not built), WebSockets, resets, undeletes, forks at a timestamp, scoped tokens, flipped bits, a real
 reboot, and data sets beyond 100 MB.
+
+## The second audit: both engines
+
+Since the first, the system had gained quotas, fair scheduling, rebalancing, WAL scrubbing, commits without a lookup and
+PostgreSQL. Another model that wrote none of the system read the checker and ran it unchanged, against promises 1 to 4 and the
+table "Also promised" of [the guarantees](../docs/guarantees.md).
+
+16 virtual machines (AMD EPYC, a round trip of 2 ms): 7 for log nodes and controllers and 5 for storage, of 2 cores each, 3 query
+nodes of 7 cores with PostgreSQL 15.18, and 1 for the clients. Two clusters shared them, one with three log replicas on 5 log nodes
+and one with five on 7. Both had 1 MiB segments, page caches of 8 and 16 MiB, and a replacement timeout of 30 s. Every power loss
+dropped unsynced writes and removed the high-water marks. Each cluster ran four clients at once:
+
+- `fault-test --url`, with `--engine sqlite` and with `--engine sqlite,postgres`;
+- `bench branch-jobs --url`, at 10 jobs a second on SQLite and at 1 on PostgreSQL, each in one window.
+
+Each cell gives three replicas / five replicas.
+
+| Run | Commit | Seconds of faults | Operations | Commits | Forks | Verified jobs, SQLite | Verified jobs, PostgreSQL | Violations | Wrong answers, crashes |
+|---|---|---|---|---|---|---|---|---|---|
+| Trial | d1d2a65 | 66 | 31,443 / 33,356 | Not kept | Not kept | Not kept | Not kept | 1 / 3 (finding 1) | 0 |
+| Audit | b11d8ba and the fix of finding 1 | 1,802 | 254,679 / 251,211 | 44,740 / 44,124 | 4,256 / 4,145 | 20,728 / 20,840 | 2,016 / 2,039 | 0 | 0 |
+| Repeat after later fixes | d8eec08 | 419 | 54,049 / 49,676 | 9,835 / 8,637 | 995 / 914 | 3,343 / 3,349 | 338 / 341 | 0 | 0 |
+
+PostgreSQL had 53,590 / 53,333 of the audit's operations and 12,406 / 12,471 of its commits. The two query nodes whose logs
+survived took over 197 branches. Jobs that met an outage failed: 3,500 / 3,367 failures for 26,132 arrivals.
+
+| Fault in the 1,802 s run | Count | Details |
+|---|---|---|
+| Power loss of all 15 servers | 8 | Also twice within 9 s, with clocks ahead, and just after a destroyed machine's replacement had started |
+| Power loss of one machine; of a whole role | 11; 5 | Also on slow and on full disks |
+| Partition | 11 | Five one-way, one between log and storage nodes, one among query nodes, and three that cut off only a query node |
+| Pause of 3 to 15 s | 12 | Five of one query node, and so of the owner of PostgreSQL branches. Also all log nodes, all storage nodes, and all servers |
+| `SIGKILL` of query nodes | 4 | One of them, or all three |
+| Machines destroyed, and replaced with empty ones | 7 | Twice at once: one of three log replicas, two of five, a controller and a storage node. The second time also a query node |
+| Slow disk, at 20 or 50 IOPS | 5 | One machine, or a whole role |
+| Full disk | 3 | All log nodes, all storage nodes, or three machines |
+| Clock a year ahead | 2 | Four machines at once, of every role |
+| Loss, reordering and duplication of packets | 1 | |
+| Drain of a log node and a storage node | 1 | It took 4 to 7 s, although the storage node lost power after 2 s. It was cancelled 7 minutes later, 3 s before a power loss of all servers |
+
+`cluster status --wait` reported both clusters healthy 2 s after the last fault, a power loss of all log nodes. `cluster verify`
+then found the replicas of all 242 / 226 segments equal. The only repair by hand was to start the replacements of destroyed machines.
+
+My mistake: the faults began 7 minutes after the clients, which therefore ended 3 minutes too early. A second set of clients with
+new tenants covered the last 6 minutes, and the table adds both. The first set's commits met the first 27 minutes of faults, and its
+recovery phase ran while single nodes still failed. `cluster verify` saw only the second set's tenants.
+
+The repeat began on empty disks. It had each of these kinds except packet loss, with 4 power losses of all servers, 3 destroyed
+machines, and a power loss of all log nodes on full disks. Both clusters were healthy 1 s after its last fault. Its `cluster verify`
+has no result: I stopped it after 30 s, under load. The earlier one had taken 21 s. Crashes were looked for only in the logs of
+machines that survived.
+
+### Findings
+
+None lost data or gave a wrong answer.
+
+1. **A PostgreSQL login that raced the deletion of its branch got the backend's I/O error** (58030), and not a documented code:
+   4 of 28,270 operations in the trial, before any fault. The proxy forwarded a refused login without confirming ownership, so a
+   deposed owner could also have refused from outdated catalogs. Fixed in 11d1f6f and d8eec08. Only the fault test covers the race.
+2. **The checker accepts `08006` and timeouts at any time**, also without a fault. It shows safety and recovery, but not
+   availability. In 55 s on one machine without faults, all 50 such SQLSTATEs were on branches that were being deleted.
+3. The storage machines ran at 60 to 97% CPU, and a fault test made only about 50 operations a second, against 210 in the first
+   audit. Twice as many clients shared smaller caches; I did not separate that from the code.
+4. Findings 3 and 4 of the first audit were avoided, not retested: no power loss of all servers occurred while a member was
+   destroyed, and each benchmark had one window.
+
+Not audited: promise 5, import, export, backup, more than one cell, PostgreSQL 18, a full or failed disk on a query node, a
+suspended virtual machine, rolled-back or corrupt disks, and what the first audit omitted. Promise 4 was checked only by markers in
+rows and pages and by foreign tokens, not by attacks on the sandboxes.
