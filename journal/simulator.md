@@ -84,6 +84,21 @@ In about 1 of 1,000 seeds, a segment whose layers had all been collected kept th
 bytes where the check allows 1,024. The first guess, uncounted discards, was wrong. The sweep now replaces a set that is twice the
 size of the current one.
 
+## 10,000 seeds with an operator
+
+A first run of 4,600 seeds, after draining and rebalancing were added, failed four times, and an earlier short one once.
+
+| Failure | Cause | Fix |
+|---|---|---|
+| An idle storage node kept unused files | It had started on a full disk, and only a flush retried the manifest's snapshot | The periodic cleanup retries it |
+| A partition waited forever for a running node | The node was still a voter, had lost its disk and had left the map, so it never opened the group | A status request opens the group |
+| A node was removed after a refusal (twice) | Inferred: a delayed attempt ran after another had been refused | The refusal is `outcome_unknown` while another attempt is open |
+| A TTL started 2 s late | A paused peer's slow response widened the tolerance for the leader's clock | The tolerance is at most 500 ms |
+
+The last three fixes changed the schedules of most of those seeds, so the evidence for them is the next run. At `da82bd4`, seeds 0 to 9,999
+passed except 8313, which is **open**: a controller was reported removable and erased 150 ms before the group made it a voter. A second
+controller then lost its disk, and the group waited for `--force-recovery`. No wrong answer was returned.
+
 ## A review of three relaxed checks
 
 Three checks had been relaxed to make seeds pass. A model that had not written them read their code later. Each excused more than its
