@@ -156,12 +156,13 @@ impl NodeHealth {
         is_member: bool,
     ) {
         let address = &node.descriptor.address;
-        let Some(GroupStatus { voters, ready_voters }) = group else {
+        let Some(GroupStatus { voters, ready_voters, learners }) = group else {
             // A former member stays a voter until the group has committed its removal.
             self.replica_count += u64::from(is_member);
             return self.add_silent_group(name, is_member || node.assignment.is_draining);
         };
-        self.replica_count += u64::from(is_member || voters.contains(address));
+        self.replica_count +=
+            u64::from(is_member || voters.contains(address) || learners.contains(address));
         if ready_voters.contains(address) && (ready_voters.len() - 1) * 2 <= voters.len() {
             self.stop_blocker.get_or_insert_with(|| format!("{name} would lose its quorum"));
         }

@@ -228,6 +228,8 @@ pub struct GroupStatus {
     pub voters: Vec<String>,
     /// The voters that respond, are trusted, can write, and have caught up with the log.
     pub ready_voters: Vec<String>,
+    /// The members that the leader may make voters at any moment.
+    pub learners: Vec<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

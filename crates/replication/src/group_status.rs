@@ -16,8 +16,8 @@ impl<S: StateMachine> Group<S> {
         let membership = group.confirm_membership().await?;
         let committed = group.get_replica()?.get_raft()?.metrics().borrow_watched().local_committed;
         let min_index = committed.map_or(0, |id| id.index.saturating_sub(MAX_READY_LAG_ENTRIES));
-        let get_voter_address = |id| Some(get_address(&membership, id)?.to_owned());
-        let mut voters: Vec<_> = membership.voter_ids().filter_map(get_voter_address).collect();
+        let get_member_address = |id| Some(get_address(&membership, id)?.to_owned());
+        let mut voters: Vec<_> = membership.voter_ids().filter_map(get_member_address).collect();
         voters.sort();
         voters.dedup();
         let mut statuses = group.collect_statuses(voters.clone()).await;
@@ -27,6 +27,7 @@ impl<S: StateMachine> Group<S> {
                 && status.is_healthy
                 && status.last_log_id.is_some_and(|id| id.index >= min_index)
         });
-        Ok(GroupStatus { voters, ready_voters: statuses.into_keys().collect() })
+        let learners = membership.non_write_voter_ids().filter_map(get_member_address).collect();
+        Ok(GroupStatus { voters, ready_voters: statuses.into_keys().collect(), learners })
     }
 }
