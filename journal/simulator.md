@@ -96,8 +96,9 @@ A first run of 4,600 seeds, after draining and rebalancing were added, failed fo
 | A TTL started 2 s late | A paused peer's slow response widened the tolerance for the leader's clock | The tolerance is at most 500 ms |
 
 The last three fixes changed the schedules of most of those seeds, so the evidence for them is the next run. At `da82bd4`, seeds 0 to 9,999
-passed except 8313, which is **open**: a controller was reported removable and erased 150 ms before the group made it a voter. A second
-controller then lost its disk, and the group waited for `--force-recovery`. No wrong answer was returned.
+passed except 8313, and so did the next 100. In 8313, a controller was reported removable and erased 150 ms before the group made it a voter.
+A second controller then lost its disk, and the group waited for `--force-recovery`. No wrong answer was returned. The removal check
+counted only voters, and now counts learners too. That fix follows from the log; the seed was not replayed with it.
 
 ## A review of three relaxed checks
 
