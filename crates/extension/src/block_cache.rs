@@ -64,7 +64,11 @@ impl BlockCache {
             None => missing,
         };
         if self.windows.len() == TRACKED_SCAN_COUNT {
-            self.windows.pop_front();
+            // Hits do not renew a scan's window, so random reads displace each other first.
+            let is_random =
+                |index: &usize| self.windows[*index].end - self.windows[*index].start == 1;
+            let random_indexes: Vec<_> = (0..TRACKED_SCAN_COUNT).filter(is_random).collect();
+            self.windows.remove(if random_indexes.len() > 1 { random_indexes[0] } else { 0 });
         }
         self.windows.push_back(window.clone());
         window
