@@ -4,16 +4,18 @@
 //! `length: u32, request_id: u64, method: u16, payload`, where `length` counts the bytes after it.
 //! A response repeats its request's ID and method, and its payload is a `Result<Response>`.
 
-use bytes::{Buf, BufMut, BytesMut};
+use bytes::{Buf, BytesMut};
+use futures_util::StreamExt;
 use pagefork_platform::Stream;
 use pagefork_protocol::PROTOCOL_VERSION;
-use pagefork_types::{Result, codec, ensure, error};
+use pagefork_types::{Error, Result, codec, ensure, error};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
     sync::Notify,
 };
+use tokio_util::codec::{Decoder, FramedRead};
 
 /// The largest request or response.
 pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
@@ -28,9 +30,6 @@ const INITIAL_READ_BUFFER_BYTES: usize = 32 * 1024;
 const MAX_RESERVED_BYTES: usize = 8 * 1024 * 1024;
 /// A write buffer that grew past this size is freed after use.
 const MAX_IDLE_WRITE_BUFFER_BYTES: usize = 4 * 1024 * 1024;
-/// A connection yields after it has read or written this much, so that the runtime polls its other
-/// sockets. Tokio's cooperative budget alone allows megabytes; see journal/bulk-interference.md.
-const SLICE_BYTES: usize = 64 * 1024;
 
 pub(crate) struct Frame {
     pub request_id: u64,
@@ -38,30 +37,33 @@ pub(crate) struct Frame {
     pub payload: BytesMut,
 }
 
-pub(crate) struct FrameReader {
-    stream: ReadHalf<Box<dyn Stream>>,
-    buffer: BytesMut,
-    bytes_since_yield: usize,
-}
+pub(crate) struct FrameReader(FramedRead<ReadHalf<Box<dyn Stream>>, FrameDecoder>);
 
 /// Unlike `LengthDelimitedCodec`, it allocates for the bytes that arrive and not for a claimed length.
-fn split_frame(buffer: &mut BytesMut) -> Result<Option<BytesMut>> {
-    let Some(&length) = buffer.first_chunk() else { return Ok(None) };
-    let length = u32::from_le_bytes(length) as usize;
-    ensure!(
-        length <= MAX_FRAME_BYTES,
-        Corrupt,
-        "frame has {length} bytes, limit {MAX_FRAME_BYTES}"
-    );
-    let missing_bytes = (LENGTH_BYTES + length).saturating_sub(buffer.len());
-    if missing_bytes > 0 {
-        if buffer.capacity() - buffer.len() < missing_bytes.min(MAX_RESERVED_BYTES) {
-            buffer.reserve(missing_bytes.min(buffer.len().max(MAX_RESERVED_BYTES)));
+struct FrameDecoder;
+
+impl Decoder for FrameDecoder {
+    type Item = BytesMut;
+    type Error = Error;
+
+    fn decode(&mut self, buffer: &mut BytesMut) -> Result<Option<BytesMut>> {
+        let Some(&length) = buffer.first_chunk() else { return Ok(None) };
+        let length = u32::from_le_bytes(length) as usize;
+        ensure!(
+            length <= MAX_FRAME_BYTES,
+            Corrupt,
+            "frame has {length} bytes, limit {MAX_FRAME_BYTES}"
+        );
+        let missing_bytes = (LENGTH_BYTES + length).saturating_sub(buffer.len());
+        if missing_bytes > 0 {
+            if buffer.capacity() - buffer.len() < missing_bytes.min(MAX_RESERVED_BYTES) {
+                buffer.reserve(missing_bytes.min(buffer.len().max(MAX_RESERVED_BYTES)));
+            }
+            return Ok(None);
         }
-        return Ok(None);
+        buffer.advance(LENGTH_BYTES);
+        Ok(Some(buffer.split_to(length)))
     }
-    buffer.advance(LENGTH_BYTES);
-    Ok(Some(buffer.split_to(length)))
 }
 
 /// Exchanges protocol versions, and splits the stream into its two directions.
@@ -80,18 +82,14 @@ pub(crate) async fn perform_handshake(
         "the peer has protocol version {version}, expected {PROTOCOL_VERSION}"
     );
     let (read_half, write_half) = tokio::io::split(stream);
-    let buffer = BytesMut::with_capacity(INITIAL_READ_BUFFER_BYTES);
-    Ok((FrameReader { stream: read_half, buffer, bytes_since_yield: 0 }, write_half))
+    let reader = FramedRead::with_capacity(read_half, FrameDecoder, INITIAL_READ_BUFFER_BYTES);
+    Ok((FrameReader(reader), write_half))
 }
 
 impl FrameReader {
     pub async fn read_frame(&mut self) -> Result<Frame> {
-        let mut payload = loop {
-            match split_frame(&mut self.buffer)? {
-                Some(payload) => break payload,
-                None => self.fill_buffer().await?,
-            }
-        };
+        let mut payload =
+            self.0.next().await.ok_or_else(|| error!(Unavailable, "connection closed"))??;
         ensure!(
             payload.len() >= HEADER_BYTES,
             Corrupt,
@@ -99,18 +97,6 @@ impl FrameReader {
             payload.len()
         );
         Ok(Frame { request_id: payload.get_u64_le(), method: payload.get_u16_le(), payload })
-    }
-
-    async fn fill_buffer(&mut self) -> Result<()> {
-        if self.bytes_since_yield >= SLICE_BYTES {
-            self.bytes_since_yield = 0;
-            tokio::task::yield_now().await;
-        }
-        self.buffer.reserve(1);
-        let byte_count = self.stream.read_buf(&mut (&mut self.buffer).limit(SLICE_BYTES)).await?;
-        ensure!(byte_count > 0, Unavailable, "connection closed");
-        self.bytes_since_yield += byte_count;
-        Ok(())
     }
 }
 
@@ -167,12 +153,7 @@ impl FrameQueue {
             tokio::task::yield_now().await;
             std::mem::swap(&mut frames, &mut self.buffer.lock());
             self.buffer_taken.notify_one();
-            for (index, slice) in frames.chunks(SLICE_BYTES).enumerate() {
-                if index > 0 {
-                    tokio::task::yield_now().await;
-                }
-                writer.write_all(slice).await?;
-            }
+            writer.write_all(&frames).await?;
             writer.flush().await?;
             frames.clear();
             frames.shrink_to(MAX_IDLE_WRITE_BUFFER_BYTES);
@@ -196,31 +177,6 @@ mod tests {
             frame_count += 1;
         }
         frame_count
-    }
-
-    #[tokio::test]
-    async fn yield_once_per_slice_of_a_large_frame() {
-        const SLICE_COUNT: usize = 32;
-        let (client, server) = tokio::io::duplex(2 * SLICE_COUNT * SLICE_BYTES);
-        let handshakes = (perform_handshake(Box::new(client)), perform_handshake(Box::new(server)));
-        let ((_, writer), (mut reader, _)) = tokio::try_join!(handshakes.0, handshakes.1).unwrap();
-        let (queue, text) = (FrameQueue::default(), "a".repeat(SLICE_COUNT * SLICE_BYTES));
-        queue.push_frame(7, 1, &text).unwrap();
-
-        let mut write = std::pin::pin!(queue.write_frames(writer));
-        let mut read = std::pin::pin!(reader.read_frame());
-        for _ in 0..SLICE_COUNT / 2 {
-            assert!(write.as_mut().now_or_never().is_none());
-        }
-        // Half of the frame is unwritten, however often the reader is polled.
-        for _ in 0..SLICE_COUNT * 2 {
-            assert!(read.as_mut().now_or_never().is_none());
-        }
-        for _ in 0..SLICE_COUNT {
-            assert!(write.as_mut().now_or_never().is_none());
-        }
-        assert!(read.as_mut().now_or_never().is_none());
-        assert_eq!(codec::decode::<String>(&read.await.unwrap().payload).unwrap(), text);
     }
 
     #[test]
