@@ -26,7 +26,7 @@ Their gains were not measured one by one.
 
 | Cause | Change |
 |---|---|
-| A connection's task ran until Tokio's budget of 128 socket operations was spent, which is megabytes. A lookup waits for the leader's thread twice and for a follower's once | It yields after 64 KiB |
+| A connection's task ran until Tokio's budget of 128 socket operations was spent, which is megabytes. A lookup waits for the leader's thread twice and for a follower's once | Yielding after 64 KiB showed no gain in two noisy runs, and slowed the loader of a storage test until its control run no longer overloaded the node. It was reverted |
 | The runtime's thread freed a snapshot's buffer, which is the presumed source of `munmap` | A blocking thread frees it |
 | The benchmark pinned itself before the launcher counted the cores. Each log node and each 2-core storage node had **one** runtime thread, and each 6-core query node three | The benchmark sets the thread counts. This corrects the measurement, not the product |
 | 16 commits with 12 chunks in flight each filled the log's queue. It refused an insert of a tenant within its quota, and refused chunks are sent again | 4 MiB of chunks in flight per tenant and query node |

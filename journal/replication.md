@@ -191,3 +191,10 @@ on a shared 32-core machine at a load average of about 30 verified 11,282 jobs w
 
 The controller runs were as slow before their fault as during it, and the run without a fault also misses the commit
 limit, so this run cannot show whether the 20 ms limits hold.
+
+## Two replicas forced recovery at once
+
+A change of timing in the RPC layer made a test lose commits that were acknowledged after a forced recovery. Both survivors had waited their
+5 s. The first forced recovery, and while it restarted, the second ranked itself first and did the same. Each led the group alone, and one then
+erased the other. A replica now forces recovery only after it has ranked first for 3 s, and the failing schedule passes. Survivors that cannot
+reach each other can still both continue, which is why the override is the operator's decision.

@@ -27,6 +27,9 @@ const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 /// The time for which the operator override lets a group recover by itself.
 const FORCED_RECOVERY_DELAY: Duration = Duration::from_secs(5);
+/// A replica that has just forced recovery is briefly absent or ranks lower. Another one must rank first
+/// for this long, in which that replica becomes leader, or both would continue the group.
+const MIN_FIRST_RANK_DURATION: Duration = Duration::from_secs(3);
 pub(crate) const OVERRIDE_ADVICE: &str =
     "if those members are lost for good, restart with the force-recovery override";
 
@@ -236,6 +239,7 @@ pub(crate) async fn wait_for_catch_up(group: &GroupState, replica: &Replica) {
 /// Returns the latest known term once the operator override applies to this replica.
 pub(crate) async fn wait_for_forced_recovery(group: &GroupState, replica: &Replica) -> u64 {
     let mut poller = Poller::new(group.id);
+    let mut first_rank_time = None;
     while group.is_recovery_forced.load(Ordering::Relaxed) {
         let statuses = collect_all_statuses(group, replica).await;
         if statuses.values().any(|status| status.is_leader) {
@@ -245,7 +249,9 @@ pub(crate) async fn wait_for_forced_recovery(group: &GroupState, replica: &Repli
             .filter(|(_, status)| matches!(status.origin, Origin::Founder(_) | Origin::Learner))
             .max_by_key(|(_, status)| (status.last_log_id, status.is_recovery_forced))
             .map(|(address, _)| address);
-        if best_address == Some(&group.node.config.address)
+        first_rank_time = (best_address == Some(&group.node.config.address))
+            .then(|| first_rank_time.unwrap_or_else(Instant::now));
+        if first_rank_time.is_some_and(|time| time.elapsed() >= MIN_FIRST_RANK_DURATION)
             && poller.start.elapsed() >= FORCED_RECOVERY_DELAY
         {
             return statuses.values().map(|status| status.term).max().unwrap_or_default();
