@@ -69,10 +69,10 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.leadership.subscribe()
     }
 
-    /// Returns a time that a majority's wall clocks have reached, to within one round trip. It is
-    /// current only on the leader, and can be zero elsewhere.
+    /// Returns a time that has passed, unless a majority's wall clocks are wrong. It is zero while the
+    /// node knows too few of them.
     pub fn get_quorum_time(&self) -> Timestamp {
-        self.proposer.group.get_quorum_time()
+        self.proposer.group.get_time_bounds().earliest
     }
 
     /// Returns the addresses of the voters that this node knows of, sorted. They differ from the
@@ -156,13 +156,6 @@ impl GroupState {
         let metrics = metrics.borrow_watched();
         let leader_id = metrics.current_leader.filter(|id| *id != replica.id)?;
         get_address(metrics.membership_config.membership(), leader_id).map(str::to_owned)
-    }
-
-    pub fn get_quorum_time(&self) -> Timestamp {
-        let Ok(replica) = self.get_replica() else { return Timestamp(0) };
-        let Some(membership) = replica.get_active_membership() else { return Timestamp(0) };
-        let own_time = self.node.environment.clock.get_time();
-        replica.peer_clocks.compute_quorum_time(membership.membership(), replica.id, own_time)
     }
 
     /// Durably replaces the identity of a replica that keeps its ID.

@@ -11,8 +11,8 @@ use crate::{
     group::ResetRequest,
     host::OpenGroups,
     messages::{
-        AppendEntries, AppendResponse, CheckRemoval, GetReplicaStatus, GetTerm, ReplicaKey,
-        RequestVote, ResetReplica, SendSnapshotChunk, TransferLeadership, Trust,
+        AppendEntries, AppendResponse, CheckRemoval, GetReplicaStatus, GetTerm, GetTime,
+        ReplicaKey, RequestVote, ResetReplica, SendSnapshotChunk, TransferLeadership, Trust,
     },
     raft_types::{RaftTypes, ReplicaId},
     replica::{Replica, convert_raft_error},
@@ -26,6 +26,9 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     router.add_route(groups.clone(), reset_replica);
     router.add_route(groups.clone(), async |groups, GetTerm(target)| {
         Ok(get_verified_replica(&groups, target)?.log.get_term())
+    });
+    router.add_route(groups.clone(), async |groups, GetTime(target)| {
+        Ok(get_replica(&groups, target)?.node.environment.clock.get_time())
     });
     router.add_route(groups.clone(), async |groups, request: GetReplicaStatus| {
         groups.request_group(request.group_id)?.get_status()

@@ -109,6 +109,11 @@ define_request!(506, ResetReplica => ReplicaId);
 pub(crate) struct CheckRemoval(pub ReplicaKey);
 define_request!(507, CheckRemoval => bool);
 
+/// Returns the wall clock of the replica's node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetTime(pub ReplicaKey);
+define_request!(520, GetTime => Timestamp);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Trust {
     /// The replica remembers every vote and entry that it acknowledged.
@@ -151,5 +156,6 @@ mod tests {
         fuzz_request::<GetReplicaStatus>();
         fuzz_request::<ResetReplica>();
         fuzz_request::<CheckRemoval>();
+        fuzz_request::<GetTime>();
     }
 }

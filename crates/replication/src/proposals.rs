@@ -196,7 +196,7 @@ impl<S: StateMachine> Proposer<S> {
         self.batches_in_flight.lock().push_back((id, batch));
         let submit = async {
             let raft = self.group.get_replica()?.get_raft()?;
-            let time = self.group.get_quorum_time();
+            let time = self.group.wait_for_entry_time().await?;
             let (responder, receiver) = ProgressResponder::complete_only();
             let payload = CommandBatch { id, time, commands: commands.into() };
             raft.client_write_ff(payload, Some(responder)).await.map_err(convert_raft_error)?;

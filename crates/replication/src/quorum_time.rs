@@ -1,78 +1,173 @@
-//! A time that the wall clocks of a majority have reached, so that one wrong clock cannot advance it.
+//! Bounds the true time from the voters' wall clocks, of which a minority may be wrong.
+//!
+//! Invariant: an entry's time is neither before the proposal of its commands nor in the future. So a
+//! timestamp never selects a later command, and no period that a command starts ends early.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_types::Timestamp;
+use futures_util::future::join_all;
+use pagefork_types::{Result, Timestamp, ensure};
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{self, Instant};
 
-use crate::raft_types::{Membership, ReplicaId};
+use crate::{
+    group::GroupState,
+    messages::{GetTime, ReplicaKey},
+    raft_types::{Membership, ReplicaId, get_address, is_quorum},
+    replica::Replica,
+};
 
-/// Keeps the drift of the monotonic clock from accumulating.
-const MAX_APPLIED_TIME_AGE: Duration = Duration::from_secs(60);
-/// A slower response would leave room for a clock that is ahead by the whole delay.
-const MAX_REPORT_UNCERTAINTY: Duration = Duration::from_millis(500);
+/// Correct clocks differ by at most this much. A leader whose clock differs more dates its entries
+/// by the other clocks, which delays each entry by a round trip.
+const MAX_CLOCK_OFFSET: Duration = Duration::from_millis(10);
+/// An entry waits for at most this long. A less precise report confirms no clock.
+const MAX_UNCERTAINTY: Duration = Duration::from_millis(500);
+/// The monotonic clock, by which a report advances, drifts by at most one part in this many.
+const MAX_DRIFT_DIVISOR: u32 = 5000;
+const REPORT_REFRESH_AGE: Duration = Duration::from_secs(10);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-#[derive(Default)]
-pub(crate) struct PeerClocks {
-    /// The wall clock that each follower last reported. It was read between the two instants, at which
-    /// the request was sent and the response arrived.
-    reports: Mutex<BTreeMap<ReplicaId, (Timestamp, [Instant; 2])>>,
-    /// The time of an applied entry, and when it was applied.
-    applied_time: Mutex<Option<(Timestamp, Instant)>>,
+#[derive(Clone, Copy)]
+pub(crate) struct TimeBounds {
+    pub earliest: Timestamp,
+    pub latest: Timestamp,
 }
 
-impl PeerClocks {
-    pub fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
-        let now = Instant::now();
-        let earliest_time = now - (now - sent_at).min(MAX_REPORT_UNCERTAINTY);
-        self.reports.lock().insert(replica_id, (time, [earliest_time, now]));
+impl TimeBounds {
+    const UNKNOWN: Self = Self { earliest: Timestamp(0), latest: Timestamp(u64::MAX) };
+
+    fn get_uncertainty(self) -> Duration {
+        self.latest.get_duration_since(self.earliest)
     }
 
-    pub fn record_applied_time(&self, time: Timestamp) {
-        let mut applied_time = self.applied_time.lock();
-        // Every entry is applied a little after its time, so following each one would accumulate that lag.
-        if applied_time.is_none_or(|(previous_time, instant)| {
-            let age = instant.elapsed();
-            time > previous_time + age || age > MAX_APPLIED_TIME_AGE
+    fn overlaps(self, other: Self) -> bool {
+        self.earliest <= other.latest + MAX_CLOCK_OFFSET
+            && other.earliest <= self.latest + MAX_CLOCK_OFFSET
+    }
+}
+
+/// A peer's wall clock, which it read between the two instants.
+struct ClockReport {
+    time: Timestamp,
+    sent_at: Instant,
+    received_at: Instant,
+}
+
+impl ClockReport {
+    /// Returns what the peer's clock shows at `now`.
+    fn get_bounds(&self, now: Instant) -> TimeBounds {
+        let age = now - self.received_at;
+        let drift = age / MAX_DRIFT_DIVISOR;
+        TimeBounds {
+            earliest: self.time + (age - drift),
+            latest: self.time + (now - self.sent_at + drift),
+        }
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PeerClocks(Mutex<BTreeMap<ReplicaId, ClockReport>>);
+
+impl PeerClocks {
+    /// Keeps the previous report if it is more precise, and the new one does not contradict it.
+    pub fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
+        let (mut reports, now) = (self.0.lock(), Instant::now());
+        let report = ClockReport { time, sent_at, received_at: now };
+        let bounds = report.get_bounds(now);
+        let old_bounds = reports.get(&replica_id).map(|report| report.get_bounds(now));
+        if old_bounds.is_none_or(|old| {
+            old.get_uncertainty() >= bounds.get_uncertainty() || !old.overlaps(bounds)
         }) {
-            *applied_time = Some((time, Instant::now()));
+            reports.insert(replica_id, report);
         }
     }
 
-    /// Returns `own_time` unless the reports contradict it, so that a network delay does not date an
-    /// entry before its request. Reports advance with the local monotonic clock. A voter without a
-    /// report counts as zero.
-    ///
-    /// Slow and absent clocks can form a majority. An applied entry's time plus its age has certainly been
-    /// reached too, so the result is at least that, as far as any one clock confirms it.
-    pub fn compute_quorum_time(
+    fn has_recent_report(&self, replica_id: ReplicaId) -> bool {
+        let reports = self.0.lock();
+        reports.get(&replica_id).is_some_and(|it| it.received_at.elapsed() < REPORT_REFRESH_AGE)
+    }
+
+    /// Every majority contains a correct clock. The result is therefore `own_time` if a majority agrees
+    /// with it, and otherwise spans from a time that a majority has reached to one that it has not passed.
+    fn compute_bounds(
         &self,
         membership: &Membership,
         own_id: ReplicaId,
         own_time: Timestamp,
-    ) -> Timestamp {
-        let (reports, now) = (self.reports.lock(), Instant::now());
-        let [max_time, min_time] = [0, 1].map(|instant_index| {
-            let estimate_time = |replica_id: &ReplicaId| match reports.get(replica_id) {
-                _ if *replica_id == own_id => own_time,
-                Some((time, instants)) => *time + now.duration_since(instants[instant_index]),
-                None => Timestamp(0),
-            };
-            let majority_times = membership.get_joint_config().iter().filter_map(|voter_ids| {
-                let mut times: Vec<_> = voter_ids.iter().map(estimate_time).collect();
-                times.sort_unstable_by(|left, right| right.cmp(left));
-                times.get(times.len() / 2).copied()
-            });
-            majority_times.min().unwrap_or_default()
-        });
-        let vouched_time =
-            if (min_time..=max_time).contains(&own_time) { own_time } else { min_time };
-        let Some((applied_time, applied_at)) = *self.applied_time.lock() else {
-            return vouched_time;
+    ) -> TimeBounds {
+        let (reports, now) = (self.0.lock(), Instant::now());
+        let own_bounds = TimeBounds { earliest: own_time, latest: own_time };
+        let get_bounds = |replica_id| match reports.get(&replica_id) {
+            _ if replica_id == own_id => own_bounds,
+            Some(report) => report.get_bounds(now),
+            None => TimeBounds::UNKNOWN,
         };
-        let report_times = reports.values().map(|(time, [_, arrival])| *time + (now - *arrival));
-        let latest_clock = report_times.fold(own_time, Timestamp::max);
-        vouched_time.max(latest_clock.min(applied_time + (now - applied_at)))
+        let confirms_own_time = |replica_id| {
+            let bounds = get_bounds(replica_id);
+            bounds.get_uncertainty() <= MAX_UNCERTAINTY && bounds.overlaps(own_bounds)
+        };
+        if is_quorum(membership, confirms_own_time) {
+            return own_bounds;
+        }
+        let mut result = TimeBounds::UNKNOWN;
+        for TimeBounds { earliest, latest } in membership.voter_ids().map(get_bounds) {
+            if is_quorum(membership, |id| get_bounds(id).earliest >= earliest) {
+                result.earliest = result.earliest.max(earliest);
+            }
+            if is_quorum(membership, |id| get_bounds(id).latest <= latest) {
+                result.latest = result.latest.min(latest);
+            }
+        }
+        result
+    }
+}
+
+impl Replica {
+    /// Asks the voters that have not reported their clocks in responses to entries. After this replica
+    /// succeeds a failed leader, that leader's clock thus still outvotes a wrong one. Never returns.
+    pub async fn poll_peer_clocks(&self) {
+        loop {
+            if let Some(membership) = self.get_active_membership() {
+                let poll_clock = async |replica_id| {
+                    let address = get_address(membership.membership(), replica_id)?;
+                    let request = GetTime(ReplicaKey { group_id: self.group_id, replica_id });
+                    let sent_at = Instant::now();
+                    let time = self.node.control_rpc.call(address, &request, POLL_INTERVAL).await;
+                    time.ok().map(|time| self.peer_clocks.record_time(replica_id, time, sent_at))
+                };
+                let needs_report =
+                    |&id: &ReplicaId| id != self.id && !self.peer_clocks.has_recent_report(id);
+                let replica_ids: Vec<_> = membership.voter_ids().filter(needs_report).collect();
+                join_all(replica_ids.into_iter().map(poll_clock)).await;
+            }
+            time::sleep_until(self.node.get_next_tick(POLL_INTERVAL)).await;
+        }
+    }
+}
+
+impl GroupState {
+    pub fn get_time_bounds(&self) -> TimeBounds {
+        let Ok(replica) = self.get_replica() else { return TimeBounds::UNKNOWN };
+        let Some(membership) = replica.get_active_membership() else { return TimeBounds::UNKNOWN };
+        let own_time = self.node.environment.clock.get_time();
+        replica.peer_clocks.compute_bounds(membership.membership(), replica.id, own_time)
+    }
+
+    /// Returns a time between the call and its return. Waits only if no majority confirms this node's
+    /// clock, and fails with `Unavailable` if the clocks do not bound the time closely.
+    pub async fn wait_for_entry_time(&self) -> Result<Timestamp> {
+        let bounds = self.get_time_bounds();
+        let uncertainty = bounds.get_uncertainty();
+        ensure!(
+            uncertainty <= MAX_UNCERTAINTY,
+            Unavailable,
+            "no majority of the clocks of group {} agrees to within {MAX_UNCERTAINTY:?}; correct \
+             the nodes' clocks, or start the members that are down",
+            self.id
+        );
+        if !uncertainty.is_zero() {
+            Box::pin(time::sleep(uncertainty)).await;
+        }
+        Ok(bounds.latest)
     }
 }

@@ -35,8 +35,8 @@ pub trait StateMachine: Send + Sync + 'static {
         true
     }
 
-    /// Applies one entry, and returns one output per command. `time` is the proposer's quorum time,
-    /// and can be earlier than that of a previous entry.
+    /// Applies one entry, and returns one output per command. `time` lies between the proposal of
+    /// each command and the present, and can be earlier than that of a previous entry.
     fn apply_commands(&self, time: Timestamp, commands: Vec<Self::Command>) -> Vec<Self::Output>;
 
     /// Applies the entry that the operator override appends. Entries may have been lost before it, and
@@ -114,12 +114,9 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
     {
         while let Some((entry, responder)) = entries.try_next().await? {
             match entry.payload {
-                EntryPayload::Normal(batch) => {
-                    self.replica.peer_clocks.record_applied_time(batch.time);
-                    (self.replica.application)
-                        .with_application(|application| application.apply_batch(batch))
-                        .map_err(io::Error::other)?
-                }
+                EntryPayload::Normal(batch) => (self.replica.application)
+                    .with_application(|application| application.apply_batch(batch))
+                    .map_err(io::Error::other)?,
                 EntryPayload::Membership(membership) => {
                     self.applied.last_membership =
                         StoredMembership::new(Some(entry.log_id), membership);

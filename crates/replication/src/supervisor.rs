@@ -194,7 +194,8 @@ impl Supervisor {
             };
             tokio::try_join!(biased; identity_write.map(Ok), take_part)
         };
-        tokio::try_join!(biased; self.maintain_leadership(replica, &raft), enable_elections)
+        let poll_clocks = replica.poll_peer_clocks().map(Ok);
+        tokio::try_join!(biased; self.maintain_leadership(replica, &raft), enable_elections, poll_clocks)
             .map(drop)
     }
 

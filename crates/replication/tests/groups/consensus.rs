@@ -8,7 +8,7 @@ use pagefork_replication::{MAX_COMMAND_BYTES, StateMachine};
 use pagefork_types::ErrorCode;
 use tokio::time::{self, Instant};
 
-use crate::cluster::run_seeds;
+use crate::cluster::{Cluster, run_seeds};
 
 #[test]
 fn apply_commands_in_call_order_in_groups_of_1_3_and_5() {
@@ -169,5 +169,45 @@ fn advance_the_time_while_one_clock_is_behind_and_another_member_is_down() {
             let expected_range = true_time - Duration::from_millis(500)..=true_time;
             assert!(expected_range.contains(&applied_time), "{applied_time:?}, {true_time:?}");
         }
+    });
+}
+
+/// Commits one number, and asserts that its entry is dated between the proposal and the response.
+async fn check_entry_time(cluster: &mut Cluster) {
+    cluster.commit_numbers(1).await;
+    let index = cluster.nodes.iter().position(|node| node.is_leader()).unwrap();
+    let start_time = cluster.simulation.get_time();
+    cluster.propose_at(index).await.unwrap();
+    let entry_time = *cluster.nodes[index].get_list().latest_time.lock();
+    let expected_range = start_time..=cluster.simulation.get_time();
+    assert!(expected_range.contains(&entry_time), "{entry_time:?}, expected {expected_range:?}");
+}
+
+#[test]
+fn date_no_entry_before_its_proposal_when_the_clock_of_the_leader_is_wrong() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        cluster.simulation.set_network_delay(Duration::from_millis(20)..=Duration::from_millis(30));
+        cluster.nodes[0].host.set_clock_offset([-2_000_000, 2_000_000][seed as usize % 2]);
+        cluster.start_with_commits(3).await;
+        check_entry_time(cluster).await;
+    });
+}
+
+#[test]
+fn refuse_commands_while_no_majority_of_the_clocks_agrees() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes.iter().for_each(|node| node.host.crash_process());
+        time::sleep(Duration::from_secs(60)).await;
+        let offset_micros = [-30_000_000, 30_000_000][seed as usize / 2];
+        cluster.nodes[seed as usize % 2].host.set_clock_offset(offset_micros);
+        cluster.start_node(0).await;
+        cluster.start_node(1).await;
+        cluster.wait_until("node 0 leads", |cluster| cluster.nodes[0].is_leader()).await;
+        let error = cluster.propose_at(0).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.message.contains("clocks"), "{error}");
+        cluster.start_node(2).await;
+        check_entry_time(cluster).await;
     });
 }
