@@ -126,3 +126,13 @@ A seed covers about 55 s of virtual time without faults and 90 s with them, and 
 development profile, on a busy machine. The profile is flat: openraft's debug validation and tokio's timers lead it. Seeds first ran
 on threads of one process, which reached 5 GB within 600 seeds. The likely cause is that
 crash-only nodes never break their reference cycles. Each seed now has its own process, which also tests replay across processes.
+
+## Exemptions that end with their cause
+
+Three exemptions covered the whole run after the first fault, or any error during it. The planted bug "garbage collection ignores leases"
+therefore failed no seed in mode `faults`.
+
+Tying an exemption to the intervals of the injected faults was rejected by reasoning: faults overlap for most of the workload, so little would
+have been checked. The checks use the history as evidence instead. An acknowledged record shows that its partition applied an entry, so every
+earlier deadline has passed. Regular acknowledgements to one host show that it could have renewed its leases. With that, the planted bug fails
+5 of the first 48 seeds, all of which pass without it.

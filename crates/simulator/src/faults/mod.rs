@@ -205,11 +205,14 @@ impl<'a> FaultInjector<'a> {
         let offset_micros = magnitude * choose_value(&[-1, 1], random);
         tracing::info!(offset_micros, host = node.host.get_name());
         node.host.set_clock_offset(offset_micros);
-        if node.role == NodeRole::Log {
-            let start = self.workload.simulation.get_time();
-            let interval = Interval { start, end: start + duration };
-            self.workload.faults.add_clock_fault(interval, offset_micros < 0);
+        if node.role == NodeRole::Log && offset_micros < 0 {
+            self.workload.faults.add_slow_clock(self.get_interval_from_now(duration));
         }
+    }
+
+    fn get_interval_from_now(&self, duration: Duration) -> Interval {
+        let start = self.workload.simulation.get_time();
+        Interval { start, end: start + duration }
     }
 
     pub fn choose_role_node(&self, role: NodeRole, random: &mut SeededRandom) -> &'a Node {
@@ -315,6 +318,7 @@ impl<'a> FaultInjector<'a> {
                 disk.set_error_probability(operation, 0.0);
             }
             Fault::FullDisk => {
+                self.workload.faults.add_full_disk(self.get_interval_from_now(duration));
                 disk.set_capacity(
                     disk.get_used_bytes().saturating_sub(random.random_range(0..50_000)),
                 );

@@ -1,83 +1,113 @@
-//! When faults were injected, and what each kind of fault excuses.
+//! When faults were injected, when the log demonstrably served, and what each fault excuses.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_protocol::quota::Rate;
-use pagefork_types::{Error, ErrorCode, Timestamp};
+use pagefork_types::{Error, ErrorCode, PartitionId, Timestamp};
 use parking_lot::Mutex;
 
 use super::Interval;
 
-/// How far the catalog's time may trail the true time, without and with faults.
-const MAX_CLOCK_LAG: Duration = Duration::from_secs(1);
-const MAX_CLOCK_LAG_WITH_FAULTS: Duration = Duration::from_secs(10);
-/// A leader with a wrong clock knows the time only from its followers' delayed reports.
-const MAX_CLOCK_REPORT_DELAY: Duration = Duration::from_secs(1);
-/// A leader can use the report of a wrong clock for this long after the clock is corrected.
-const MAX_CLOCK_REPORT_AGE: Duration = Duration::from_secs(2);
+/// How long after a deadline a leader appends the entry that applies it.
+pub const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
+/// The election after the single failure that follows the outage.
+const MAX_ELECTION_DURATION: Duration = Duration::from_secs(2);
+/// A leader can use the report of a wrong clock or a full disk for this long after the fault ends.
+const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
+/// A write fails because of the backlog only after the client has retried it for this long.
+pub const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// A period in which a log node's clock, or a report of it, is wrong.
-struct ClockFault {
-    interval: Interval,
-    /// The clock is behind among other faults. While another replica is unreachable too, no majority
-    /// vouches for the time, and the catalog's time can trail by the age of its last entry.
-    may_stall_time: bool,
-}
+/// Identifies the host of a client.
+pub type ClientHostId = u64;
 
 #[derive(Default)]
 pub struct FaultRecord {
     /// From the first fault until the cluster must serve again. Empty in a run without faults.
     pub outage_interval: Interval,
-    clock_faults: Mutex<Vec<ClockFault>>,
+    slow_clock_intervals: Mutex<Vec<Interval>>,
+    full_disk_intervals: Mutex<Vec<Interval>>,
+    /// Each partition's acknowledged records, in the order of their responses.
+    acknowledged_records: Mutex<BTreeMap<PartitionId, Vec<(ClientHostId, Interval)>>>,
+}
+
+fn has_overlap(intervals: &Mutex<Vec<Interval>>, interval: Interval) -> bool {
+    let extend = |fault: &Interval| Interval { end: fault.end + MAX_REPORT_AGE, ..*fault };
+    intervals.lock().iter().any(|fault| extend(fault).overlaps(interval))
 }
 
 impl FaultRecord {
     pub fn new(outage_interval: Interval) -> Self {
-        Self { outage_interval, clock_faults: Mutex::default() }
+        Self { outage_interval, ..Self::default() }
     }
 
-    /// Records that a log node's clock is wrong during `interval`.
-    pub fn add_clock_fault(&self, interval: Interval, is_behind: bool) {
-        let may_stall_time = is_behind && interval.start < self.outage_interval.end;
-        let interval = Interval { end: interval.end + MAX_CLOCK_REPORT_AGE, ..interval };
-        self.clock_faults.lock().push(ClockFault { interval, may_stall_time });
+    /// Records that a log node's clock is behind during `interval`.
+    pub fn add_slow_clock(&self, interval: Interval) {
+        self.slow_clock_intervals.lock().push(interval);
     }
 
-    /// Returns whether faults have begun by `time`. Those after the outage only delay operations.
-    pub fn has_faults_by(&self, time: Timestamp) -> bool {
-        self.outage_interval.overlaps(Interval { start: Timestamp(0), end: time })
+    pub fn add_full_disk(&self, interval: Interval) {
+        self.full_disk_intervals.lock().push(interval);
     }
 
-    /// Returns whether `error` reports an outage that the injected faults explain, or a tight quota.
+    pub fn add_acknowledged_record(
+        &self,
+        partition_id: PartitionId,
+        host_id: ClientHostId,
+        interval: Interval,
+    ) {
+        self.acknowledged_records.lock().entry(partition_id).or_default().push((host_id, interval));
+    }
+
+    /// Returns whether the injected faults explain `error`.
     pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
-        let is_rate_refusal = error.code == ErrorCode::QuotaExceeded
-            && Rate::ALL.iter().any(|rate| error.message.contains(rate.get_quota_name()));
-        is_rate_refusal || is_transient(error) && self.outage_interval.overlaps(interval)
+        self.outage_interval.overlaps(interval)
+            && match error.code {
+                ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => true,
+                ErrorCode::StorageFull => has_overlap(&self.full_disk_intervals, interval),
+                ErrorCode::QuotaExceeded => interval.end >= interval.start + BACKPRESSURE_TIMEOUT,
+                _ => false,
+            }
     }
 
-    pub fn may_time_stall(&self, interval: Interval) -> bool {
-        let clock_faults = self.clock_faults.lock();
-        clock_faults.iter().any(|fault| fault.may_stall_time && fault.interval.overlaps(interval))
+    /// Returns whether a leader may be unable to tell that a recent timestamp is in the past, because
+    /// slow clocks and unreachable replicas form a majority.
+    pub fn may_time_be_unknown(&self, interval: Interval) -> bool {
+        self.outage_interval.overlaps(interval) && has_overlap(&self.slow_clock_intervals, interval)
     }
 
-    /// Bounds how far the catalog's time trails the true time. It must never be ahead.
-    pub fn get_max_clock_lag(&self, interval: Interval) -> Duration {
-        match (self.may_time_stall(interval), self.has_faults_by(interval.end)) {
-            (true, _) => Duration::MAX,
-            (false, true) => MAX_CLOCK_LAG_WITH_FAULTS,
-            (false, false) => MAX_CLOCK_LAG,
+    /// Returns a time by which the partition has applied a deadline at `deadline`. That takes a log
+    /// entry, so an outage delays it, but only until the next acknowledged record.
+    pub fn get_max_apply_time(&self, partition_id: PartitionId, deadline: Timestamp) -> Timestamp {
+        let timer = Interval { start: deadline, end: deadline + MAX_TIMER_DELAY };
+        let outage = self.outage_interval;
+        let outage = Interval { end: outage.end + MAX_ELECTION_DURATION, ..outage };
+        if !outage.overlaps(timer) {
+            return timer.end;
         }
+        let partitions = self.acknowledged_records.lock();
+        let records = partitions.get(&partition_id).map_or(&[][..], Vec::as_slice);
+        let later_records = &records[records.partition_point(|(_, it)| it.end < deadline)..];
+        let next_record = later_records.iter().find(|(_, record)| record.start > deadline);
+        next_record.map_or(outage.end, |(_, record)| record.end.min(outage.end)).max(timer.end)
     }
 
-    /// Bounds how long before its request a record in `interval` may be dated.
-    pub fn get_max_backdating(&self, interval: Interval) -> Duration {
-        let has_jumped =
-            self.clock_faults.lock().iter().any(|fault| fault.interval.overlaps(interval));
-        match (self.may_time_stall(interval), has_jumped) {
-            (true, _) => Duration::MAX,
-            (false, true) => MAX_CLOCK_REPORT_DELAY,
-            (false, false) => Duration::ZERO,
-        }
+    /// Returns whether the outage overlaps a part of `interval`, at least `min_duration` long, in which
+    /// the partition acknowledged no record of the host.
+    pub fn has_service_gap(
+        &self,
+        (partition_id, host_id): (PartitionId, ClientHostId),
+        interval: Interval,
+        min_duration: Duration,
+    ) -> bool {
+        let partitions = self.acknowledged_records.lock();
+        let records = (partitions.get(&partition_id).into_iter().flatten())
+            .filter(|(id, record)| *id == host_id && record.end < interval.end)
+            .map(|&(_, record)| record);
+        let mut start = interval.start;
+        records.chain([Interval { start: interval.end, end: interval.end }]).any(|record| {
+            let gap = Interval { start, end: record.end };
+            start = start.max(record.start);
+            gap.end >= gap.start + min_duration && self.outage_interval.overlaps(gap)
+        })
     }
 }
 

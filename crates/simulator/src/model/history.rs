@@ -6,7 +6,7 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_protocol::tenant::Position;
+use pagefork_protocol::{quota::Rate, tenant::Position};
 use pagefork_types::{ErrorCode, Lsn, TimelineId, Timestamp};
 
 use super::{
@@ -16,8 +16,13 @@ use super::{
 
 /// A timestamp resolves to a position at most this long before it.
 const TIMESTAMP_RESOLUTION: Duration = Duration::from_secs(1);
-/// The grace period, and the granularity of the cutoff for a short retention period.
-const MAX_CUTOFF_DELAY: Duration = Duration::from_secs(13);
+/// The granularity of the cutoff for a short retention period.
+const EPOCH_DURATION: Duration = Duration::from_secs(1);
+const RETENTION_GRACE_PERIOD: Duration = Duration::from_secs(10);
+/// A client requests a snapshot's lease this long after opening it, at the latest.
+const MAX_LEASE_DELAY: Duration = Duration::from_millis(2500);
+/// The client repeats each renewal of a lease for this long, so a shorter outage fails none.
+const LEASE_RETRY_DURATION: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug)]
 struct KnownCommit {
@@ -169,42 +174,33 @@ impl<'a> History<'a> {
             .unwrap_or(END_OF_TIME)
     }
 
-    /// Returns the earliest start of the retention period of a state that was superseded in `interval`.
-    fn get_retention_start(&self, interval: Interval) -> Timestamp {
-        match self.model.faults.may_time_stall(interval) {
-            true => self.model.get_min_record_time(interval),
-            false => interval.start,
-        }
-    }
-
     /// Returns whether the position of a live branch must be readable at `time`.
     fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
         let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
         let superseded_at = self.get_superseded_time(timeline_id, lsn);
-        let retention_start =
-            self.get_retention_start(Interval { start: superseded_at, end: time });
         let is_reset = (self.list_timeline_bindings(timeline_id))
             .any(|binding| binding.name_created_at < binding.creation.end);
         let first_lsn = if is_reset { Lsn(timeline_id.0) } else { fork_lsn };
-        lsn == fork_lsn || lsn >= first_lsn && time < retention_start + self.model.retention
+        lsn == fork_lsn || lsn >= first_lsn && time < superseded_at + self.model.retention
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
     fn must_be_collected(&self, timeline_id: TimelineId, lsn: Lsn, interval: Interval) -> bool {
         let Some(next_commit) = self.find_next_commit(timeline_id, lsn) else { return false };
+        let epoch_end = self.get_max_apply_time(next_commit.interval.end + EPOCH_DURATION);
+        let cutoff_deadline = epoch_end + self.model.retention + RETENTION_GRACE_PERIOD;
         lsn != self.model.timelines[&timeline_id].link.fork_lsn
-            && next_commit.interval.end + self.model.retention + MAX_CUTOFF_DELAY < interval.start
-            && !self.model.faults.has_faults_by(interval.end)
+            && self.get_max_apply_time(cutoff_deadline) < interval.start
+    }
+
+    fn get_max_apply_time(&self, deadline: Timestamp) -> Timestamp {
+        self.model.faults.get_max_apply_time(self.model.id.get_partition_id(), deadline)
     }
 
     fn may_be_bound(&self, binding: &Binding, interval: Interval) -> bool {
         let has_ended = match binding.removal {
             Some(removal) => removal.end < interval.start,
-            // Expiry needs a log entry, which an outage can delay for any time.
-            None => {
-                !self.model.faults.has_faults_by(interval.end)
-                    && self.model.has_passed(binding.get_end(), interval) == Certainty::Yes
-            }
+            None => self.get_max_apply_time(binding.get_end().end) < interval.start,
         };
         binding.creation.start < interval.end && !has_ended
     }
@@ -230,7 +226,10 @@ impl<'a> History<'a> {
                     binding.creation.end < interval.start && interval.end < binding.get_end().start
                 }),
                 ErrorCode::TenantNotFound => self.is_tenant_deleted(interval) != Certainty::No,
-                _ => self.model.faults.is_caused_by_faults(error, interval),
+                _ => {
+                    self.model.is_rate_refusal(error, Rate::WriteBytes)
+                        || self.model.faults.is_caused_by_faults(error, interval)
+                }
             },
         }
     }
@@ -255,7 +254,7 @@ impl<'a> History<'a> {
                 binding.name_created_at < interval.start && interval.end < binding.get_end().start
             }),
             (ErrorCode::InvalidArgument, Position::Timestamp(_)) => {
-                self.model.faults.may_time_stall(interval)
+                self.model.faults.may_time_be_unknown(interval)
             }
             (ErrorCode::InvalidArgument, Position::Lsn(lsn)) => lsn == Lsn::MAX,
             (ErrorCode::PositionNotRetained, Position::Lsn(lsn)) => {
@@ -265,11 +264,6 @@ impl<'a> History<'a> {
                 candidate_ids.any(|id| {
                     time < self.model.timelines[&id].creation.end
                         || time + self.model.retention < interval.end
-                        || !self.model.has_long_retention()
-                            && self
-                                .model
-                                .faults
-                                .may_time_stall(Interval { start: time, ..interval })
                 })
             }
             (ErrorCode::TenantNotFound, _) => self.is_tenant_deleted(interval) != Certainty::No,
@@ -306,10 +300,7 @@ impl<'a> History<'a> {
                 require(is_commit, || format!("the head is no commit; the last is {commit:?}"))?;
                 (interval.start, interval.end)
             }
-            Position::Timestamp(time) => {
-                let backdating = commit.map(|it| self.model.faults.get_max_backdating(it.interval));
-                (time - TIMESTAMP_RESOLUTION, time + backdating.unwrap_or_default())
-            }
+            Position::Timestamp(time) => (time - TIMESTAMP_RESOLUTION, time),
         };
         let next_commit = self.find_next_commit(link.id, lsn);
         require(next_commit.is_none_or(|next| next.interval.end > must_precede), || {
@@ -326,16 +317,29 @@ impl<'a> History<'a> {
         let may_be_purged = binding.purge.unwrap_or(binding.get_end()).start < interval.end
             || self.model.is_deleted()
                 && self.model.deletions.last().is_some_and(|last| last.purge.start < interval.end);
-        // A fault or a deleted tenant can keep a client from renewing the snapshot's lease.
-        let lease_interval = Interval { start: opened_at, end: interval.end };
+        // A deleted tenant refuses the renewals of the snapshot's lease.
         let has_lease = self.is_retained(timeline_id, lsn, opened_at)
-            && !self.model.faults.outage_interval.overlaps(lease_interval)
-            && self.is_tenant_deleted(lease_interval) == Certainty::No;
+            && !self.may_outage_end_lease(read)
+            && self.is_tenant_deleted(Interval { start: opened_at, ..interval }) == Certainty::No;
         may_be_purged
+            || self.model.is_rate_refusal(&read.error, Rate::ReadPages)
             || self.model.faults.is_caused_by_faults(&read.error, interval)
             || read.error.code == ErrorCode::PositionNotRetained
                 && !has_lease
                 && !self.is_retained(timeline_id, lsn, interval.end)
+    }
+
+    /// Returns whether the client may have been unable to take the lease within the grace period, or
+    /// to renew it.
+    fn may_outage_end_lease(&self, read: &FailedRead) -> bool {
+        let has_gap = |interval, min_duration| {
+            let route = (self.model.id.get_partition_id(), read.host_id);
+            self.model.faults.has_service_gap(route, interval, min_duration)
+        };
+        let start = read.opened_at + MAX_LEASE_DELAY;
+        let end = read.opened_at + RETENTION_GRACE_PERIOD;
+        has_gap(Interval { start, end }, end.get_duration_since(start))
+            || has_gap(Interval { start, ..read.interval }, LEASE_RETRY_DURATION)
     }
 
     /// `Yes` and `No` hold for the whole interval.

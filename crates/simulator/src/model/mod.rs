@@ -13,10 +13,11 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 pub use branches::{Binding, Certainty};
 use bytes::Bytes;
-pub use fault_record::{FaultRecord, is_transient};
+use fault_record::MAX_TIMER_DELAY;
+pub use fault_record::{BACKPRESSURE_TIMEOUT, ClientHostId, FaultRecord, is_transient};
 pub use history::check_history;
-use pagefork_protocol::{retention::TimelineLink, tenant::Position};
-use pagefork_types::{Error, Lsn, TenantId, TimelineId, Timestamp};
+use pagefork_protocol::{quota::Rate, retention::TimelineLink, tenant::Position};
+use pagefork_types::{Error, ErrorCode, Lsn, TenantId, TimelineId, Timestamp};
 
 /// Identifies a commit attempt within a simulation. 0 is the empty database.
 pub type Tag = u64;
@@ -42,6 +43,8 @@ impl Interval {
 pub struct TenantModel {
     pub id: TenantId,
     pub retention: Duration,
+    /// The rates whose quota is low enough for the workload to exceed it.
+    pub limited_rates: &'static [Rate],
     pub faults: Arc<FaultRecord>,
     pub deletions: Vec<TenantDeletion>,
     pub timelines: BTreeMap<TimelineId, TimelineModel>,
@@ -99,6 +102,7 @@ pub struct ResolvedPosition {
 
 #[derive(Debug)]
 pub struct FailedRead {
+    pub host_id: ClientHostId,
     pub timeline_id: TimelineId,
     pub lsn: Lsn,
     pub opened_at: Timestamp,
@@ -111,6 +115,7 @@ impl TenantModel {
         Self {
             id,
             retention,
+            limited_rates: &[],
             faults,
             deletions: Vec::new(),
             timelines: BTreeMap::new(),
@@ -142,28 +147,23 @@ impl TenantModel {
         self.deletions.last().is_some_and(|deletion| deletion.restoration.is_none())
     }
 
-    /// Returns the earliest time at which the catalog may date a record that was sent in `interval`.
-    /// The catalog's time never decreases, so even a stall does not date it before the tenant's creation.
-    pub fn get_min_record_time(&self, interval: Interval) -> Timestamp {
-        let backdate =
-            |interval: Interval| interval.start - self.faults.get_max_backdating(interval);
-        let (_, main) = self.timelines.first_key_value().expect("a tenant has a timeline");
-        backdate(interval).max(backdate(main.creation))
+    /// Returns whether `error` enforces this tenant's quota on `rate`.
+    pub fn is_rate_refusal(&self, error: &Error, rate: Rate) -> bool {
+        error.code == ErrorCode::QuotaExceeded
+            && self.limited_rates.contains(&rate)
+            && error.message.contains(rate.get_quota_name())
     }
 
     /// Returns when a period of `duration` ends that an operation in `interval` started.
     pub fn get_deadline(&self, interval: Interval, duration: Duration) -> Interval {
-        Interval {
-            start: self.get_min_record_time(interval) + duration,
-            end: interval.end + duration,
-        }
+        Interval { start: interval.start + duration, end: interval.end + duration }
     }
 
-    /// Returns whether `deadline` has passed for an operation in `interval`.
+    /// Returns whether `deadline` has passed for a record in `interval`.
     pub fn has_passed(&self, deadline: Interval, interval: Interval) -> Certainty {
         if interval.end < deadline.start {
             Certainty::No
-        } else if interval.start > deadline.end + self.faults.get_max_clock_lag(interval) {
+        } else if interval.start > deadline.end + MAX_TIMER_DELAY {
             Certainty::Yes
         } else {
             Certainty::Maybe

@@ -137,6 +137,9 @@ impl Worker {
         };
         let append = || self.cluster.submit_to_partition(tenant.id.get_partition_id(), &request);
         let (interval, result) = self.workload.retry_until_definite(append).await;
+        if result.is_ok() {
+            self.record_acknowledgement(tenant, interval);
+        }
         (interval, result.map(|response| response.outcome))
     }
 }

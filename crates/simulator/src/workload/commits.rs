@@ -19,7 +19,9 @@ use rand::{
 use tokio::time;
 
 use super::{OpenedSnapshot, Tenant, Worker};
-use crate::model::{CommitAttempt, END_OF_TIME, Interval, Pages, Tag, is_transient};
+use crate::model::{
+    BACKPRESSURE_TIMEOUT, CommitAttempt, END_OF_TIME, Interval, Pages, Tag, is_transient,
+};
 
 const MAX_FAILOVER_DURATION: Duration = Duration::from_secs(5);
 
@@ -199,6 +201,7 @@ impl Worker {
         match &result {
             Ok(lsn) => {
                 self.workload.count_event("commits");
+                self.record_acknowledgement(tenant, interval);
                 model.max_known_lsn = model.max_known_lsn.max(*lsn);
                 model.accesses.push((interval, true));
             }
@@ -298,7 +301,7 @@ impl Worker {
 
     /// Waits out backpressure for as long as `CommitBuilder` does.
     async fn append_record(&self, base: &OpenedSnapshot, record: Record) -> Result<RecordOutcome> {
-        let deadline = time::Instant::now() + Duration::from_secs(30);
+        let deadline = time::Instant::now() + BACKPRESSURE_TIMEOUT;
         loop {
             let append =
                 self.client.append_record(base.tenant.id, Principal::Admin, record.clone(), None);

@@ -23,7 +23,7 @@ pub use reads::{OpenedSnapshot, assert_page_equals};
 use tokio::{sync::Notify, time};
 
 use crate::{
-    model::{FaultRecord, Interval, Tag, TenantModel, is_transient},
+    model::{ClientHostId, FaultRecord, Interval, Tag, TenantModel, is_transient},
     scenario::Scenario,
 };
 
@@ -142,7 +142,7 @@ impl Workload {
             loop {
                 match self.measure_interval(send_request()).await {
                     (interval, Err(error)) if is_transient(&error) => assert!(
-                        self.faults.outage_interval.overlaps(interval),
+                        self.faults.is_caused_by_faults(&error, interval),
                         "a request in {interval:?} failed without a fault: {error:?}"
                     ),
                     (_, result) => return result,
@@ -159,6 +159,7 @@ impl Workload {
 pub struct Worker {
     pub workload: Arc<Workload>,
     pub cluster: Cluster,
+    host_id: ClientHostId,
     environment: Environment,
     client: Client,
     random: SeededRandom,
@@ -179,12 +180,14 @@ impl Worker {
         count: u32,
     ) -> Vec<Self> {
         let client = create_client(environment, cluster, workload.scenario.client_cache_bytes);
+        let host_id = environment.random.generate_u64();
         let create_worker = |_| {
             let mut random = SeededRandom::seed_from_u64(environment.random.generate_u64());
             let client_id = random.random();
             Self {
                 workload: workload.clone(),
                 cluster: cluster.clone(),
+                host_id,
                 environment: environment.clone(),
                 client: client.clone(),
                 random,
@@ -232,6 +235,11 @@ impl Worker {
             Operation::ChangeTenant => self.change_tenant(&tenant).await,
             Operation::ReplaceClient => self.replace_client(),
         }
+    }
+
+    fn record_acknowledgement(&self, tenant: &Tenant, interval: Interval) {
+        let partition_id = tenant.id.get_partition_id();
+        self.workload.faults.add_acknowledged_record(partition_id, self.host_id, interval);
     }
 
     /// Continues with an empty cache and no knowledge of any tenant.

@@ -6,7 +6,7 @@ use pagefork_protocol::{
     Request,
     directory::{CreateTenant, DeleteTenant, ResolveTenant, RestoreTenant},
     lookup::GetBranch,
-    quota::Quota,
+    quota::{Quota, Rate},
     tenant::{Engine, Principal, TenantSettings},
 };
 use pagefork_types::{ErrorCode, MAIN_BRANCH, Result};
@@ -31,7 +31,8 @@ impl Worker {
     pub async fn create_tenant(&mut self, name: &str) {
         let retention_seconds = *RETENTION_SECONDS.choose(&mut self.random).expect("not empty");
         let mut quota = Quota::default();
-        if self.random.random_bool(TIGHT_QUOTA_PROBABILITY) {
+        let has_tight_quota = self.random.random_bool(TIGHT_QUOTA_PROBABILITY);
+        if has_tight_quota {
             let page_size = u64::from(self.workload.scenario.layout.page_size);
             (quota.read_pages_per_second, quota.write_bytes_per_second) = (100, 20 * page_size);
         }
@@ -54,6 +55,9 @@ impl Worker {
 
         let retention = Duration::from_secs(retention_seconds);
         let mut model = TenantModel::new(id, retention, self.workload.faults.clone());
+        if has_tight_quota {
+            model.limited_rates = &[Rate::ReadPages, Rate::WriteBytes];
+        }
         model.add_timeline(&main, None, interval);
         model.add_binding(MAIN_BRANCH, &main, interval);
         let mut tenants = self.workload.tenants.lock();
