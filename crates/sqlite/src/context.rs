@@ -1,16 +1,12 @@
 //! The state that a connection shares with the callbacks that SQLite invokes for it.
 
-use std::{
-    cell::{Cell, RefCell},
-    ptr::NonNull,
-    sync::Arc,
-};
+use std::{cell::RefCell, ptr::NonNull, sync::Arc};
 
 use pagefork_types::TenantId;
 
 use crate::{
-    SqlError, counters::CounterBaseline, database_file::DatabaseFile, engine::EngineState,
-    memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
+    SqlError, database_file::DatabaseFile, engine::EngineState, memory::MemoryAccount,
+    sandbox::AuthorizerState, spill_file::ScratchSpace,
 };
 
 pub(crate) struct Context {
@@ -23,7 +19,6 @@ pub(crate) struct Context {
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
     pub error: RefCell<Option<SqlError>>,
-    pub counter_baseline: Cell<CounterBaseline>,
 }
 
 impl Context {
@@ -56,7 +51,6 @@ impl ContextPointer {
             authorizer: AuthorizerState::default(),
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
             error: RefCell::new(None),
-            counter_baseline: Cell::default(),
         }))))
     }
 

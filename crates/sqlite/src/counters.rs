@@ -1,12 +1,23 @@
 //! `last_insert_rowid()`, `changes()` and `total_changes()`, which belong to the session and not to
-//! the pooled connection. SQLite can set only the first, so the other two are redefined.
+//! the pooled connection. See journal/sqlite-equivalence.md.
+//!
+//! SQLite has a setter only for the first. The other two are adjacent fields of its connection object,
+//! which this module locates and verifies at startup, so SQL calls SQLite's own functions.
 
-use std::ffi::c_int;
+use std::{slice, sync::OnceLock};
 
+use pagefork_types::{Result, ensure, error};
 use rusqlite::ffi;
 use serde::{Deserialize, Serialize};
 
-use crate::context::{Context, ContextPointer};
+/// Leaves [`PROBE_COUNTS`] as the change count and the total.
+const PROBE_SQL: &str = "CREATE TABLE t(a); INSERT INTO t VALUES (1), (2);
+    WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 211)
+    INSERT INTO t SELECT i FROM n";
+const PROBE_COUNTS: [i64; 2] = [211, 213];
+
+/// The offset of the change count in a connection object, in words.
+static FIELD_INDEX: OnceLock<usize> = OnceLock::new();
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SessionCounters {
@@ -15,87 +26,53 @@ pub(crate) struct SessionCounters {
     pub total_change_count: i64,
 }
 
-/// The counters at the start of the running statement.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct CounterBaseline {
-    session: SessionCounters,
-    connection_total_change_count: i64,
-}
-
-pub(crate) unsafe fn load_counters(
-    database: *mut ffi::sqlite3,
-    context: &Context,
-    session: SessionCounters,
-) {
-    // SAFETY: the caller passes an open connection.
-    let connection_total_change_count = unsafe {
-        ffi::sqlite3_set_last_insert_rowid(database, session.last_insert_rowid);
-        ffi::sqlite3_total_changes64(database)
+/// Must succeed before [`load_counters`] is called.
+pub(crate) fn locate_counter_fields() -> Result<()> {
+    let connection = rusqlite::Connection::open_in_memory()
+        .and_then(|connection| connection.execute_batch(PROBE_SQL).map(|()| connection))
+        .map_err(|cause| error!(Internal, "cannot probe SQLite's change counters: {cause}"))?;
+    // SAFETY: the connection is open and idle. Its object is one zeroed block of SQLite's allocator.
+    let (database, indexes) = unsafe {
+        let database = connection.handle();
+        let word_count = ffi::sqlite3_msize(database.cast()) as usize / size_of::<i64>();
+        let pairs = slice::from_raw_parts(database.cast::<i64>(), word_count).windows(2);
+        let indexes = pairs.enumerate().filter(|(_, pair)| *pair == PROBE_COUNTS);
+        (database, Vec::from_iter(indexes.map(|(index, _)| index)))
     };
-    context.counter_baseline.set(CounterBaseline { session, connection_total_change_count });
+    let message = "this version of SQLite does not store its change counters as expected";
+    ensure!(indexes.len() == 1, Internal, "{message}: indexes={indexes:?}");
+    FIELD_INDEX.get_or_init(|| indexes[0]);
+    let expected = SessionCounters {
+        last_insert_rowid: 1,
+        change_count: 2 << 40,
+        total_change_count: 3 << 40,
+    };
+    // SAFETY: the connection is open.
+    let actual = unsafe {
+        load_counters(database, expected);
+        read_counters(database)
+    };
+    ensure!(actual == expected, Internal, "{message}: read {actual:?}, expected {expected:?}");
+    Ok(())
 }
 
-/// `has_run_row_change` says that an INSERT, UPDATE or DELETE ended after [`load_counters`], which
-/// SQLite's total does not show if it changed no row.
-pub(crate) unsafe fn read_counters(
-    database: *mut ffi::sqlite3,
-    context: &Context,
-    has_run_row_change: bool,
-) -> SessionCounters {
-    let CounterBaseline { session, connection_total_change_count } = context.counter_baseline.get();
-    // SAFETY: the caller passes an open connection.
+pub(crate) unsafe fn load_counters(database: *mut ffi::sqlite3, counters: SessionCounters) {
+    let index = *FIELD_INDEX.get().expect("the fields were located when the engine was created");
+    // SAFETY: the caller passes an open connection, and all connections have the same layout.
     unsafe {
-        let added_count = ffi::sqlite3_total_changes64(database) - connection_total_change_count;
-        SessionCounters {
-            last_insert_rowid: ffi::sqlite3_last_insert_rowid(database),
-            change_count: match has_run_row_change || added_count != 0 {
-                true => ffi::sqlite3_changes64(database),
-                false => session.change_count,
-            },
-            total_change_count: session.total_change_count.wrapping_add(added_count),
-        }
+        ffi::sqlite3_set_last_insert_rowid(database, counters.last_insert_rowid);
+        let fields = database.cast::<i64>().add(index).cast::<[i64; 2]>();
+        fields.write([counters.change_count, counters.total_change_count]);
     }
 }
 
-/// `context` must outlive `database`.
-pub(crate) unsafe fn define_counter_functions(
-    database: *mut ffi::sqlite3,
-    context: ContextPointer,
-) -> c_int {
-    type Function =
-        unsafe extern "C" fn(*mut ffi::sqlite3_context, c_int, *mut *mut ffi::sqlite3_value);
-    let functions: [(_, Function); 2] =
-        [(c"changes", return_count::<false>), (c"total_changes", return_count::<true>)];
-    let codes = functions.map(|(name, function)| {
-        let (flags, data) = (ffi::SQLITE_UTF8 | ffi::SQLITE_INNOCUOUS, context.as_ptr().cast());
-        // SAFETY: by this function's contract.
-        unsafe {
-            ffi::sqlite3_create_function_v2(
-                database,
-                name.as_ptr(),
-                0,
-                flags,
-                data,
-                Some(function),
-                None,
-                None,
-                None,
-            )
-        }
-    });
-    codes.into_iter().find(|&code| code != ffi::SQLITE_OK).unwrap_or(ffi::SQLITE_OK)
-}
-
-unsafe extern "C" fn return_count<const IS_TOTAL: bool>(
-    call: *mut ffi::sqlite3_context,
-    _argument_count: c_int,
-    _arguments: *mut *mut ffi::sqlite3_value,
-) {
-    // SAFETY: the function's user data is its connection's context.
+pub(crate) unsafe fn read_counters(database: *mut ffi::sqlite3) -> SessionCounters {
+    // SAFETY: the caller passes an open connection.
     unsafe {
-        let context = &*ffi::sqlite3_user_data(call).cast::<Context>();
-        let counters = read_counters(ffi::sqlite3_context_db_handle(call), context, false);
-        let count = if IS_TOTAL { counters.total_change_count } else { counters.change_count };
-        ffi::sqlite3_result_int64(call, count);
+        SessionCounters {
+            last_insert_rowid: ffi::sqlite3_last_insert_rowid(database),
+            change_count: ffi::sqlite3_changes64(database),
+            total_change_count: ffi::sqlite3_total_changes64(database),
+        }
     }
 }

@@ -9,6 +9,7 @@
 //! - SQL reaches no named file, no other database and no process-wide setting.
 
 mod allocator;
+mod compile_options;
 mod connection;
 mod context;
 mod coroutine;
@@ -45,6 +46,7 @@ pub use file_session::FileSession;
 pub use limiter::{Limit, Limiter, Permit};
 pub use scheduler::yield_before_work;
 pub use session::{Session, SessionState};
+pub use spill_file::SpillFile;
 pub use statement::{Row, RowVisitor};
 pub use transfer::DatabaseImport;
 pub use value::{Arguments, Column, ExecutionSummary, StatementDescription, Value};

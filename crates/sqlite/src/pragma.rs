@@ -44,8 +44,9 @@ pub(crate) fn get_pragma_policy(name: &str) -> PragmaPolicy {
         | "short_column_names"
         | "trusted_schema"
         | "writable_schema" => PragmaPolicy::Flag,
-        "analysis_limit" | "auto_vacuum" | "encoding" | "max_page_count" | "page_size"
-        | "secure_delete" => PragmaPolicy::Setting,
+        "analysis_limit" | "auto_vacuum" | "encoding" | "max_page_count" | "page_size" => {
+            PragmaPolicy::Setting
+        }
         "cache_size"
         | "cache_spill"
         | "checkpoint_fullfsync"
@@ -54,6 +55,7 @@ pub(crate) fn get_pragma_policy(name: &str) -> PragmaPolicy {
         | "journal_size_limit"
         | "locking_mode"
         | "mmap_size"
+        | "secure_delete"
         | "synchronous"
         | "temp_store"
         | "threads"
@@ -63,6 +65,22 @@ pub(crate) fn get_pragma_policy(name: &str) -> PragmaPolicy {
             PragmaPolicy::Denied
         }
         _ => PragmaPolicy::Unknown,
+    }
+}
+
+/// Returns whether statements can give other results with this `Flag` or `Setting` than in a new
+/// session. `value` is in lower case.
+pub(crate) fn changes_behavior(name: &str, value: &str) -> bool {
+    let is_enabled = matches!(value, "on" | "yes" | "true" | "full" | "extra")
+        || value.parse::<u32>().is_ok_and(|number| number != 0);
+    match name {
+        "analysis_limit" | "automatic_index" | "cell_size_check" | "read_uncommitted"
+        | "trusted_schema" => false,
+        "foreign_keys" | "short_column_names" => !is_enabled,
+        "auto_vacuum" => !matches!(value, "none" | "0"),
+        "encoding" => !matches!(value, "utf-8" | "utf8"),
+        "page_size" => value != "4096",
+        _ => is_enabled,
     }
 }
 

@@ -54,7 +54,7 @@ impl ScratchSpace {
 }
 
 /// An unlinked file.
-pub(crate) struct SpillFile {
+pub struct SpillFile {
     file: File,
     disk_permit: Permit,
     _file_permit: Permit,

@@ -13,7 +13,7 @@ pub(crate) enum StatementKind {
     SchemaChange {
         is_temporary: bool,
     },
-    /// Exactly one well-formed statement. `is_read_only` is libSQL's `BEGIN TRANSACTION READONLY`.
+    /// Exactly one well-formed statement. `is_read_only` is libSQL's `BEGIN READONLY`.
     BeginDeferred {
         is_read_only: bool,
     },
@@ -154,6 +154,13 @@ pub(crate) fn may_add_data(sql: &str, kind: StatementKind) -> bool {
     }
 }
 
+pub(crate) fn is_pragma_assignment(sql: &str) -> bool {
+    let (keyword, mut tokens) = find_main_keyword(sql);
+    is_any(keyword, &["PRAGMA"])
+        && !classify_statement(sql).is_write()
+        && tokens.any(|token| token == "=")
+}
+
 pub(crate) fn classify_statement(sql: &str) -> StatementKind {
     const QUERY_KEYWORDS: &[&str] = &["SELECT", "VALUES"];
     const ROW_CHANGE_KEYWORDS: &[&str] = &["INSERT", "UPDATE", "DELETE", "REPLACE"];
@@ -166,7 +173,9 @@ pub(crate) fn classify_statement(sql: &str) -> StatementKind {
         StatementKind::BeginImmediate
     } else if is_any(keyword, &["BEGIN"]) {
         tokens.accept(&["DEFERRED"]);
-        let is_read_only = tokens.accept(&["TRANSACTION"]) && tokens.accept(&["READONLY"]);
+        let has_keyword_first = tokens.accept(&["READONLY"]);
+        tokens.accept(&["TRANSACTION"]);
+        let is_read_only = has_keyword_first || tokens.accept(&["READONLY"]);
         require_end(tokens, StatementKind::BeginDeferred { is_read_only })
     } else if is_any(keyword, &["COMMIT", "END", "ROLLBACK"]) {
         tokens.accept(&["TRANSACTION"]);
@@ -200,6 +209,8 @@ mod tests {
             ("CREATE TEMP TABLE t(a)", SchemaChange { is_temporary: true }),
             ("begin deferred transaction ; ", BeginDeferred { is_read_only: false }),
             ("BEGIN TRANSACTION READONLY", BeginDeferred { is_read_only: true }),
+            ("BEGIN READONLY", BeginDeferred { is_read_only: true }),
+            ("BEGIN READONLY TRANSACTION;", BeginDeferred { is_read_only: true }),
             ("BEGIN; SELECT 1", Other { is_write: false }),
             ("BEGIN EXCLUSIVE", BeginImmediate),
             ("END TRANSACTION", EndTransaction),

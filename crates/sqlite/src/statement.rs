@@ -9,7 +9,8 @@ use std::{
 use rusqlite::ffi;
 
 use crate::{
-    Arguments, Column, SqlError, SqlResult, StatementDescription, Value, context::ContextPointer,
+    Arguments, Column, SpillFile, SqlError, SqlResult, StatementDescription, Value,
+    context::ContextPointer,
 };
 
 /// Receives the result of a statement.
@@ -49,6 +50,18 @@ impl Row<'_> {
     pub fn release_lock(&mut self) {
         // SAFETY: the context lives as long as the statement's connection.
         unsafe { &*self.1.as_ptr() }.release_lock();
+    }
+
+    /// The row of a write is valid only if its statement then succeeds.
+    pub fn is_from_write(&self) -> bool {
+        !self.0.is_read_only()
+    }
+
+    /// Returns a temporary file that is charged to the statement's tenant.
+    pub fn create_spill_file(&self) -> SqlResult<SpillFile> {
+        // SAFETY: the context lives as long as the statement's connection.
+        let context = unsafe { &*self.1.as_ptr() };
+        context.scratch_space.create_file(context.tenant_id)
     }
 
     pub fn iter_values(&mut self) -> impl ExactSizeIterator<Item = Value<'_>> {

@@ -16,8 +16,10 @@ use pagefork_types::{
 use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 
 use crate::{
-    SqlError, SqlResult, SqliteEngine, allocator::MEMORY_METHODS, context::Context, coroutine,
-    page_cache_hook::install_page_cache_hook, temporary_file::TemporaryFile,
+    SqlError, SqlResult, SqliteEngine, allocator::MEMORY_METHODS,
+    compile_options::check_compile_options, context::Context, coroutine,
+    counters::locate_counter_fields, page_cache_hook::install_page_cache_hook,
+    temporary_file::TemporaryFile,
 };
 
 pub(crate) const VFS_NAME: &CStr = c"pagefork";
@@ -26,6 +28,10 @@ pub(crate) const DATABASE_NAME: &CStr = c"main.db";
 /// Installs the allocator and the VFS, once per process.
 pub(crate) fn initialize_sqlite() -> Result<()> {
     static RESULT: LazyLock<Result<()>> = LazyLock::new(|| {
+        check_compile_options(|option| {
+            // SAFETY: the option is a C string. The call does not initialize SQLite.
+            unsafe { ffi::sqlite3_compileoption_used(option.as_ptr()) != 0 }
+        })?;
         // SAFETY: SQLite copies the memory methods, and the registered VFS is never freed. The
         // default VFS's clock, sleep and randomness methods ignore their VFS argument.
         unsafe {
@@ -36,7 +42,8 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
                 "SQLite was initialized before the first SqliteEngine was created"
             );
             // Memory statistics hold a process-wide mutex during every allocation.
-            ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
+            let code = ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
+            ensure!(code == ffi::SQLITE_OK, Internal, "SQLITE_CONFIG_MEMSTATUS returned {code}");
             install_page_cache_hook();
             SqliteEngine::provide_math_functions();
             let vfs = sqlite3_vfs {
@@ -54,7 +61,7 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
             let code = ffi::sqlite3_vfs_register(Box::leak(Box::new(vfs)), 0);
             ensure!(code == ffi::SQLITE_OK, Internal, "sqlite3_vfs_register returned {code}");
         }
-        Ok(())
+        locate_counter_fields()
     });
     RESULT.clone()
 }

@@ -161,10 +161,7 @@ impl Connection {
                 None => visitor.visit_row(Row(statement, self.context)).await,
             };
             if let Err(error) = result {
-                // A reset alone would keep the changes of a statement with a RETURNING clause.
-                // SAFETY: the connection is open.
-                unsafe { ffi::sqlite3_interrupt(self.database.as_ptr()) };
-                while self.step_statement(runner, statement.handle).await == ffi::SQLITE_ROW {}
+                self.abandon_statement(runner, statement).await;
                 self.take_callback_error();
                 return Err(error);
             }
@@ -180,6 +177,21 @@ impl Connection {
             unsafe { runner.run_call(self.context, move || roll_back(database)) }.await;
         }
         result
+    }
+
+    async fn abandon_statement(&mut self, runner: &mut Runner<'_>, statement: &mut Statement) {
+        let handle = statement.handle;
+        if statement.is_read_only() {
+            // An interrupt would stay pending while an R-Tree of the transaction has a blob open.
+            // SAFETY: the statement belongs to this connection.
+            unsafe { runner.run_call(self.context, move || ffi::sqlite3_reset(handle.as_ptr())) }
+                .await;
+        } else {
+            // A reset would keep the changes. An interrupt rolls back the transaction.
+            // SAFETY: the connection is open.
+            unsafe { ffi::sqlite3_interrupt(self.database.as_ptr()) };
+            while self.step_statement(runner, handle).await == ffi::SQLITE_ROW {}
+        }
     }
 
     /// Resets the statement unless the result is a row.

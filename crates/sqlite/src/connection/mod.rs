@@ -14,7 +14,7 @@ use crate::{
     SqlResult,
     context::{Context, ContextPointer},
     coroutine::Runner,
-    counters::{SessionCounters, define_counter_functions, load_counters, read_counters},
+    counters::{SessionCounters, load_counters, read_counters},
     database_file::Transaction,
     engine::EngineState,
     expensive_functions::EXPENSIVE_SCHEMA,
@@ -237,12 +237,12 @@ impl Connection {
 
     pub fn load_counters(&mut self, counters: SessionCounters) {
         // SAFETY: the connection is open.
-        unsafe { load_counters(self.database.as_ptr(), self.get_context(), counters) }
+        unsafe { load_counters(self.database.as_ptr(), counters) }
     }
 
-    pub fn read_counters(&self, has_run_row_change: bool) -> SessionCounters {
+    pub fn read_counters(&self) -> SessionCounters {
         // SAFETY: the connection is open.
-        unsafe { read_counters(self.database.as_ptr(), self.get_context(), has_run_row_change) }
+        unsafe { read_counters(self.database.as_ptr()) }
     }
 
     pub fn release_pager_memory(&mut self) {
@@ -277,7 +277,11 @@ unsafe fn open_database(database: &mut DatabaseHandle, context: ContextPointer) 
         if code != ffi::SQLITE_OK {
             return code;
         }
+        // Otherwise a token for a branch could read the rows that were deleted from it.
+        let sql = c"PRAGMA secure_delete = ON";
+        let code =
+            ffi::sqlite3_exec(database.0, sql.as_ptr(), None, ptr::null_mut(), ptr::null_mut());
         install_sandbox(database.0, context);
-        define_counter_functions(database.0, context)
+        code
     }
 }

@@ -135,7 +135,7 @@ impl Session {
         let has_conflict =
             connection.get_transaction().is_some_and(|transaction| transaction.has_conflict);
         if !has_conflict && !matches!(result, Err(SqlError::Sql { code: "ARGS_INVALID", .. })) {
-            self.state.counters = connection.read_counters(kind == StatementKind::RowChange);
+            self.state.counters = connection.read_counters();
         }
         match cached_sql {
             Some(cached_sql) => connection.statements.add_statement(cached_sql, statement),
@@ -169,6 +169,12 @@ impl Session {
                 }
                 return Ok(());
             }
+        }
+        // `auto_vacuum` can be stored in the database.
+        let is_stored =
+            connection.get_transaction().is_some_and(|transaction| transaction.is_committed);
+        if !is_stored && !self.unused_state.setting_names.contains(name) {
+            self.unused_state.setting_names.push(name.clone());
         }
         self.state.settings.0.insert(name.clone(), value.clone());
         Ok(())

@@ -9,6 +9,7 @@ mod actions;
 mod idle_lock;
 mod optimistic_write;
 mod transactions;
+mod unused_state;
 
 use std::{sync::Arc, time::Instant};
 
@@ -17,7 +18,7 @@ use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
 
-use self::actions::Action;
+use self::{actions::Action, unused_state::UnusedState};
 use crate::{
     Arguments, ExecutionSummary, RowVisitor, SqlResult, SqliteEngine, StatementDescription,
     connection::Connection,
@@ -60,6 +61,7 @@ pub struct Session {
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
+    unused_state: UnusedState,
 }
 
 #[derive(Default)]
@@ -91,6 +93,7 @@ impl Session {
             commit_lsn: None,
             read_lsn: None,
             is_cancelled: false,
+            unused_state: UnusedState::default(),
         }
     }
 
@@ -101,6 +104,7 @@ impl Session {
         arguments: Arguments<'_>,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<ExecutionSummary> {
+        self.update_unused_state(sql);
         let kind = classify_statement(sql);
         let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
         match kind {

@@ -102,3 +102,35 @@ async fn cancel_searches_that_would_take_hours() {
         }
     }
 }
+
+#[tokio::test]
+async fn match_stock_sqlite_on_change_counters() {
+    const COUNTERS_SQL: &str =
+        "SELECT concat_ws(' ', changes(), total_changes(), last_insert_rowid(),
+        (SELECT group_concat(count) FROM counts))";
+    let store = TestStore::start().await;
+    let mut session = store.open_session("main");
+    let stock = rusqlite::Connection::open_in_memory().unwrap();
+    for sql in [
+        "CREATE TABLE t(a); CREATE TABLE counts(count DEFAULT (changes()))",
+        "CREATE TRIGGER record AFTER INSERT ON t BEGIN
+           INSERT INTO counts VALUES (changes());
+           DELETE FROM t WHERE a = 0;
+           INSERT INTO counts VALUES (changes()), (total_changes());
+         END",
+        "INSERT INTO t VALUES (1), (2), (3)",
+        "INSERT INTO t VALUES (changes()), (changes())",
+        "INSERT INTO counts DEFAULT VALUES",
+        "CREATE VIRTUAL TABLE words USING fts4(a)",
+        "UPDATE t SET a = changes() + 1",
+        "DROP TABLE words",
+        "VACUUM",
+    ] {
+        // Another session leaves its own counts on the pooled connection.
+        query(&mut store.open_session("main"), "SELECT changes()").await;
+        run_script(&mut session, sql).await;
+        stock.execute_batch(sql).unwrap();
+        let expected: String = stock.query_row(COUNTERS_SQL, [], |row| row.get(0)).unwrap();
+        assert_eq!(query(&mut session, COUNTERS_SQL).await, expected, "{sql}");
+    }
+}
