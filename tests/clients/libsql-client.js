@@ -50,6 +50,14 @@ await second.executeMultiple(`
 `);
 await assert.rejects(second.execute("INSERT INTO cards VALUES (9)"), { code: "SQLITE_CONSTRAINT" });
 
+// The client closes its stream after each call, so these would have no effect.
+for (const sql of ["PRAGMA foreign_keys = OFF", "BEGIN"]) {
+  await assert.rejects(first.execute(sql), { code: "SQLITE_MISUSE" });
+  await assert.rejects(first.executeMultiple(sql), { code: "SQLITE_MISUSE" });
+}
+await first.execute("PRAGMA foreign_keys = ON");
+await first.migrate([]);
+
 const createInsert = (owner) => ["INSERT INTO accounts (owner) VALUES (?)", [owner]];
 const results = await first.batch(["ada", "bob"].map(createInsert), "write");
 assert.deepEqual([results[1].lastInsertRowid, results[1].rowsAffected], [2n, 1]);

@@ -44,6 +44,10 @@ with checks.assertRaisesRegex(ValueError, "UNIQUE constraint failed"):
 first.rollback()
 checks.assertEqual(query_balances(first), [100, 100])
 
+# The client closes its stream after this statement, so the setting would have no effect.
+with checks.assertRaisesRegex(ValueError, "would have no effect"):
+    first.execute("PRAGMA foreign_keys = OFF")
+
 values = (None, -(2**63), 0.1 + 0.2, "a\0分支😀", b"\x00\xff")
 checks.assertEqual(second.execute("SELECT ?, ?, ?, ?, ?", values).fetchone(), values)
 

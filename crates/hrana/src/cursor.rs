@@ -1,6 +1,8 @@
 //! Runs a batch and sends its entries, one JSON line each, in chunks with backpressure.
 //!
-//! Invariant: a reader can tell a cursor that ended from one that was cut off.
+//! Invariants:
+//! - A reader can tell a cursor that ended from one that was cut off.
+//! - A reader gets the rows of a write only after the write has succeeded, its commit included.
 
 use bytes::Bytes;
 use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, yield_before_work};
@@ -12,6 +14,7 @@ use tokio::{
 use tokio_util::sync::CancellationToken;
 
 use crate::{
+    held_chunks::HeldChunks,
     limits::{LOCK_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::Output,
     request::{Batch, StepOutcome},
@@ -77,6 +80,8 @@ impl Cursor {
             step_index: 0,
             returns_rows: true,
             has_released_lock: false,
+            step_start_length: 0,
+            held_chunks: None,
         };
         let wait_for_interrupt = async {
             self.sender.closed().await;
@@ -103,6 +108,10 @@ struct EntryWriter<'a, 'b> {
     step_index: usize,
     returns_rows: bool,
     has_released_lock: bool,
+    /// The length of `output` before the entries of the running step.
+    step_start_length: usize,
+    /// Present once the running step has shown that it is a write.
+    held_chunks: Option<HeldChunks>,
 }
 
 impl EntryWriter<'_, '_> {
@@ -118,17 +127,32 @@ impl EntryWriter<'_, '_> {
             }
             let statement = &step.statement;
             (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
-            self.checkpoint = stream.create_checkpoint();
             yield_before_work(store.resolve_sql(&statement.source).map_or(0, str::len)).await;
-            let is_last_read = step_index + 1 == batch.steps.len()
-                && store.resolve_sql(&statement.source).is_ok_and(is_read_if_returning_rows);
-            if !is_last_read && !self.checkpoint.is_in_transaction {
-                self.checkpoint.state = None;
-            }
-            let result = match self.output.reserve_bytes(0) {
+            let is_last_step = step_index + 1 == batch.steps.len();
+            // Of the statements whose rows are sent while they run, only a pragma changes its session.
+            let is_pragma = store.resolve_sql(&statement.source).is_ok_and(may_be_pragma);
+            self.save_checkpoint(stream, is_last_step && !is_pragma);
+            self.step_start_length = self.output.get_length();
+            let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(error.into()),
             };
+            outcomes.push(if result.is_ok() {
+                StepOutcome::Succeeded
+            } else {
+                StepOutcome::Failed
+            });
+            match self.held_chunks.take() {
+                Some(_) if result.is_err() => self.output.truncate_to(self.step_start_length),
+                Some(chunks) => {
+                    self.save_checkpoint(stream, is_last_step);
+                    if let Err(cause) = self.send_held_chunks(chunks, stream).await {
+                        let message = "the write succeeded, but not all of its rows were sent";
+                        result = Err(error!(OutcomeUnknown, "{message}: {cause}").into());
+                    }
+                }
+                None => {}
+            }
             if std::mem::take(&mut self.has_released_lock) {
                 stream.release_lock();
             }
@@ -137,21 +161,44 @@ impl EntryWriter<'_, '_> {
                 Ok(summary) => {
                     json.write_raw(r#"{"type":"step_end","#);
                     json.write_summary(summary);
-                    outcomes.push(StepOutcome::Succeeded);
                 }
                 Err(error) => {
                     json.write_raw(r#"{"type":"step_error","step":"#);
                     json.write_json(&step_index);
                     json.write_raw(r#","error":"#);
                     json.write_error(&error);
-                    outcomes.push(StepOutcome::Failed);
                 }
             }
             json.write_raw("}\n");
         }
     }
 
-    async fn send_chunk(&mut self, row: &mut Row<'_>) -> Result<()> {
+    /// `is_final` says that the rest of the batch cannot change the session.
+    fn save_checkpoint(&mut self, stream: &Stream, is_final: bool) {
+        self.checkpoint = stream.create_checkpoint();
+        if !is_final && !self.checkpoint.is_in_transaction {
+            self.checkpoint.state = None;
+        }
+    }
+
+    async fn send_held_chunks(
+        &mut self,
+        mut chunks: HeldChunks,
+        stream: &mut Stream,
+    ) -> SqlResult<()> {
+        let last_rows = self.output.json.0.split_off(self.step_start_length);
+        while chunks.pop_chunk(self.output)? {
+            self.send_chunk(|| stream.release_lock()).await?;
+            yield_before_work(0).await;
+        }
+        self.output.json.0.extend(last_rows);
+        if self.output.get_length() >= CHUNK_BYTES {
+            self.send_chunk(|| stream.release_lock()).await?;
+        }
+        Ok(())
+    }
+
+    async fn send_chunk(&mut self, release_lock: impl FnOnce()) -> Result<()> {
         let stop_waiting = self
             .stop_waiting
             .get_or_insert_with(|| (self.begin_streaming)(std::mem::take(&mut self.checkpoint)));
@@ -162,7 +209,7 @@ impl EntryWriter<'_, '_> {
             if let Ok(result) = time::timeout(LOCK_IDLE_TIMEOUT, self.sender.reserve()).await {
                 return result;
             }
-            row.release_lock();
+            release_lock();
             self.has_released_lock = true;
             self.sender.reserve().await
         });
@@ -196,20 +243,27 @@ impl RowVisitor for EntryWriter<'_, '_> {
         if !self.returns_rows {
             return Ok(());
         }
+        if row.is_from_write() {
+            self.held_chunks.get_or_insert_default();
+        }
         let start_length = self.output.get_length();
         self.output.json.write_raw(r#"{"type":"row","row":"#);
         self.output.write_row(&mut row).inspect_err(|_| self.output.truncate_to(start_length))?;
         self.output.json.write_raw("}\n");
-        if self.output.get_length() >= CHUNK_BYTES {
-            self.send_chunk(&mut row).await?;
+        let length = self.output.get_length();
+        match &mut self.held_chunks {
+            Some(chunks) if length - self.step_start_length >= CHUNK_BYTES => {
+                chunks.push_chunk(self.output, self.step_start_length, &row)?
+            }
+            None if length >= CHUNK_BYTES => self.send_chunk(|| row.release_lock()).await?,
+            _ => {}
         }
         Ok(())
     }
 }
 
-/// A statement that returns rows can change its session only if it contains one of two keywords.
 /// A match inside a name or a literal merely keeps the stream on this node.
-fn is_read_if_returning_rows(sql: &str) -> bool {
+fn may_be_pragma(sql: &str) -> bool {
     sql.split(|character: char| !character.is_ascii_alphabetic())
-        .all(|word| !word.eq_ignore_ascii_case("RETURNING") && !word.eq_ignore_ascii_case("PRAGMA"))
+        .any(|word| word.eq_ignore_ascii_case("PRAGMA"))
 }

@@ -24,7 +24,7 @@ use crate::{
     output::{JsonBuffer, Output},
     path::Endpoint,
     pinned_streams::Lease,
-    request::{Batch, Operation, Request, Text, check_operation_count, parse_json},
+    request::{Batch, Operation, Request, SqlOperation, Text, check_operation_count, parse_json},
     sql_store::SqlStore,
     stream::{Checkpoint, Stream},
 };
@@ -115,7 +115,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     let mut output = create_output(service, target);
     let mut is_closed = false;
     output.json.write_raw(r#"{"results":["#);
-    for Request { operation, .. } in &requests {
+    for (index, Request { operation, .. }) in requests.iter().enumerate() {
         output.json.write_separator();
         let start_length = output.get_length();
         output.json.write_raw(r#"{"type":"ok","response":"#);
@@ -125,7 +125,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
                 message: "an earlier request of this pipeline closed the stream".into(),
             }),
             Operation::Sql(operation) => {
-                active.stream.run_operation(operation, &active.store, &mut output).await
+                let is_closing = async { closes_before_statement(&requests[index + 1..]) };
+                active.stream.run_operation(operation, &active.store, &mut output, is_closing).await
             }
             Operation::StoreSql { sql_id, sql } => {
                 output.json.write_raw(r#"{"type":"store_sql"}"#);
@@ -156,6 +157,16 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     output.json.write_raw("],");
     write_baton_fields(&mut output.json, baton.as_deref());
     Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
+}
+
+fn closes_before_statement(requests: &[Request<'_>]) -> bool {
+    use SqlOperation::{Batch, Execute, Sequence};
+    let is_close = |request: &Request<'_>| match request.operation {
+        Operation::Close => Some(true),
+        Operation::Sql(Execute(_) | Batch(_) | Sequence(_)) => Some(false),
+        _ => None,
+    };
+    requests.iter().find_map(is_close).unwrap_or(false)
 }
 
 /// The baton precedes the entries. It is delayed until the first chunk is full, so that a batch

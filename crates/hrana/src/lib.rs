@@ -11,6 +11,7 @@ mod baton;
 mod connection_table;
 mod cursor;
 mod forwarding;
+mod held_chunks;
 mod http;
 mod http_stream;
 mod limits;

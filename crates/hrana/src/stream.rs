@@ -126,24 +126,30 @@ impl Stream {
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
+    ///
+    /// `is_closing` resolves to whether the client closes the stream before another statement. It is
+    /// polled only if the result depends on it.
     pub async fn run_operation(
         &mut self,
         operation: &SqlOperation<'_>,
         store: &SqlStore,
         output: &mut Output,
+        is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
         output.reserve_bytes(0)?;
         match operation {
             SqlOperation::Execute(statement) => {
                 output.json.write_raw(r#"{"type":"execute","result":"#);
                 self.write_statement_result(statement, store, output).await?;
+                self.refuse_unused_state(is_closing).await?;
             }
             SqlOperation::Batch(batch) => {
                 output.json.write_raw(r#"{"type":"batch","result":"#);
-                self.write_batch_result(batch, store, output).await;
+                self.write_batch_result(batch, store, output, is_closing).await;
             }
             SqlOperation::Sequence(source) => {
                 self.execute_sequence(store.resolve_sql(source)?).await?;
+                self.refuse_unused_state(is_closing).await?;
                 output.json.write_raw(r#"{"type":"sequence""#);
             }
             SqlOperation::Describe(source) => {
@@ -196,6 +202,24 @@ impl Stream {
         let result = self.session.execute_sequence(sql).await;
         self.end_work();
         result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+    }
+
+    /// Stock clients close their stream after each autocommit statement, so the statements that rely on
+    /// a pragma or a `BEGIN` would silently run without it.
+    async fn refuse_unused_state(
+        &mut self,
+        is_closing: impl Future<Output = bool>,
+    ) -> SqlResult<()> {
+        match self.session.find_unused_state() {
+            Some(error) if is_closing.await => {
+                if !self.session.is_autocommit() {
+                    Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
+                    self.end_work();
+                }
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     fn begin_work(&mut self) {
@@ -301,7 +325,9 @@ impl Stream {
         batch: &Batch<'_>,
         store: &SqlStore,
         output: &mut Output,
+        is_closing: impl Future<Output = bool>,
     ) {
+        let mut is_closing = Some(is_closing);
         let mut outcomes = Vec::with_capacity(batch.steps.len());
         let mut errors = JsonBuffer::default();
         errors.write_raw(r#"],"step_errors":["#);
@@ -316,10 +342,14 @@ impl Stream {
                 continue;
             }
             let start_length = output.get_length();
-            let result = match output.reserve_bytes(errors.0.len()) {
+            let mut result = match output.reserve_bytes(errors.0.len()) {
                 Ok(()) => self.write_statement_result(&step.statement, store, output).await,
                 Err(error) => Err(error.into()),
             };
+            let is_last_step = outcomes.len() + 1 == batch.steps.len();
+            if let Some(is_closing) = is_closing.take_if(|_| is_last_step && result.is_ok()) {
+                result = self.refuse_unused_state(is_closing).await;
+            }
             if let Err(error) = result {
                 output.truncate_to(start_length);
                 output.json.write_raw("null");

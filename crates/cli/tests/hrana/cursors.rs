@@ -159,3 +159,50 @@ async fn let_writers_pass_a_transaction_whose_cursor_is_not_read() {
     assert_eq!(stream.execute_sql(first, "COMMIT").await["error"]["code"], "TRANSACTION_ABORTED");
     assert_eq!(fixture.query_rows("SELECT id FROM items").await, json!([["2"]]));
 }
+
+#[tokio::test]
+async fn send_the_rows_of_a_write_only_after_it_has_succeeded() {
+    const ROW_COUNT: u64 = 40_000;
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    fixture.query_rows("CREATE TABLE lines (id INTEGER PRIMARY KEY, text)").await;
+    let insert = format!("INSERT INTO lines {} RETURNING *", create_series_query(ROW_COUNT));
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let mut reader = CursorReader::open(&fixture, client, &mut stream, &[&insert]).await;
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM lines").await, json!([["40000"]]));
+    reader.check_series(ROW_COUNT).await;
+
+    stream.query_rows(client, "BEGIN").await;
+    let delete = "DELETE FROM lines WHERE id > 7 RETURNING *";
+    drop(CursorReader::open(&fixture, client, &mut stream, &[delete]).await);
+    stream.query_rows(client, "COMMIT").await;
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM lines").await, json!([["7"]]));
+
+    // A deferred constraint fails at the commit, after SQLite has returned every row.
+    fixture
+        .query_rows("CREATE TABLE notes (id REFERENCES items DEFERRABLE INITIALLY DEFERRED, text)")
+        .await;
+    for row_count in [1, 200] {
+        let insert = format!("INSERT INTO notes {} RETURNING *", create_series_query(row_count));
+        let mut reader = CursorReader::open(&fixture, client, &mut stream, &[&insert]).await;
+        assert_eq!(reader.read_entry().await.unwrap()["error"]["code"], "SQLITE_CONSTRAINT");
+    }
+}
+
+#[tokio::test]
+async fn commit_an_rtree_write_after_an_abandoned_query() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    for sql in [
+        "CREATE VIRTUAL TABLE boxes USING rtree(id, a, b)",
+        "BEGIN",
+        "INSERT INTO boxes VALUES (1, 2, 3)",
+    ] {
+        stream.query_rows(client, sql).await;
+    }
+    let query = create_series_query(u32::MAX.into());
+    drop(CursorReader::open(&fixture, client, &mut stream, &[&query]).await);
+    stream.query_rows(client, "COMMIT").await;
+    assert_eq!(fixture.query_rows("SELECT id FROM boxes").await, json!([["1"]]));
+}

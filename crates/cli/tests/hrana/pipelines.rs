@@ -206,3 +206,35 @@ async fn stop_query_when_its_client_leaves() {
         fixture.query_rows("INSERT INTO items DEFAULT VALUES").await;
     }
 }
+
+#[tokio::test]
+async fn refuse_session_state_that_the_close_would_discard() {
+    let fixture = Fixture::start().await;
+    for (statements, is_refused) in [
+        (&["PRAGMA foreign_keys = OFF"][..], true),
+        (&["PRAGMA query_only(1)", "PRAGMA journal_mode = wal"], true),
+        (&["SELECT 1", "BEGIN IMMEDIATE"], true),
+        (&["SAVEPOINT a"], true),
+        (&["PRAGMA foreign_keys = ON", "PRAGMA busy_timeout = 1"], false),
+        (&["PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys = ON"], false),
+        (&["PRAGMA foreign_keys = OFF", "DELETE FROM items"], false),
+    ] {
+        for requests in [
+            statements.iter().map(|sql| create_execute(sql)).collect(),
+            vec![json!({"type": "batch", "batch": create_batch(statements)})],
+            vec![json!({"type": "sequence", "sql": statements.join(";")})],
+        ] {
+            let ending = vec![json!({"type": "get_autocommit"}), json!({"type": "close"})];
+            let requests = [requests, ending].concat();
+            let results =
+                HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
+            let text = json!(results).to_string();
+            assert_eq!(
+                text.matches("SQLITE_MISUSE").count(),
+                usize::from(is_refused),
+                "{requests:?}"
+            );
+            assert!(text.contains(r#""is_autocommit":true"#), "{text}");
+        }
+    }
+}

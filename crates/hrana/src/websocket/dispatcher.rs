@@ -14,7 +14,8 @@ use tokio::{sync::mpsc, task::JoinSet};
 use super::{
     message::{Command, Route},
     responder::Responder,
-    tasks::{CursorJob, StreamAction, StreamJob, run_cursor_jobs, run_stream_jobs},
+    round_trip::RoundTrips,
+    tasks::{CursorJob, JobQueue, StreamAction, StreamJob, run_cursor_jobs, run_stream_jobs},
 };
 use crate::{
     Service, Target,
@@ -33,6 +34,7 @@ pub struct Dispatcher {
     store: Arc<SqlStore>,
     streams: FxHashMap<i32, StreamHandle>,
     tasks: JoinSet<()>,
+    round_trips: Arc<RoundTrips>,
     _connection_permit: ConnectionPermit,
 }
 
@@ -49,7 +51,11 @@ enum Delivery {
 }
 
 impl Dispatcher {
-    pub async fn new(service: Arc<Service>, target: Arc<Target>) -> Result<Self> {
+    pub async fn new(
+        service: Arc<Service>,
+        target: Arc<Target>,
+        round_trips: Arc<RoundTrips>,
+    ) -> Result<Self> {
         Ok(Self {
             _connection_permit: target.quota.acquire_connection().await?,
             service,
@@ -57,6 +63,7 @@ impl Dispatcher {
             store: Arc::default(),
             streams: FxHashMap::default(),
             tasks: JoinSet::new(),
+            round_trips,
         })
     }
 
@@ -155,7 +162,8 @@ impl Dispatcher {
         );
         let stream = Stream::open(&self.service, &self.target, SessionState::default(), None)?;
         let (jobs, receiver) = mpsc::unbounded_channel();
-        self.tasks.spawn(run_stream_jobs(self.service.clone(), stream, receiver));
+        let queue = JobQueue::new(receiver, self.round_trips.clone());
+        self.tasks.spawn(run_stream_jobs(self.service.clone(), stream, queue));
         self.streams.insert(stream_id, StreamHandle { jobs, cursor: None });
         Ok(())
     }

@@ -7,6 +7,7 @@ mod dispatcher;
 mod file;
 mod message;
 mod responder;
+mod round_trip;
 mod tasks;
 mod transport;
 
@@ -42,6 +43,7 @@ use self::{
     dispatcher::Dispatcher,
     message::{ClientMessage, parse_message},
     responder::{OutgoingMessage, Responder},
+    round_trip::RoundTrips,
     transport::{InputAccount, WebSocket, accept_handshake, open_web_socket},
 };
 use crate::{
@@ -70,6 +72,7 @@ struct Socket {
     position: Position,
     slot: Arc<ConnectionSlot>,
     input_account: Arc<InputAccount>,
+    round_trips: Arc<RoundTrips>,
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
@@ -84,6 +87,7 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         position: path.position,
         slot: parts.extensions.remove().expect("the server adds the slot to an upgrade request"),
         input_account: Arc::default(),
+        round_trips: Arc::default(),
     };
     let (response, upgrade) = accept_handshake(parts, &SUBPROTOCOLS).await?;
     tokio::spawn(async move {
@@ -104,7 +108,7 @@ impl Socket {
         let (mut sink, mut source) = web_socket.split();
         // Bounded by the request permits that its messages hold.
         let (sender, mut receiver) = mpsc::unbounded_channel();
-        let writer = write_messages(&mut sink, &mut receiver);
+        let writer = write_messages(&mut sink, &mut receiver, &self.round_trips);
         let close_frame = {
             tokio::pin!(writer);
             let close_frame = tokio::select! {
@@ -151,7 +155,11 @@ impl Socket {
             };
             let bytes = match message? {
                 Ok(Message::Text(text)) => Bytes::from(text),
-                Ok(Message::Ping(_) | Message::Pong(_) | Message::Frame(_)) => continue,
+                Ok(Message::Pong(payload)) => {
+                    self.round_trips.record_pong(&payload);
+                    continue;
+                }
+                Ok(Message::Ping(_) | Message::Frame(_)) => continue,
                 Ok(Message::Close(_)) => return None,
                 Ok(Message::Binary(_)) => {
                     let reason = "expected a text frame; the Protobuf encoding is not supported";
@@ -234,7 +242,8 @@ impl Socket {
         match dispatcher {
             None => {
                 self.slot.set_owner(ConnectionOwner::Tenant(tenant_id));
-                *dispatcher = Some(Dispatcher::new(self.service.clone(), target.clone()).await?);
+                let (service, round_trips) = (self.service.clone(), self.round_trips.clone());
+                *dispatcher = Some(Dispatcher::new(service, target.clone(), round_trips).await?);
                 self.input_account
                     .set_permit(self.service.memory_limiter.create_empty_permit(tenant_id));
             }
@@ -269,7 +278,9 @@ async fn feed_text(
 async fn write_messages(
     sink: &mut SplitSink<WebSocket, Message>,
     receiver: &mut mpsc::UnboundedReceiver<OutgoingMessage>,
+    round_trips: &RoundTrips,
 ) -> Result<(), SocketError> {
+    let mut ping_requests = round_trips.ping_number.subscribe();
     let mut pings = time::interval_at(Instant::now() + PING_INTERVAL, PING_INTERVAL);
     loop {
         tokio::select! {
@@ -279,6 +290,9 @@ async fn write_messages(
                 if receiver.is_empty() {
                     sink.flush().await?;
                 }
+            }
+            _ = ping_requests.changed() => {
+                sink.send(Message::Ping(round_trips.create_ping_payload())).await?;
             }
             _ = pings.tick() => sink.send(Message::Ping(Bytes::new())).await?,
         }

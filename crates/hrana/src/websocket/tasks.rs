@@ -7,7 +7,7 @@ use pagefork_sqlite::yield_before_work;
 use tokio::{sync::mpsc, time};
 use tokio_util::sync::CancellationToken;
 
-use super::responder::Responder;
+use super::{responder::Responder, round_trip::RoundTrips};
 use crate::{
     Service, Target,
     cursor::{Chunk, ChunkReader, Cursor},
@@ -39,12 +39,33 @@ pub struct CursorJob {
     pub responder: Responder,
 }
 
-pub async fn run_stream_jobs(
-    service: Arc<Service>,
-    mut stream: Stream,
-    mut jobs: mpsc::UnboundedReceiver<StreamJob>,
-) {
-    while let Some(job) = receive_job(&mut stream, &mut jobs).await {
+/// The requests of one stream.
+pub struct JobQueue {
+    jobs: mpsc::UnboundedReceiver<StreamJob>,
+    /// Precedes `jobs`.
+    next_job: Option<Box<StreamJob>>,
+    /// Present until the stream's first response. A client that opens a stream for one request sends
+    /// `close_stream` without waiting for that response.
+    round_trips: Option<Arc<RoundTrips>>,
+}
+
+impl JobQueue {
+    pub fn new(jobs: mpsc::UnboundedReceiver<StreamJob>, round_trips: Arc<RoundTrips>) -> Self {
+        Self { jobs, next_job: None, round_trips: Some(round_trips) }
+    }
+
+    /// Returns whether the client's next request closes the stream.
+    async fn is_closing(&mut self) -> bool {
+        if let Some(round_trips) = self.round_trips.as_ref().filter(|_| self.jobs.is_empty()) {
+            Box::pin(round_trips.wait_for_pong()).await;
+        }
+        self.next_job = self.jobs.try_recv().ok().map(Box::new);
+        self.next_job.as_ref().is_some_and(|job| matches!(job.action, StreamAction::Close))
+    }
+}
+
+pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queue: JobQueue) {
+    while let Some(job) = receive_job(&mut stream, &mut queue).await {
         if matches!(job.action, StreamAction::Close) {
             drop(stream);
             return job.responder.send_acknowledgement("close_stream");
@@ -57,12 +78,18 @@ pub async fn run_stream_jobs(
             job.responder.send_error(error);
             continue;
         }
-        let task = run_job(service.clone(), stream, job);
-        stream = service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
+        let task = run_job(service.clone(), stream, queue, job);
+        (stream, queue) =
+            service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
     }
 }
 
-async fn run_job(service: Arc<Service>, mut stream: Stream, job: StreamJob) -> Stream {
+async fn run_job(
+    service: Arc<Service>,
+    mut stream: Stream,
+    mut queue: JobQueue,
+    job: StreamJob,
+) -> (Stream, JobQueue) {
     let StreamJob { action, request, target, store, mut responder } = job;
     stream.session.set_principal(target.branch.principal);
     yield_before_work(request.len()).await;
@@ -72,7 +99,7 @@ async fn run_job(service: Arc<Service>, mut stream: Stream, job: StreamJob) -> S
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
             let mut output = Output::new(permit);
             responder.write_response_prefix(&mut output.json);
-            match stream.run_operation(&operation, &store, &mut output).await {
+            match stream.run_operation(&operation, &store, &mut output, queue.is_closing()).await {
                 Ok(()) => {
                     output.json.write_raw("}");
                     responder.send_message(output.take_bytes());
@@ -90,14 +117,18 @@ async fn run_job(service: Arc<Service>, mut stream: Stream, job: StreamJob) -> S
         }
         _ => unreachable!("the dispatcher chose the action from the operation"),
     }
-    stream
+    queue.round_trips = None;
+    (stream, queue)
 }
 
 /// Releases the lock of an idle transaction, and later aborts it.
 async fn receive_job(
     stream: &mut Stream,
-    jobs: &mut mpsc::UnboundedReceiver<StreamJob>,
+    JobQueue { jobs, next_job, .. }: &mut JobQueue,
 ) -> Option<StreamJob> {
+    if let Some(job) = next_job.take() {
+        return Some(*job);
+    }
     if !stream.session.is_autocommit() {
         if let Ok(job) = time::timeout(LOCK_IDLE_TIMEOUT, jobs.recv()).await {
             return job;
