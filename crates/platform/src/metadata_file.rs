@@ -62,6 +62,13 @@ impl MetadataFormat {
             .ok_or_else(|| error!(Corrupt, "checksum or magic number mismatch"))?;
         let version = u32::from_le_bytes(*version);
         ensure!(
+            version <= self.version,
+            InvalidArgument,
+            "file has format version {version}, so a newer release of Pagefork wrote it; this \
+             release reads version {}, and has not changed the file",
+            self.version
+        );
+        ensure!(
             version == self.version,
             InvalidArgument,
             "file has format version {version}, but this release reads version {}",

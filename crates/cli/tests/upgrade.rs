@@ -1,0 +1,109 @@
+//! Opens the data that earlier releases wrote, which tests/releases holds, and data of a newer format.
+//!
+//! A PostgreSQL test is reported as ignored if the machine cannot run PostgreSQL 15. With
+//! `PAGEFORK_REQUIRE_POSTGRES` set, as in CI, it fails instead.
+
+use std::{
+    env, fs,
+    path::{Path, PathBuf},
+    process::{Command, ExitCode},
+};
+
+use libtest_mimic::{Arguments, Completion, Failed, Trial};
+use pagefork_launcher::{Credentials, list_mark_directories, read_join_secret};
+use pagefork_test_support::{
+    ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TestCluster, assert_contains,
+    capture_output, create_client_command, use_single_nodes,
+};
+
+const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
+const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/releases");
+const MISSING_POSTGRES_MESSAGES: [&str; 3] =
+    ["is not installed", "cannot mount FUSE", "cannot create a sandbox"];
+
+async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<Completion, Failed> {
+    // The archive fixes the nodes' ports and the names of their marks, so only one copy can run.
+    let lock_file = fs::File::create(env::temp_dir().join("pagefork-upgrade-test.lock"))?;
+    lock_file.lock()?;
+    let directory = ClusterDirectory::create_temporary()?;
+    let (data_directory, archive_path) =
+        (directory.get_path(), release_directory.join("data.tar.xz"));
+    let mut extraction = Command::new("tar");
+    extraction.args(["--no-same-owner", "-xf"]).arg(archive_path).current_dir(data_directory);
+    assert!(extraction.status()?.success());
+    // The marks of a killed run would show the archive's WALs as rolled back.
+    let join_secret = read_join_secret(&Credentials::get_join_secret_path(data_directory))?;
+    list_mark_directories(&join_secret)?.iter().try_for_each(fs::remove_dir_all)?;
+
+    let cluster = LocalCluster::start(LocalClusterConfig::new(BINARY_PATH, data_directory)).await?;
+    let description = cluster.get_description();
+    let script_path = Path::new(RELEASES_DIRECTORY).join("read.sh");
+    let mut script = create_client_command(script_path, &description.url, &description.admin_token);
+    script.arg(engine).arg(data_directory).env("PAGEFORK_BINARY", BINARY_PATH);
+    let result = capture_output(&mut script).await;
+    cluster.stop().await;
+
+    let output = match result {
+        Err(output)
+            if MISSING_POSTGRES_MESSAGES.iter().any(|message| output.contains(message))
+                && env::var_os("PAGEFORK_REQUIRE_POSTGRES").is_none() =>
+        {
+            return Ok(Completion::ignored_with("the machine cannot run PostgreSQL 15"));
+        }
+        result => result?,
+    };
+    let expected_output =
+        fs::read_to_string(release_directory.join(format!("expected-{engine}.txt")))?;
+    for (line, expected_line) in output.lines().zip(expected_output.lines()) {
+        assert_eq!(line, expected_line);
+    }
+    assert_eq!(output, expected_output);
+    Ok(Completion::Completed)
+}
+
+fn read_all_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
+    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter();
+    let files = entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file());
+    files.map(|entry| (entry.path().to_owned(), fs::read(entry.path()).unwrap())).collect()
+}
+
+async fn refuse_newer_data_directory() -> Result<(), Failed> {
+    let cluster = TestCluster::start_with_config(BINARY_PATH, use_single_nodes).await;
+    for role in [NodeRole::Query, NodeRole::Storage, NodeRole::Log, NodeRole::Controller] {
+        let node = cluster.get_node(cluster.list_node_ids(role)[0]);
+        cluster.kill_node(node.id).await;
+        let newer_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 1000 };
+        let identity_path = node.data_dir.join("identity");
+        newer_format.write_file(
+            &pagefork_platform::OsFileSystem,
+            &identity_path,
+            &"another layout",
+        )?;
+        let files = read_all_files(&node.data_dir);
+
+        let mut command = create_client_command(&node.command[0], "", "");
+        let output = capture_output(command.args(&node.command[1..])).await.unwrap_err();
+        assert_contains(&output, "format version 1000");
+        assert_contains(&output, "a newer release of Pagefork wrote it");
+        assert!(read_all_files(&node.data_dir) == files, "the {role:?} node changed its directory");
+    }
+    Ok(())
+}
+
+fn main() -> ExitCode {
+    let mut trials = vec![Trial::test("refuse_newer_data_directory", || {
+        tokio::runtime::Runtime::new()?.block_on(refuse_newer_data_directory())
+    })];
+    let entries = fs::read_dir(RELEASES_DIRECTORY).expect("cannot list the releases");
+    for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_dir()) {
+        trials.extend(["sqlite", "postgres"].map(|engine| {
+            let name = format!("read_release_data::{}::{engine}", entry.file_name().display());
+            let release_directory = entry.path();
+            Trial::ignorable_test(name, move || {
+                tokio::runtime::Runtime::new()?
+                    .block_on(read_release_data(release_directory, engine))
+            })
+        }));
+    }
+    libtest_mimic::run(&Arguments::from_args(), trials).exit_code()
+}
