@@ -39,6 +39,16 @@ impl FileId {
     }
 }
 
+/// Classifies a failure to open or read a data file. Only missing or unreadable bytes are `Corrupt`,
+/// which starts a repair. After any other failure, such as `EAGAIN` or `EMFILE`, a retry can succeed.
+pub fn convert_read_error(cause: io::Error) -> Error {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match cause.kind() {
+        InvalidData | NotFound | UnexpectedEof => error!(Corrupt, "{cause}"),
+        _ => error!(Unavailable, "{cause}"),
+    }
+}
+
 /// A part of a data file, aligned for direct I/O.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FileRange {
@@ -148,10 +158,7 @@ impl DataFiles {
         }
         let handle =
             self.environment.file_system.open_file(&self.get_path(file_id), IoMode::Direct);
-        let handle = handle.map_err(|cause| match cause.kind() {
-            io::ErrorKind::NotFound => error!(Corrupt, "{cause}"),
-            _ => Error::from(cause),
-        })?;
+        let handle = handle.map_err(convert_read_error)?;
         self.handles.insert(file_id, handle.clone());
         Ok(handle)
     }
@@ -181,7 +188,7 @@ impl DataFiles {
     pub fn read_range(&self, range: FileRange) -> Result<AlignedBuffer> {
         let mut buffer = AlignedBuffer::new(range.length as usize);
         let result = self.open_file(range.file_id)?.read_exact_at(&mut buffer, range.offset);
-        result.map_err(|cause| error!(Corrupt, "{cause}"))?;
+        result.map_err(convert_read_error)?;
         self.counters.read_bytes.fetch_add(range.length, Ordering::Relaxed);
         Ok(buffer)
     }

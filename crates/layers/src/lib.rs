@@ -47,7 +47,7 @@ mod version_scan;
 
 pub use block_reader::ReadError;
 pub use change_scan::ChangeScan;
-pub use data_file::{FileId, FileRange};
+pub use data_file::{FileId, FileRange, convert_read_error};
 pub use detached_merge::{DetachedMerge, MergedLayers};
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use manifest::SegmentManifest;

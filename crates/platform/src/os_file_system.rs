@@ -7,8 +7,8 @@ use std::{
 
 use crate::{AsyncReader, File, FileSystem, IoMode, os_async_reader::OsAsyncReader};
 
-/// The operating system's file system. Errors name the path. New files and directories are private to
-/// the user.
+/// The operating system's file system. Errors name the path, and have the kind `InvalidData` if the
+/// stored data is unreadable. New files and directories are private to the user.
 pub struct OsFileSystem;
 
 pub(crate) struct OsFile {
@@ -18,7 +18,14 @@ pub(crate) struct OsFile {
 
 pub(crate) fn add_path<T>(result: io::Result<T>, operation: &str, path: &Path) -> io::Result<T> {
     result.map_err(|error| {
-        io::Error::new(error.kind(), format!("cannot {operation} {}: {error}", path.display()))
+        // The standard library has no kind for a device's or a file system's report of damaged data.
+        let kind = match error.raw_os_error() {
+            Some(libc::EIO | libc::EBADMSG | libc::EUCLEAN | libc::ENODATA | libc::EILSEQ) => {
+                io::ErrorKind::InvalidData
+            }
+            _ => error.kind(),
+        };
+        io::Error::new(kind, format!("cannot {operation} {}: {error}", path.display()))
     })
 }
 
@@ -101,5 +108,21 @@ impl File for OsFile {
 
     fn set_length(&self, length: u64) -> io::Result<()> {
         add_path(self.file.set_len(length), "resize", &self.path)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distinguish_damaged_data_from_a_lack_of_resources() {
+        let is_invalid_data = |errno| {
+            let result = Err::<(), _>(io::Error::from_raw_os_error(errno));
+            add_path(result, "read", "file".as_ref()).unwrap_err().kind()
+                == io::ErrorKind::InvalidData
+        };
+        assert_eq!([libc::EIO, libc::EBADMSG].map(is_invalid_data), [true; 2]);
+        assert_eq!([libc::EAGAIN, libc::ENOMEM, libc::EMFILE].map(is_invalid_data), [false; 3]);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::{Arc, atomic::Ordering};
 
 use futures_util::future::join_all;
-use pagefork_layers::{FileRange, PageRead, ReadError, Segment};
+use pagefork_layers::{FileRange, PageRead, ReadError, Segment, convert_read_error};
 use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::{
     retention::GetAncestry,
@@ -130,7 +130,7 @@ impl Node {
         };
         let buffer = AlignedBuffer::new(range.length as usize);
         let result = self.disk_reader.read_exact_at(file, buffer, range.offset).await;
-        result.map_err(|cause| error!(Corrupt, "{cause}"))
+        result.map_err(convert_read_error)
     }
 
     async fn fetch_ancestry(&self, segment: &Segment, timeline_id: TimelineId) -> Result<()> {

@@ -2,8 +2,8 @@ use std::time::Duration;
 
 use pagefork_layers::tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID};
 use pagefork_protocol::storage::RepairSegment;
-use pagefork_simulated_platform::run_simulation;
-use pagefork_storage::admin::CompactEverything;
+use pagefork_simulated_platform::{DiskOperation, run_simulation};
+use pagefork_storage::admin::{CompactEverything, DropCaches};
 use pagefork_types::{ErrorCode, SegmentIndex};
 
 use crate::cluster::{STORAGE_NODE_IDS, TestCluster, generate_pages, wait_until};
@@ -69,6 +69,28 @@ fn fail_a_read_of_a_corrupt_block_and_repair_the_segment() {
         );
         wait_for_repair(&cluster, 0).await;
         cluster.restart_node(0).await;
+        cluster.read_position(0, 1, position).await.unwrap();
+    });
+}
+
+#[test]
+fn keep_a_segment_after_transient_read_errors() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| {
+            config.scrub_interval = Duration::from_secs(1)
+        })
+        .await;
+        let position = write_to_both_nodes(&cluster).await;
+        cluster.call(0, &DropCaches).await.unwrap();
+        let disk = cluster.hosts[0].get_disk();
+        disk.set_error_probability(DiskOperation::Read, 1.0);
+        let error = cluster.read_position(0, 1, position).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        tokio::time::sleep(3 * cluster.config.scrub_interval).await;
+
+        disk.set_error_probability(DiskOperation::Read, 0.0);
+        let statistics = cluster.get_statistics(0).await;
+        assert_eq!((statistics.damaged_segment_count, statistics.repair_count), (0, 0));
         cluster.read_position(0, 1, position).await.unwrap();
     });
 }
