@@ -6,12 +6,8 @@ use anyhow::{Context, Result};
 use futures_util::future::try_join_all;
 use pagefork_launcher::NodeRole;
 use pagefork_protocol::Request;
-use pagefork_storage::{
-    Baselines,
-    admin::{
-        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, SetBaselines,
-        StorageStatistics,
-    },
+use pagefork_storage::admin::{
+    CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, StorageStatistics,
 };
 
 use crate::{temporary_cluster::TemporaryCluster, usage::MaintenanceCounts};
@@ -64,7 +60,12 @@ impl TemporaryCluster {
         self.call_storage_nodes(FlushEverything).await.map(drop)
     }
 
-    pub async fn set_baselines(&self, baselines: Baselines) -> Result<()> {
-        self.call_storage_nodes(SetBaselines(baselines)).await.map(drop)
+    /// Restarts every storage node with one more `option` of `pagefork node`.
+    pub async fn restart_storage_nodes(&self, option: &str) -> Result<()> {
+        for node_id in self.nodes.list_node_ids(NodeRole::Storage) {
+            self.nodes.add_node_option(node_id, option);
+            self.nodes.restart_node(node_id).await?;
+        }
+        self.nodes.wait_until_serving().await
     }
 }

@@ -172,6 +172,13 @@ impl LocalCluster {
         Ok(OsFileSystem.create_directory(&data_directory)?)
     }
 
+    /// Appends `option` to the node's command. It applies from the node's next start.
+    pub fn add_node_option(&self, node_id: u32, option: &str) {
+        let mut state = self.state.lock();
+        let index = state.get_node_index(node_id);
+        state.description.nodes[index].command.push(option.to_owned());
+    }
+
     /// Starts the node's process, after killing any that runs. Does not wait until it serves.
     pub async fn start_node(&self, node_id: u32) -> Result<()> {
         self.kill_node(node_id).await;

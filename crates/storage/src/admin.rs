@@ -6,7 +6,7 @@ pub use pagefork_layers::StoreStatistics;
 use pagefork_protocol::define_request;
 use serde::{Deserialize, Serialize};
 
-use crate::{Baselines, node::Node};
+use crate::node::Node;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetStorageStatistics;
@@ -27,11 +27,6 @@ define_request!(322, CompactEverything => ());
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FlushEverything;
 define_request!(323, FlushEverything => ());
-
-/// Replaces the node's [`Baselines`] until it restarts.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SetBaselines(pub Baselines);
-define_request!(324, SetBaselines => ());
 
 /// Counters are totals since the node started.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

@@ -1,7 +1,6 @@
 use std::time::Duration;
 
 use pagefork_layers::StoreOptions;
-use serde::{Deserialize, Serialize};
 
 /// Sizes, intervals and switches of a storage node. None of them affects the result of a read.
 #[derive(Clone, Debug)]
@@ -102,7 +101,7 @@ impl Default for StorageConfig {
 
 /// Switches that gain nothing, and exist so that benchmarks can show what the defaults gain; see
 /// journal/garbage-collection.md and journal/version-lookup.md.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, clap::Args)]
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
 #[command(about = None, long_about = None)]
 pub struct Baselines {
     /// Keep every version forever (a baseline for benchmarks)

@@ -4,7 +4,7 @@ use std::{
     hash::BuildHasher,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering},
+        atomic::{AtomicU64, Ordering},
     },
     time::Duration,
 };
@@ -23,10 +23,9 @@ use tokio::{
 };
 
 use crate::{
-    Baselines, StorageConfig,
+    StorageConfig,
     admin::{
-        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, SetBaselines,
-        StorageStatistics,
+        CompactEverything, DropCaches, FlushEverything, GetStorageStatistics, StorageStatistics,
     },
     compaction::CompactionQueue,
     disk_space::DiskSpace,
@@ -81,7 +80,6 @@ pub(crate) struct Node {
     pub exports: Exports,
     pub removal_candidates: RemovalCandidates,
     incarnation: AtomicU64,
-    is_collection_enabled: AtomicBool,
     progress_signals: Vec<Notify>,
 }
 
@@ -138,14 +136,13 @@ pub async fn start_storage_node(
         exports: Exports::default(),
         removal_candidates: RemovalCandidates::default(),
         incarnation: environment.random.generate_u64().into(),
-        is_collection_enabled: AtomicBool::default(),
         progress_signals: (0..PROGRESS_SIGNAL_COUNT).map(|_| Notify::new()).collect(),
         environment,
         cluster,
         address,
         config,
     });
-    node.set_baselines(node.config.baselines);
+    node.store.set_naive_ancestor_walk(node.config.baselines.naive_ancestor_walk);
     add_routes(&node, router);
     node.start_load_reports();
     tokio::spawn(node.clone().run_flushes());
@@ -178,20 +175,11 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     });
     router.add_route(node.clone(), async |node, CompactEverything| node.compact_everything().await);
     router.add_route(node.clone(), async |node, FlushEverything| node.flush_everything().await);
-    router.add_route(node.clone(), async |node, SetBaselines(baselines)| {
-        node.set_baselines(baselines);
-        Ok(())
-    });
 }
 
 impl Node {
-    fn set_baselines(&self, baselines: Baselines) {
-        self.is_collection_enabled.store(!baselines.disable_garbage_collection, Ordering::Relaxed);
-        self.store.set_naive_ancestor_walk(baselines.naive_ancestor_walk);
-    }
-
     pub fn is_collection_enabled(&self) -> bool {
-        self.is_collection_enabled.load(Ordering::Relaxed)
+        !self.config.baselines.disable_garbage_collection
     }
 
     pub fn get_incarnation(&self) -> Incarnation {

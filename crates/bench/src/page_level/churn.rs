@@ -7,7 +7,6 @@ use futures_util::future::try_join_all;
 use pagefork_protocol::{
     record::Record, retention::RETENTION_GRACE_PERIOD, tenant::TenantSettingsUpdate,
 };
-use pagefork_storage::Baselines;
 use serde::Serialize;
 use tokio::time::{self, Instant};
 
@@ -107,9 +106,8 @@ pub async fn run_churn(mut options: ChurnOptions) -> Result<TargetReport<ChurnFi
     drop(run);
 
     eprintln!("Repeating the days without GC");
+    options.cluster.storage_options.push("--disable-garbage-collection".to_owned());
     let mut run = ChurnRun::start(&options).await?;
-    let baselines = Baselines { disable_garbage_collection: true, ..Baselines::default() };
-    run.cluster.temporary.set_baselines(baselines).await?;
     let without_gc = run.run_days(&options).await?;
     verified_page_count += run.cluster.get_verified_page_count();
 

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use anyhow::Result;
 use pagefork_client::Snapshot;
-use pagefork_storage::Baselines;
 use serde::Serialize;
 
 use super::{
@@ -119,10 +118,7 @@ pub async fn run_depth(options: DepthOptions) -> Result<TargetReport<DepthFigure
     eprintln!("Reading");
     let indexed_cases = measure_cases(&options, &cluster, &cases).await?;
     eprintln!("Reading with the ancestor walk");
-    cluster
-        .temporary
-        .set_baselines(Baselines { naive_ancestor_walk: true, ..Baselines::default() })
-        .await?;
+    cluster.temporary.restart_storage_nodes("--naive-ancestor-walk").await?;
     let ancestor_walk = measure_cases(&options, &cluster, &cases).await?;
     let figures = DepthFigures { cases: indexed_cases, ancestor_walk };
     let targets = figures.list_targets(&options);

@@ -2,10 +2,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID};
 use pagefork_simulated_platform::run_simulation;
-use pagefork_storage::{
-    Baselines,
-    admin::{CompactEverything, SetBaselines},
-};
+use pagefork_storage::{Baselines, admin::CompactEverything};
 use pagefork_types::{ErrorCode, TenantId};
 
 use crate::cluster::{TestCluster, generate_pages, wait_until};
@@ -81,8 +78,7 @@ fn shrink_idle_segments_and_remove_purged_tenants() {
 /// Returns the peak disk use under churn, and the size after a full compaction under `baselines`.
 fn measure_churn(baselines: Baselines) -> (u64, u64) {
     run_simulation(1, async |simulation| {
-        let cluster = TestCluster::start(&simulation, |_| ()).await;
-        cluster.call(0, &SetBaselines(baselines)).await.unwrap();
+        let cluster = TestCluster::start(&simulation, |config| config.baselines = baselines).await;
         let (mut branches, mut peak_bytes) = (VecDeque::new(), 0);
         for tenant in 0..8 {
             cluster.overwrite_pages(tenant, 0..20 + 30 * tenant as u32);
