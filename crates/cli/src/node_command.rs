@@ -21,9 +21,8 @@ type StopTask = Pin<Box<dyn Future<Output = ()> + Send>>;
 /// Unless a second signal arrives, a query node first finishes its requests, and a log node first
 /// transfers its leaderships.
 pub async fn run_node(options: NodeOptions) -> Result<()> {
-    if options.role != NodeRole::Query {
-        process::abort_on_panic();
-    } else {
+    process::abort_on_panic();
+    if options.role == NodeRole::Query {
         options.tls.check_listen_address(&options.http_listen).await?;
     }
     if matches!(options.role, NodeRole::Log | NodeRole::Storage) {

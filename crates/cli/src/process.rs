@@ -51,7 +51,8 @@ pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runti
     builder.enable_all().build().context("cannot start the runtime")
 }
 
-/// A node that holds data must not continue without one of its tasks. It recovers by restarting.
+/// A node must not continue without one of its tasks, such as the refresh of token keys, or with shared
+/// state that a task left half changed. It recovers by restarting.
 pub fn abort_on_panic() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
