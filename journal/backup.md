@@ -40,6 +40,14 @@ second attempt empties it in place: deleting it by name could hit a tenant that 
 A new cluster with the old join secret has the old signing key and hands out the same tenant IDs, so tokens that had been
 revoked would work again. A restored tenant therefore accepts only its own token generation.
 
+## Trusting the previous backup
+
+`create` first reused packs without reading them. One damaged pack then made every later backup unrestorable while each reported
+success, and `delete --keep` eventually removed the last intact one. Comparing listed sizes would find a missing or truncated pack,
+but not a flipped bit in a directory, so `create` now reads everything that it could share. The price is one download of the previous
+backup per run; the cluster's cost is unchanged. A tenant with a damaged object is copied in full instead of failing the command,
+because an unattended job that fails leaves no intact backup at all.
+
 ## Measurements
 
 [Performance](../docs/performance.md#import-export-backup-and-restore) has the figures. The first version met the target of 100 MB/s from 500 MB on, so

@@ -21,6 +21,7 @@ use crate::{
     lock::LockKind,
     spawn_task,
     tree::{Tree, find_timeline},
+    verify::verify_tenant,
 };
 
 const MAX_CONCURRENT_TENANTS: usize = 16;
@@ -43,6 +44,8 @@ pub struct CreateReport {
     pub changed_tenant_count: u64,
     pub read_pages: u64,
     pub uploaded_bytes: u64,
+    /// Why the previous backup of a tenant could not be reused. Each such tenant was copied in full.
+    pub previous_backup_errors: Vec<String>,
 }
 
 pub(crate) struct BackupJob {
@@ -84,15 +87,26 @@ pub async fn create_backup(
         changed_tenants: Counter::default(),
     });
 
+    let mut previous_backup_errors = Vec::new();
     let backup = repository.run_with_lock(LockKind::Create, async |lock| {
         let mut previous_entries = FxHashMap::default();
         if !is_full {
             previous_entries = (find_previous_entries(repository, &summaries).await)
                 .context("cannot build on the previous backup; --full ignores it")?;
         }
+        let mut verifications = stream::iter(summaries)
+            .map(|summary| {
+                let previous = previous_entries.remove(&get_key(&summary));
+                async move { (summary, verify_previous_entry(repository, previous).await) }
+            })
+            .buffer_unordered(MAX_CONCURRENT_TENANTS);
         let (mut tenants, mut changed_tenants) = (Vec::new(), Vec::new());
-        for summary in summaries {
-            match previous_entries.remove(&get_key(&summary)) {
+        while let Some((summary, previous)) = verifications.next().await {
+            let previous = previous.unwrap_or_else(|error| {
+                previous_backup_errors.push(format!("tenant {:?}: {error:#}", summary.name));
+                None
+            });
+            match previous {
                 Some(entry) if Some(entry.fingerprint) == summary.fingerprint => {
                     tenants.push(entry)
                 }
@@ -120,7 +134,19 @@ pub async fn create_backup(
         changed_tenant_count: job.changed_tenants.get_value(),
         read_pages: job.read_pages.get_value(),
         uploaded_bytes: repository.uploaded_bytes.get_value() - start_bytes,
+        previous_backup_errors,
     })
+}
+
+/// Reads every object that a new backup could share with `entry`.
+async fn verify_previous_entry(
+    repository: &Arc<Repository>,
+    entry: Option<TenantEntry>,
+) -> Result<Option<TenantEntry>> {
+    if let Some(entry) = &entry {
+        verify_tenant(repository, entry).await?;
+    }
+    Ok(entry)
 }
 
 fn get_key(summary: &TenantSummary) -> TenantKey {

@@ -63,11 +63,29 @@ impl TenantKey {
     }
 }
 
-/// Returns `None` for a path that [`TenantKey::format_path`] cannot produce.
+/// Returns `None` for a path that [`TenantKey::format_path`] cannot produce, such as that of an object
+/// of a location inside this one.
 pub fn parse_object_id(path: &Path) -> Option<ObjectId> {
-    let (kind, object_id) = path.filename()?.split_once('-')?;
-    let is_valid = ["manifest", "index", "pack"].contains(&kind) && object_id.len() == 32;
-    ObjectId::from_str_radix(object_id, 16).ok().filter(|_| is_valid)
+    let (key, file_name) = path.as_ref().split_once('/')?.1.split_once('/')?;
+    let ((id, time), (kind, object_id)) = (key.split_once('-')?, file_name.split_once('-')?);
+    let key = TenantKey {
+        id: TenantId(u64::from_str_radix(id, 16).ok()?),
+        created_at: Timestamp(u64::from_str_radix(time, 16).ok()?),
+    };
+    let kinds = [ObjectKind::Manifest, ObjectKind::Index, ObjectKind::Pack];
+    let kind = kinds.into_iter().find(|candidate| candidate.to_string() == kind)?;
+    ObjectId::from_str_radix(object_id, 16).ok().filter(|&id| key.format_path(kind, id) == *path)
+}
+
+/// An intact object that this release cannot interpret.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "backup object {path} has format version {version}, so a newer release of Pagefork wrote it; \
+     this release reads version {FORMAT_VERSION}"
+)]
+pub struct NewerFormat {
+    path: Path,
+    version: u32,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -173,15 +191,12 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
     let (content, checksum) = bytes.split_last_chunk().context("it is truncated")?;
     let (version, payload) = (content.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk))
         .context("it is truncated, or is not an object of a backup")?;
-    let version = u32::from_le_bytes(*version);
-    ensure!(
-        version == FORMAT_VERSION,
-        "it has format version {version}, and this release reads version {FORMAT_VERSION}"
-    );
     ensure!(
         compute_checksum(path, content) == u64::from_le_bytes(*checksum),
         "its checksum does not match, so it is corrupt or truncated"
     );
+    let version = u32::from_le_bytes(*version);
+    ensure!(version <= FORMAT_VERSION, NewerFormat { path: path.clone(), version });
     Ok(codec::decode(&lz4_flex::block::decompress_size_prepended(payload)?)?)
 }
 
@@ -230,6 +245,15 @@ mod tests {
             &[1, 3, 0, 2, 9, 8, 5, 9, 8, 1, 1, b'a', 0, 4, 1, 0],
         ];
         assert_eq!(codec::encode(&description), expected_bytes.concat());
+    }
+
+    #[test]
+    fn distinguish_newer_format_from_damage() {
+        let (path, mut bytes) = (Path::from("a"), [&MAGIC[..], &2u32.to_le_bytes()].concat());
+        bytes.extend(compute_checksum(&path, &bytes).to_le_bytes());
+        assert!(decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
+        bytes[MAGIC.len()] = 3;
+        assert!(!decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
     }
 
     #[test]

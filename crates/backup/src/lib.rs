@@ -4,6 +4,7 @@
 //! - An object never changes. A backup exists from the moment its root is written, which is last.
 //! - A page version is identified by its tenant, page number and LSN, and is stored once.
 //! - Each object is checked when it is read, and each page against its writer's checksum.
+//! - A new backup shares only objects that it has read and found intact.
 
 mod blocks;
 mod cluster;

@@ -9,7 +9,6 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use futures_util::TryStreamExt;
 use object_store::{ObjectStoreExt, path::Path};
 
 use crate::Repository;
@@ -57,8 +56,7 @@ impl Lock {
     }
 
     async fn check_conflicts(&self, repository: &Repository, other_command: &str) -> Result<()> {
-        let locks: Vec<_> =
-            repository.store.list(Some(&LOCK_DIRECTORY.into())).try_collect().await?;
+        let locks = repository.list_directory(LOCK_DIRECTORY).await?;
         let own_lock = locks.iter().find(|lock| lock.location == self.path);
         let now =
             own_lock.ok_or_else(|| anyhow!("the store does not list {}", self.path))?.last_modified;

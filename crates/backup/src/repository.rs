@@ -4,10 +4,12 @@ use std::{env, fs, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
 use object_store::{
-    ObjectStore, ObjectStoreExt, RetryConfig, aws::AmazonS3Builder, local::LocalFileSystem,
-    path::Path, prefix::PrefixStore,
+    ClientConfigKey, ObjectMeta, ObjectStore, ObjectStoreExt, RetryConfig,
+    aws::{AmazonS3Builder, AmazonS3ConfigKey},
+    local::LocalFileSystem,
+    path::Path,
+    prefix::PrefixStore,
 };
 use pagefork_types::Timestamp;
 use serde::{Serialize, de::DeserializeOwned};
@@ -15,20 +17,27 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     Counter,
     format::{
-        BlockLocation, Manifest, ObjectId, ObjectKind, ROOT_DIRECTORY, Root, SegmentContent,
-        TenantEntry, TenantKey, compute_checksum, decode_object, encode_object,
+        BlockLocation, Manifest, NewerFormat, ObjectId, ObjectKind, ROOT_DIRECTORY, Root,
+        SegmentContent, TenantEntry, TenantKey, compute_checksum, decode_object, encode_object,
     },
 };
 
 /// Shorter than the time for which a lock stays valid without a renewal.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Fails a request whose response has stalled.
+const READ_TIMEOUT: &str = "30s";
+/// Bounds a transfer that makes progress. A pack takes this long at about 2 kB/s.
+const TRANSFER_TIMEOUT: &str = "1h";
 
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is damaged")]
 struct DamagedObject(Path);
 
 pub struct Repository {
-    pub(crate) store: Box<dyn ObjectStore>,
+    pub(crate) store: Arc<dyn ObjectStore>,
+    /// The same location without [`READ_TIMEOUT`], which would include the time to send a request's
+    /// body. A store that stalls fails the renewal of the writer's lock instead.
+    upload_store: Arc<dyn ObjectStore>,
     pub uploaded_bytes: Counter,
     pub downloaded_bytes: Counter,
 }
@@ -55,7 +64,7 @@ fn convert_time(time: Timestamp) -> Option<jiff::Timestamp> {
     jiff::Timestamp::from_second((time.0 / 1_000_000) as i64).ok()
 }
 
-fn open_bucket(location: &str) -> Result<Box<dyn ObjectStore>> {
+fn open_bucket(location: &str, read_timeout: &str) -> Result<Arc<dyn ObjectStore>> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let is_bucket_character = |it: char| it.is_ascii_alphanumeric() || ".-_".contains(it);
     ensure!(
@@ -75,8 +84,12 @@ fn open_bucket(location: &str) -> Result<Box<dyn ObjectStore>> {
         );
     }
     let retry_config = RetryConfig { retry_timeout: RETRY_TIMEOUT, ..Default::default() };
-    let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retry_config);
-    Ok(Box::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        .with_retry(retry_config)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), TRANSFER_TIMEOUT)
+        .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout), read_timeout);
+    Ok(Arc::new(PrefixStore::new(builder.build()?, Path::parse(prefix)?)))
 }
 
 fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error {
@@ -89,8 +102,10 @@ fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error
 impl Repository {
     /// `location` is `s3://BUCKET[/PREFIX]` or a directory, which is created if `may_create`.
     pub fn open(location: &str, may_create: bool) -> Result<Arc<Self>> {
-        let store = match location.split_once("://") {
-            Some(("s3", location)) => open_bucket(location)?,
+        let (store, upload_store) = match location.split_once("://") {
+            Some(("s3", location)) => {
+                (open_bucket(location, READ_TIMEOUT)?, open_bucket(location, TRANSFER_TIMEOUT)?)
+            }
             Some(_) => bail!("the location must be s3://BUCKET[/PREFIX] or a directory"),
             None => {
                 ensure!(!location.is_empty(), "the location is empty");
@@ -101,16 +116,18 @@ impl Repository {
                     builder.recursive(true).mode(0o700).create(location).with_context(context)?;
                 }
                 let store = LocalFileSystem::new_with_prefix(location).with_context(context)?;
-                Box::new(store.with_fsync(true))
+                let store: Arc<dyn ObjectStore> = Arc::new(store.with_fsync(true));
+                (store.clone(), store)
             }
         };
         let [uploaded_bytes, downloaded_bytes] = Default::default();
-        Ok(Arc::new(Self { store, uploaded_bytes, downloaded_bytes }))
+        Ok(Arc::new(Self { store, upload_store, uploaded_bytes, downloaded_bytes }))
     }
 
     pub(crate) async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
         let length = bytes.len();
-        let result = self.store.put(path, bytes.into()).await;
+        let store = if bytes.is_empty() { &self.store } else { &self.upload_store };
+        let result = store.put(path, bytes.into()).await;
         result.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
         self.uploaded_bytes.add_value(length);
         Ok(())
@@ -132,7 +149,16 @@ impl Repository {
         let bytes = async { self.store.get(path).await?.bytes().await }.await;
         let bytes = bytes.map_err(|error| describe_read_error(path, error))?;
         self.downloaded_bytes.add_value(bytes.len());
-        decode_object(path, &bytes).with_context(|| DamagedObject(path.clone()))
+        decode_object(path, &bytes).map_err(|error| match error.is::<NewerFormat>() {
+            true => error,
+            false => error.context(DamagedObject(path.clone())),
+        })
+    }
+
+    /// Omits subdirectories, which may be other locations.
+    pub(crate) async fn list_directory(&self, directory: &str) -> Result<Vec<ObjectMeta>> {
+        let result = self.store.list_with_delimiter(Some(&directory.into())).await;
+        Ok(result.map_err(|error| anyhow!("cannot list the {directory}: {error}"))?.objects)
     }
 
     pub(crate) async fn read_manifest(&self, tenant: &TenantEntry) -> Result<Manifest> {
@@ -167,9 +193,8 @@ impl Repository {
 
     /// Returns each backup's sequence number and ID, newest first.
     async fn list_numbered_ids(&self) -> Result<Vec<(u64, String)>> {
-        let objects: Vec<_> = (self.store.list(Some(&ROOT_DIRECTORY.into())).try_collect().await)
-            .map_err(|error| anyhow!("cannot list the backups: {error}"))?;
-        let parse_id = |object: &object_store::ObjectMeta| {
+        let objects = self.list_directory(ROOT_DIRECTORY).await?;
+        let parse_id = |object: &ObjectMeta| {
             let id = object.location.filename()?;
             Some((id.split_once('-')?.0.parse().ok()?, id.to_owned()))
         };

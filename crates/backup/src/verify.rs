@@ -40,7 +40,11 @@ pub async fn verify_backup(
     })
 }
 
-async fn verify_tenant(repository: &Arc<Repository>, entry: &TenantEntry) -> Result<u64> {
+/// Returns the number of pages.
+pub(crate) async fn verify_tenant(
+    repository: &Arc<Repository>,
+    entry: &TenantEntry,
+) -> Result<u64> {
     let manifest = repository.read_manifest(entry).await?;
     let (key, layout, mut page_count) = (entry.key, manifest.description.layout, 0);
     for reference in manifest.segments.values() {

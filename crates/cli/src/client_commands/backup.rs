@@ -99,6 +99,11 @@ impl BackupCommand {
                 let backup =
                     create_backup(&client, &repository, CreateOptions { tenants, is_full: full });
                 let report = show_progress(&repository, backup).await?;
+                for error in &report.previous_backup_errors {
+                    eprintln!(
+                        "warning: copied in full, because the previous backup is unusable for {error}"
+                    );
+                }
                 let message = format!(
                     "Created backup {} of {} tenants, of which {} had changed. Uploaded {}.",
                     report.id,

@@ -81,6 +81,61 @@ pub async fn report_damaged_objects() {
     location.run_command(&cluster, "verify").await;
 }
 
+pub async fn replace_damaged_objects() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 20).await;
+    location.run_command(&cluster, "create").await;
+    for (prefix, is_changed) in
+        [("pack", false), ("pack", true), ("index", false), ("manifest", true)]
+    {
+        for path in location.list_files(prefix) {
+            let mut bytes = fs::read(&path).unwrap();
+            let index = bytes.len() / 2;
+            bytes[index] = bytes[index].wrapping_add(1);
+            fs::write(path, bytes).unwrap();
+        }
+        if is_changed {
+            update_rows(&cluster.client, "acme", "main", "id = 1").await;
+        }
+        let report = location.run_command(&cluster, "create").await;
+        assert_contains(report["previous_backup_errors"][0].as_str().unwrap(), prefix);
+        location.run_command(&cluster, "verify").await;
+    }
+}
+
+pub async fn keep_the_only_intact_backup() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 20).await;
+    let intact_id = get_id(&location.run_command(&cluster, "create").await);
+    let intact_packs = location.list_files("pack");
+    location.run_command(&cluster, "create --full").await;
+    for path in location.list_files("pack").iter().filter(|path| !intact_packs.contains(path)) {
+        fs::remove_file(path).unwrap();
+    }
+    let error = location.capture_error(&cluster, "delete --keep 1 --yes").await;
+    assert_contains(&error, "nothing was deleted");
+    location.run_command(&cluster, &format!("verify {intact_id}")).await;
+}
+
+pub async fn separate_nested_locations() {
+    let (cluster, outer) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 1).await;
+    let outer_id = get_id(&outer.run_command(&cluster, "create").await);
+    let inner_locations = ["tenants", "tenants/acme", "backups", "locks"].map(|path| Location {
+        url: format!("{}/{path}", outer.url),
+        ..Location::create_directory()
+    });
+    for inner in &inner_locations {
+        inner.run_command(&cluster, "create").await;
+    }
+    fs::write(format!("{}/locks/locks/create-0", outer.url), "").unwrap();
+    assert_eq!(outer.run_command(&cluster, "list").await.as_array().unwrap().len(), 1);
+    outer.run_command(&cluster, &format!("delete {outer_id} --yes")).await;
+    for inner in &inner_locations {
+        inner.run_command(&cluster, "verify").await;
+    }
+}
+
 /// A paused storage node holds each command at a point from which it cannot finish.
 pub async fn survive_killed_commands() {
     let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());

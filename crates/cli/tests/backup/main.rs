@@ -35,6 +35,9 @@ fn main() -> ExitCode {
     let trials = vec![
         create_trial!(failures::refuse_bad_input),
         create_trial!(failures::report_damaged_objects),
+        create_trial!(failures::replace_damaged_objects),
+        create_trial!(failures::keep_the_only_intact_backup),
+        create_trial!(failures::separate_nested_locations),
         create_trial!(failures::outlast_node_restarts),
         create_trial!(failures::survive_killed_commands),
         create_trial!(page_model::match_model_after_random_changes),
