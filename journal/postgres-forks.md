@@ -103,6 +103,10 @@ A fork of a cleanly stopped parent kept their rows, and a fork of a running one 
 clean shutdown would be consistent too, but every idle stop would lose those rows and autovacuum's counters.
 Instead a new fork's `pg_control` is set to "in production", which is what a crash just after a start leaves.
 
+A new fork that skipped the persist at its idle stop recovered at its next start, which emptied the unlogged tables that it had
+filled: they write no WAL, so they always exceeded the size limit. It now persists if any main fork differs from its init fork. Always
+persisting would bring back the 13.7 MB copy, and asking the server would take a connection to each database.
+
 ## Not done
 
 Rebuilding `pg_internal.init` took about 17 of the 110 ms of one traced start. Inheriting the file is

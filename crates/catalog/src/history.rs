@@ -3,7 +3,7 @@
 
 use pagefork_protocol::{
     history::{HistoryEntry, HistoryEvent, ListHistory},
-    tenant::TimelineAttributes,
+    tenant::{Engine, PostgresTag, TimelineAttributes},
 };
 use pagefork_types::{Lsn, Result};
 
@@ -15,11 +15,17 @@ impl Tenant {
             self.find_branch(request.principal, &request.name, Permission::Describe)?;
         let (link, head_lsn) = (timeline.link, timeline.get_head_lsn());
         let before_lsn = request.before_lsn.unwrap_or(Lsn::MAX);
+        let get_schema_id = |attributes: TimelineAttributes| match self.engine {
+            Engine::Sqlite => attributes.engine_tag,
+            Engine::Postgres { .. } => {
+                PostgresTag::from(attributes.engine_tag).schema_change_count.into()
+            }
+        };
         let describe_commit = |lsn, previous: Option<(Lsn, TimelineAttributes)>| {
             let attributes = (self.retention.find_next_commit(link.id, lsn))
                 .map_or(timeline.get_head_attributes(), |(_, (_, attributes))| attributes);
-            let is_schema_change =
-                previous.is_some_and(|(_, previous)| previous.engine_tag != attributes.engine_tag);
+            let is_schema_change = previous
+                .is_some_and(|(_, previous)| get_schema_id(previous) != get_schema_id(attributes));
             HistoryEntry {
                 event: if is_schema_change {
                     HistoryEvent::SchemaChange

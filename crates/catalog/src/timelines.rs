@@ -11,7 +11,7 @@ use pagefork_protocol::{
     lookup::TimelineEvent,
     ownership::BranchOwner,
     retention::TimelineLink,
-    tenant::{BranchInfo, Engine, Principal, TimelineAttributes},
+    tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes},
 };
 use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, error};
 use serde::{Deserialize, Serialize};
@@ -188,10 +188,12 @@ impl Tenant {
 
     pub(crate) fn get_logical_bytes(&self, attributes: TimelineAttributes) -> u64 {
         let page_count = match self.engine {
-            Engine::Sqlite => attributes.page_count.into(),
-            Engine::Postgres { .. } => attributes.engine_tag.min(attributes.page_count.into()),
+            Engine::Sqlite => attributes.page_count,
+            Engine::Postgres { .. } => {
+                PostgresTag::from(attributes.engine_tag).used_page_count.min(attributes.page_count)
+            }
         };
-        page_count * u64::from(self.layout.page_size)
+        u64::from(page_count) * u64::from(self.layout.page_size)
     }
 
     pub(crate) fn describe_branch(&self, timeline_id: TimelineId) -> BranchInfo {

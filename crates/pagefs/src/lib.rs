@@ -18,6 +18,7 @@ mod format;
 mod namespace;
 mod postgres;
 mod transaction;
+mod unlogged;
 
 pub use directories::DirectoryEntry;
 pub use dirty_pages::{DirtyPages, MemoryBudget};

@@ -48,10 +48,9 @@ pub async fn serve_connection(
                 let _ = timeout_at(deadline, cancellation::cancel_statement(service, key)).await;
                 return;
             }
-            (Ok(Packet::Startup { .. }), Some(_)) if !has_tls => error!(
-                PermissionDenied,
-                "this port requires TLS; connect with sslmode=require or sslmode=verify-full"
-            ),
+            (Ok(Packet::Startup { .. }), Some(_)) if !has_tls => {
+                error!(PermissionDenied, "this port requires TLS; connect with sslmode=verify-full")
+            }
             (Ok(Packet::Startup { minor_version, parameters }), _) => {
                 let start = authenticate_client(service, &mut stream, minor_version, parameters);
                 match timeout_at(deadline, start).await {

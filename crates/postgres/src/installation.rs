@@ -11,8 +11,8 @@ use pagefork_types::{Result, ensure, error};
 
 use crate::sandbox::{DATA_DIRECTORY, FILES_DIRECTORY};
 
-/// `assets/session_hooks.c`, compiled for each supported major version in ascending order.
-const SESSION_HOOKS: &[(u8, &[u8])] = include!(concat!(env!("OUT_DIR"), "/session_hooks.rs"));
+/// The major version, name and content of each compiled C file of `assets`, by ascending version.
+const LIBRARIES: &[(u8, &str, &[u8])] = include!(concat!(env!("OUT_DIR"), "/libraries.rs"));
 const TEXT_FILES: [(&str, &str); 5] = [
     ("postgresql.conf", include_str!("../assets/postgresql.conf")),
     ("pg_hba.conf", include_str!("../assets/pg_hba.conf")),
@@ -69,8 +69,8 @@ pub fn find_installations(bin_directories: &[PathBuf]) -> Result<Vec<Installatio
         Unavailable,
         "no PostgreSQL server of version {} to {} with its pg_config is in {}; install one, as with \
          `apt install postgresql`, or pass its bin directory in --postgres-bin-dir",
-        SESSION_HOOKS[0].0,
-        SESSION_HOOKS[SESSION_HOOKS.len() - 1].0,
+        LIBRARIES[0].0,
+        LIBRARIES[LIBRARIES.len() - 1].0,
         match bin_directories {
             [] => format!("{} or on PATH", SEARCH_PATTERNS.join(", ")),
             _ => format!("{bin_directories:?}"),
@@ -106,9 +106,7 @@ pub fn list_sandbox_paths(installations: &[Installation]) -> Vec<PathBuf> {
 
 /// Returns the names and contents of the files in [`FILES_DIRECTORY`].
 pub fn list_sandbox_files() -> Vec<(String, Vec<u8>)> {
-    let libraries = SESSION_HOOKS
-        .iter()
-        .map(|(version, bytes)| (format!("session_hooks_{version}.so"), bytes.to_vec()));
+    let libraries = LIBRARIES.iter().map(|&(_, name, bytes)| (name.into(), bytes.to_vec()));
     libraries.chain(TEXT_FILES.map(|(name, text)| (name.into(), text.into()))).collect()
 }
 
@@ -122,7 +120,7 @@ impl Installation {
             Vec::from_iter(text.lines()).try_into().ok()?;
         let digits = version.strip_prefix("PostgreSQL ")?.split(|it: char| !it.is_numeric()).next();
         let major_version = digits?.parse().ok()?;
-        let is_supported = SESSION_HOOKS.iter().any(|(version, _)| *version == major_version);
+        let is_supported = LIBRARIES.iter().any(|(version, ..)| *version == major_version);
         (is_supported && Path::new(bin).join("postgres").is_file()).then(|| Self {
             major_version,
             bin_directory: bin.into(),
@@ -145,6 +143,9 @@ impl Installation {
             format!("--data_directory={DATA_DIRECTORY}"),
             format!(
                 "--session_preload_libraries={FILES_DIRECTORY}/session_hooks_{major_version}.so"
+            ),
+            format!(
+                "--shared_preload_libraries={FILES_DIRECTORY}/collation_probe_{major_version}.so"
             ),
             format!("--shared_buffers={}kB", shared_buffer_bytes / 1024),
         ];

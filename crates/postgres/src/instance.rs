@@ -17,6 +17,7 @@ use tokio::{
 
 use crate::{
     Service,
+    collations::{VERSIONS_FILE_NAME, VERSIONS_LINE_PREFIX, update_indexes},
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
@@ -79,18 +80,28 @@ async fn try_run_instance(
         let program = create_program(service, installation, &volume, info);
         let cgroup = tenant.get_cgroup(service, runtime).await?;
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
-        if time::timeout(START_TIMEOUT, log.read_until(READY_LINE)).await != Ok(true) {
+        let read_start = async {
+            let collation_versions = log.read_until(VERSIONS_LINE_PREFIX).await?;
+            log.read_until(READY_LINE).await.and(Some(collation_versions))
+        };
+        let Ok(Some(collation_versions)) = time::timeout(START_TIMEOUT, read_start).await else {
             return Err(log.create_error("PostgreSQL did not start"));
-        }
+        };
         drop(start_permit);
         let socket_file = sandbox.open_socket_file(SOCKET_NAME)?;
         if is_new {
+            volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
             volume.persist().await?;
         }
         if !lease_duration.is_zero() {
             time::sleep_until(lease_end).await;
         }
         let server = Server::new(volume.clone(), socket_file);
+        tokio::select! {
+            result = update_indexes(&server, &collation_versions) => result?,
+            () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(false),
+            () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
+        }
         instance.set_server(server.clone());
         let _instance_count = service.metrics.count_instance(started_at.elapsed());
         tokio::select! {
@@ -163,13 +174,13 @@ impl ServerLog {
         Some(self.last_lines.push_back_mut(line))
     }
 
-    async fn read_until(&mut self, expected_line: &str) -> bool {
-        while let Some(line) = self.read_line().await {
-            if line == expected_line {
-                return true;
+    /// Returns the rest of the first line that starts with `prefix`.
+    async fn read_until(&mut self, prefix: &str) -> Option<String> {
+        loop {
+            if let Some(rest) = self.read_line().await?.strip_prefix(prefix) {
+                return Some(rest.to_owned());
             }
         }
-        false
     }
 
     /// Returns once every process has exited. A full pipe slows a server that floods its log.

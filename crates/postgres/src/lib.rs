@@ -10,6 +10,7 @@
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
 mod cancellation;
+mod collations;
 mod fork_preparation;
 mod forwarding;
 mod handshake;

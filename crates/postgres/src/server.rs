@@ -21,6 +21,17 @@ use crate::wire::{self, CancelKey, Parameters, send_bytes};
 
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
+/// These override a tenant's `ALTER DATABASE ... SET`.
+const ADMIN_SETTINGS: [(&str, &str); 6] = [
+    ("search_path", "pg_catalog"),
+    ("role", "none"),
+    ("default_transaction_read_only", "off"),
+    ("statement_timeout", "0"),
+    ("lock_timeout", "0"),
+    ("client_min_messages", "error"),
+];
+/// In a `DataRow`, the column count and the value's length come first.
+const FIRST_VALUE_OFFSET: usize = 6;
 /// Bounds the settings and notices that a login reports.
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
 /// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
@@ -142,18 +153,27 @@ impl Server {
         Ok(Login { stream: stream.into_inner(), response, cancel_key })
     }
 
-    /// Runs `sql` as the superuser, and discards its rows.
-    pub async fn run_admin_sql(&self, sql: &str) -> Result<()> {
+    /// Runs `sql` as the superuser. It may return one column, without nulls.
+    pub async fn run_admin_sql(&self, sql: &str) -> Result<Vec<Bytes>> {
+        self.run_admin_sql_in(&ADMIN_DATABASE.into(), sql).await
+    }
+
+    pub async fn run_admin_sql_in(&self, database: &Bytes, sql: &str) -> Result<Vec<Bytes>> {
+        let settings = ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
         let Login { mut stream, response, cancel_key } =
-            self.open_connection(Role::Admin, &ADMIN_DATABASE.into(), &Vec::new()).await?;
+            self.open_connection(Role::Admin, database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the superuser: {cause:?}");
         send_bytes(&mut stream, &wire::encode_query(sql)).await?;
+        let mut values = Vec::new();
         loop {
             match wire::read_message(&mut stream).await? {
-                (wire::READY_FOR_QUERY, _) => return Ok(()),
+                (wire::READY_FOR_QUERY, _) => return Ok(values),
+                (wire::DATA_ROW, body) => {
+                    values.extend(body.get(FIRST_VALUE_OFFSET..).map(Bytes::copy_from_slice));
+                }
                 (wire::ERROR_RESPONSE, body) => {
-                    return Err(error!(Internal, "{sql}: {}", wire::parse_error_message(&body)));
+                    return Err(error!(Internal, "{}", wire::parse_error_message(&body)));
                 }
                 _ => {}
             }

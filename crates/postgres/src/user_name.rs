@@ -12,7 +12,8 @@ const RESERVED_CHARACTERS: &AsciiSet =
 pub fn format_url(address: &str, has_tls: bool, tenant_name: &str, branch_name: &str) -> String {
     let user_name = format!("{tenant_name}~{}", branch_name.replace('/', "~"));
     let user_name = utf8_percent_encode(&user_name, RESERVED_CHARACTERS);
-    let (default_port, query) = if has_tls { (":443", "?sslmode=require") } else { (":80", "") };
+    let (default_port, query) =
+        if has_tls { (":443", "?sslmode=verify-full") } else { (":80", "") };
     let port = if address.contains(':') && !address.ends_with(']') { "" } else { default_port };
     format!("postgresql://{user_name}@{address}{port}/{DEFAULT_DATABASE}{query}")
 }
@@ -41,7 +42,10 @@ mod tests {
     fn format_and_parse_branch_names() {
         let url = format_url("db.test:7700", true, "acme", "renovate/@types/ü");
         let user_name = "acme~renovate~%40types~%C3%BC";
-        assert_eq!(url, format!("postgresql://{user_name}@db.test:7700/postgres?sslmode=require"));
+        assert_eq!(
+            url,
+            format!("postgresql://{user_name}@db.test:7700/postgres?sslmode=verify-full")
+        );
         assert_eq!(format_url("[::1]", false, "a", "b"), "postgresql://a~b@[::1]:80/postgres");
         let names = parse_user_name("acme~renovate~@types/ü".as_bytes()).unwrap();
         assert_eq!(names, ("acme", "renovate/@types/ü".to_owned()));

@@ -21,6 +21,7 @@ const HEADER_BYTES: usize = 5;
 const FATAL_ERROR_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub const BACKEND_KEY_DATA: u8 = b'K';
+pub const DATA_ROW: u8 = b'D';
 pub const ERROR_RESPONSE: u8 = b'E';
 pub const PASSWORD_MESSAGE: u8 = b'p';
 pub const READY_FOR_QUERY: u8 = b'Z';

@@ -22,7 +22,7 @@ pub enum HistoryEvent {
     Fork,
     Reset,
     Commit,
-    /// A commit that changed the `engine_tag`.
+    /// A commit that changed the part of the `engine_tag` that identifies the schema.
     SchemaChange,
 }
 

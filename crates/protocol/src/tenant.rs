@@ -100,9 +100,29 @@ pub struct TimelineAttributes {
     /// Pages at or past this number read as zeros.
     pub page_count: u32,
     /// 0 in a new tenant. SQLite stores a value that identifies the schema, so that branches with the
-    /// same schema can share parsed connections. PostgreSQL's page numbers are sparse, so it stores
-    /// the number of pages in use, which is the branch's logical size.
+    /// same schema can share parsed connections. PostgreSQL stores a [`PostgresTag`].
     pub engine_tag: u64,
+}
+
+/// The `engine_tag` of a PostgreSQL timeline.
+#[derive(Clone, Copy)]
+pub struct PostgresTag {
+    /// The low half. Page numbers are sparse, so this is the branch's logical size.
+    pub used_page_count: u32,
+    /// The high half. It wraps around.
+    pub schema_change_count: u32,
+}
+
+impl From<u64> for PostgresTag {
+    fn from(bits: u64) -> Self {
+        Self { used_page_count: bits as u32, schema_change_count: (bits >> u32::BITS) as u32 }
+    }
+}
+
+impl From<PostgresTag> for u64 {
+    fn from(tag: PostgresTag) -> Self {
+        Self::from(tag.schema_change_count) << u32::BITS | Self::from(tag.used_page_count)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

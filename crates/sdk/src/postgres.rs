@@ -1,6 +1,6 @@
 //! Connections to the branches of PostgreSQL tenants.
 
-use std::{ffi::OsStr, os::unix::ffi::OsStrExt, path::Path, process::Command};
+use std::{env, ffi::OsStr, os::unix::ffi::OsStrExt, path, process::Command};
 
 use tokio_postgres::{Client, Config, NoTls};
 use tokio_postgres_rustls::MakeRustlsConnect;
@@ -17,7 +17,7 @@ impl ApiClient {
     pub fn format_postgres_url(&self, tenant: &str, branch: &str) -> String {
         let ((host, port), branch) = (self.get_host_and_port(), branch.replace('/', "~"));
         let (host, branch) = (encode_path_segment(host), encode_path_segment(&branch));
-        let query = if self.get_tls_connector().is_some() { "?sslmode=require" } else { "" };
+        let query = if self.get_tls_connector().is_some() { "?sslmode=verify-full" } else { "" };
         format!("postgresql://{tenant}~{branch}@{host}:{port}/postgres{query}")
     }
 
@@ -25,16 +25,24 @@ impl ApiClient {
     /// of its arguments, which other users can read.
     pub fn set_libpq_target(&self, command: &mut Command, url: &str) {
         command.env("PGPASSWORD", OsStr::from_bytes(self.get_token()));
-        command
-            .arg(format!("--dbname={}", url.replace("?sslmode=require", "?sslmode=verify-full")));
-        let ca_file = self.get_ca_file().map(Path::to_owned).or(openssl_probe::probe().cert_file);
+        command.arg(format!("--dbname={url}"));
+        self.set_libpq_certificates(command);
+    }
+
+    /// Makes libpq trust this client's CA file. Without one, it keeps `PGSSLROOTCERT`, or else uses the
+    /// system's certificates, which libpq does not by itself.
+    pub fn set_libpq_certificates(&self, command: &mut Command) {
+        let ca_file = (self.get_ca_file().and_then(|file| path::absolute(file).ok()))
+            .or_else(|| env::var_os("PGSSLROOTCERT").map(Into::into))
+            .or_else(|| openssl_probe::probe().cert_file);
         command.envs(ca_file.map(|path| ("PGSSLROOTCERT", path)));
     }
 
     /// Connects to a branch's `url` with this client's token and trusted certificates. A spawned task
     /// performs the connection's I/O until the result is dropped.
     pub async fn connect_postgres(&self, url: &str) -> Result<Client, tokio_postgres::Error> {
-        let mut config: Config = url.parse()?;
+        // This library has no such mode, because the connector verifies the certificate and host name.
+        let mut config: Config = url.replace("sslmode=verify-full", "sslmode=require").parse()?;
         config.password(self.get_token());
         let Some(connector) = self.get_tls_connector() else {
             let (client, connection) = config.connect(NoTls).await?;

@@ -11,7 +11,7 @@ use pagefork_pagefs::{
     Domain, FileError, FileResult, FileSystem, InodeId, MemoryBudget, PAGE_SIZE, PageSource,
     Transaction,
 };
-use pagefork_protocol::ownership::OwnershipClaim;
+use pagefork_protocol::{ownership::OwnershipClaim, tenant::PostgresTag};
 use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -49,6 +49,8 @@ pub(crate) struct BranchState {
     /// It changes atomically with `FileSystem::release_changes`.
     pub head: Head,
     pub policy: PersistPolicy,
+    /// The next commit of WAL records it in the branch's history.
+    pub schema_change_count: u32,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,
 }
@@ -86,6 +88,10 @@ impl Head {
 
     pub fn get_lsn(&self) -> Lsn {
         self.snapshot.get_info().lsn
+    }
+
+    pub fn get_tag(&self) -> PostgresTag {
+        self.snapshot.get_info().attributes.engine_tag.into()
     }
 
     /// Returns an LSN after which the page has not changed.

@@ -202,12 +202,16 @@ impl Branch {
 
         let _head_guard = self.commits.head_lock.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.
-        let base = self.get_snapshot();
-        let mut attributes =
-            TimelineAttributes { page_count: PageNumber::MAX, ..base.get_info().attributes };
-        if domain == Domain::Data {
-            attributes.engine_tag = changes.used_page_count.into();
-        }
+        let (base, tag) = {
+            let state = self.state.lock();
+            let mut tag = state.head.get_tag();
+            match domain {
+                Domain::Data => tag.used_page_count = changes.used_page_count,
+                _ => tag.schema_change_count = state.schema_change_count,
+            }
+            (state.head.snapshot.clone(), tag)
+        };
+        let attributes = TimelineAttributes { page_count: PageNumber::MAX, engine_tag: tag.into() };
         builder.replace_base(base);
         let start_time = Instant::now();
         let head = builder.commit(attributes, None).await?;

@@ -187,7 +187,8 @@ impl Mount {
         // have died before it committed this change.
         let needs_recovery =
             policy.committed_control.is_shut_down && (is_new_fork || info.owner.is_some());
-        let state = BranchState { file_system, head, policy, confirmed_time };
+        let schema_change_count = head.get_tag().schema_change_count;
+        let state = BranchState { file_system, head, policy, schema_change_count, confirmed_time };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
         if needs_recovery {
             let result = branch.run_transaction(|files| files.force_recovery()).await?;

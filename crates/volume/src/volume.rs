@@ -6,11 +6,15 @@ use std::{
     time::Instant,
 };
 
-use pagefork_pagefs::Domain;
+use pagefork_pagefs::{Domain, InodeId, PAGE_SIZE};
 use pagefork_types::{Error, Lsn, Result};
 use tokio::sync::OnceCell;
 
-use crate::{Mount, branch::Branch, policy::Phase};
+use crate::{
+    Mount,
+    branch::{Branch, convert_file_error},
+    policy::Phase,
+};
 
 /// A branch that this node owns, as a directory. Dropping the last clone detaches it.
 #[derive(Clone)]
@@ -50,6 +54,30 @@ impl Volume {
         self.0.branch.state.lock().policy.phase == Phase::Initializing
     }
 
+    /// Returns up to one page of a file in the data directory.
+    pub async fn read_root_file(&self, name: &str) -> Result<Option<Vec<u8>>> {
+        let read = self.0.branch.run_transaction(|files| {
+            let Some(file) = files.find_file(InodeId::ROOT, name.as_bytes())? else {
+                return Ok(None);
+            };
+            Ok(Some(files.read_file(file.inode_id, 0, PAGE_SIZE as u32)?.concat()))
+        });
+        read.await?.map_err(convert_file_error)
+    }
+
+    /// Creates or replaces a file that PostgreSQL does not use. The kernel's cache is not updated.
+    pub async fn write_root_file(&self, name: &str, content: &[u8]) -> Result<()> {
+        let write = self.0.branch.run_transaction(|files| {
+            let file = match files.find_file(InodeId::ROOT, name.as_bytes())? {
+                Some(file) => file,
+                None => files.create_file(InodeId::ROOT, name.as_bytes(), false)?,
+            };
+            files.set_file_size(file.inode_id, content.len() as u64)?;
+            files.write_file(file.inode_id, 0, content)
+        });
+        write.await?.map_err(convert_file_error)
+    }
+
     /// Commits every file, and does so after each checkpoint from now on.
     pub async fn persist(&self) -> Result<Lsn> {
         self.0.branch.state.lock().policy.phase = Phase::Persisting;
@@ -84,7 +112,8 @@ impl Volume {
     }
 
     /// Removes the directory and releases the ownership. Call it once no process uses the directory.
-    /// After a clean stop, it first persists the files, unless that would copy a parent's changes.
+    /// After a clean stop, it first persists the files, unless that would only copy a parent's changes
+    /// and the next recovery loses nothing.
     pub async fn detach(&self, is_clean_stop: bool) {
         let Attachment { mount, volume_id, branch, detachment, .. } = &*self.0;
         let detach = async || {
@@ -96,6 +125,11 @@ impl Volume {
         detachment.get_or_init(detach).await;
     }
 
+    async fn has_unlogged_data(&self) -> Result<bool> {
+        let search = self.0.branch.run_transaction(|files| files.has_unlogged_data());
+        search.await?.map_err(convert_file_error)
+    }
+
     async fn persist_after_stop(&self) -> Result<()> {
         let branch = &self.0.branch;
         let limit = {
@@ -103,7 +137,9 @@ impl Volume {
             state.policy.get_stop_limit(&state.file_system)
         };
         let is_worthwhile = match limit {
-            Some(max_bytes) => branch.is_data_within_size(max_bytes).await,
+            Some(max_bytes) => {
+                branch.is_data_within_size(max_bytes).await || self.has_unlogged_data().await?
+            }
             None => true,
         };
         if is_worthwhile {

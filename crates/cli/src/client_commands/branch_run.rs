@@ -15,7 +15,7 @@ use std::{
 use anyhow::{Context, Result};
 use pagefork_sdk::{
     ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, TokenAccess,
-    UpdateBranchRequest,
+    UpdateBranchRequest, is_postgres_url,
 };
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
@@ -94,7 +94,9 @@ impl RunCommand {
             ("PAGEFORK_TENANT", &self.tenant),
             ("PAGEFORK_BRANCH", &fork.name),
         ]);
-        command.envs(is_postgres_url(&fork.url).then_some(("PGPASSWORD", &token)));
+        if is_postgres_url(&fork.url) {
+            client.set_libpq_certificates(command.env("PGPASSWORD", &token).as_std_mut());
+        }
 
         let mut interrupts = unix::signal(SignalKind::interrupt())?;
         let mut terminations = unix::signal(SignalKind::terminate())?;
@@ -157,10 +159,6 @@ async fn send_with_retries<T>(
             result => return result,
         }
     }
-}
-
-fn is_postgres_url(url: &str) -> bool {
-    url.starts_with("postgresql://")
 }
 
 /// A token has only characters that need no escaping, and a `url` escapes '@' in its user name.

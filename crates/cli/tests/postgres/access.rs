@@ -64,7 +64,9 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
     let writer = fixture.connect(0, "main").await;
     let schema = "CREATE TABLE items (id serial); GRANT ALL ON items, items_id_seq TO PUBLIC;
         CREATE FUNCTION add_item() RETURNS void LANGUAGE sql SECURITY DEFINER
-            AS 'INSERT INTO items VALUES (1)'";
+            AS 'INSERT INTO items VALUES (1)';
+        CREATE FUNCTION send_event() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'NOTIFY events';
+        CREATE FUNCTION analyze_items() RETURNS void LANGUAGE sql SECURITY DEFINER AS 'ANALYZE items'";
     run_query(&writer, schema).await;
     let token = fixture.create_token(TokenAccess::Read, None).await.token;
     let options =
@@ -72,7 +74,16 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
     let reader = connect_url(&(fixture.format_url(0, "main") + options), &token).await.unwrap();
     run_query(&reader, "SET default_transaction_read_only = off; SET pagefork.read_only = off")
         .await;
+    const GET_NEXT_TRANSACTION_ID: &str = "SELECT pg_snapshot_xmax(pg_current_snapshot())";
+    let next_transaction_id = run_query(&reader, GET_NEXT_TRANSACTION_ID).await;
     for statement in [
+        "NOTIFY events",
+        "SELECT pg_notify('events', 'text')",
+        "SELECT send_event()",
+        "SELECT analyze_items()",
+        "SELECT txid_current()",
+        "SELECT pg_current_xact_id()",
+        "SELECT lo_from_bytea(0, 'text')",
         "INSERT INTO items VALUES (1)",
         "SELECT add_item()",
         "SELECT nextval('items_id_seq')",
@@ -88,6 +99,9 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
             run_query(&reader, "ROLLBACK").await;
         }
     }
+    // An aborted transaction with an ID has written WAL too.
+    assert_eq!(run_query(&reader, GET_NEXT_TRANSACTION_ID).await, next_transaction_id);
+    run_query(&reader, "LISTEN events").await;
     run_query(&writer, "INSERT INTO items DEFAULT VALUES").await;
     assert_eq!(run_query(&reader, "SELECT array_agg(id) FROM items").await, "{1}");
     assert_eq!(run_query(&writer, "SELECT count(*) FROM pg_largeobject_metadata").await, "0");
@@ -133,10 +147,8 @@ pub async fn require_tls(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &arguments).await?;
 
     let url = fixture.fork_branch("main", "fork", None).await;
-    assert_eq!(url, fixture.format_url(0, "fork") + "?sslmode=require");
-    for options in
-        ["", "&sslmode=verify-full", "&sslnegotiation=direct", "&max_protocol_version=3.2"]
-    {
+    assert_eq!(url, fixture.format_url(0, "fork") + "?sslmode=verify-full");
+    for options in ["", "&sslmode=require", "&sslnegotiation=direct", "&max_protocol_version=3.2"] {
         let mut command = fixture.create_command("psql");
         command.env("PGSSLROOTCERT", &certificate_path);
         command.args([&format!("{url}{options}"), "-XAtc", "SELECT repeat('x', 1000000)"]);
@@ -144,6 +156,15 @@ pub async fn require_tls(major_version: u8) -> TestResult {
     }
     let result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
     assert_contains(&describe_error(result), "requires TLS");
+    let mut command = fixture.create_command("psql");
+    command.env_remove("PGSSLROOTCERT").args([&url, "-Xc", "SELECT 1"]);
+    assert_contains(&try_command(&mut command).await.unwrap_err(), "root certificate file");
+
+    let arguments = ["branch", "run", TENANT, "--ca-file", &certificate_path, "--", "sh", "-c"];
+    let mut command = fixture.create_pagefork_command(&arguments);
+    command.arg(r#""$0" -XAtc "SELECT 1" "$DATABASE_URL""#);
+    command.arg(fixture.installation.bin_directory.join("psql"));
+    assert_eq!(run_command(&mut command).await, "1\n");
 
     let mut command = fixture.create_pagefork_command(&["sql", TENANT, "fork", "SELECT 41 + 1"]);
     assert_contains(&run_command(command.args(["--ca-file", &certificate_path])).await, "42");

@@ -60,6 +60,47 @@ pub async fn fork_at_timestamp(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// Follows the tutorial: a fork before the newest `schema_change` has what that change removed.
+pub async fn list_schema_changes(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let list_previous_lsns = async || {
+        let arguments = ["branch", "history", TENANT, "main", "--json"];
+        let output = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+        let entries: Vec<serde_json::Value> = serde_json::from_str(&output).unwrap();
+        let changes = entries.iter().filter(|entry| entry["event"] == "schema_change");
+        Vec::from_iter(changes.map(|entry| entry["previous_lsn"].as_u64().unwrap()))
+    };
+    assert_eq!(list_previous_lsns().await, [0; 0]);
+    let main = fixture.connect(0, "main").await;
+    for (sql, expected_count) in [
+        ("CREATE TABLE items (id serial PRIMARY KEY)", 1),
+        ("INSERT INTO items VALUES (1), (2)", 1),
+        ("DO $$ BEGIN DROP TABLE items; END $$", 2),
+        ("CREATE TEMPORARY TABLE scratch (id serial PRIMARY KEY, data text)", 2),
+        ("DROP TABLE scratch", 2),
+        ("DROP TABLE IF EXISTS items", 2),
+        ("BEGIN; CREATE TABLE discarded (); ROLLBACK", 2),
+        ("SELECT lo_from_bytea(0, repeat('x', 1000000)::bytea)", 2),
+        ("VACUUM FULL pg_largeobject", 2),
+        ("CHECKPOINT", 2),
+    ] {
+        run_query(&main, sql).await;
+        assert_eq!(list_previous_lsns().await.len(), expected_count, "{sql}");
+    }
+    fixture.fork_branch("main", "rescued", Some(list_previous_lsns().await[0])).await;
+    assert_eq!(run_query(&fixture.connect(0, "rescued").await, LIST_ITEMS).await, "1,2");
+
+    run_query(&main, "CREATE DATABASE reports").await;
+    run_query(&main, "DROP DATABASE reports").await;
+    let previous_lsns = list_previous_lsns().await;
+    assert_eq!(previous_lsns.len(), 4);
+    let url = fixture.fork_branch("main", "rescued-database", Some(previous_lsns[0])).await;
+    let url = url.replace("/postgres", "/reports");
+    connect_url(&url, &fixture.token).await.unwrap();
+    assert!(fixture.admin.get_branch(TENANT, "main").await.unwrap().logical_bytes < 100 << 20);
+    Ok(())
+}
+
 pub async fn end_sessions_on_reset_and_delete(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     run_query(&fixture.connect(0, "main").await, "CREATE TABLE items AS SELECT 1 AS id").await;

@@ -190,6 +190,73 @@ pub async fn empty_unlogged_tables_in_a_fork_of_a_stopped_parent(major_version: 
     Ok(())
 }
 
+/// Each fork writes far more to its tables than to its WAL. The first only inherits an unlogged table.
+pub async fn keep_unlogged_tables_of_an_idle_fork(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let sql = "CREATE UNLOGGED TABLE inherited (id integer PRIMARY KEY, data text)";
+    run_query(&fixture.connect(0, "main").await, sql).await;
+    for (table, prefix) in
+        [("inherited", "INSERT INTO inherited"), ("own", "CREATE UNLOGGED TABLE own AS")]
+    {
+        fixture.fork_branch("main", table, None).await;
+        let sql = format!("{prefix} SELECT id, md5(id::text) FROM generate_series(1, 50000) AS id");
+        run_query(&fixture.connect(0, table).await, &sql).await;
+        wait_until_stopped(&fixture).await;
+        let sql = format!("SELECT count(*) FROM {table}");
+        assert_eq!(run_query(&fixture.connect(1, table).await, &sql).await, "50000", "{table}");
+    }
+    Ok(())
+}
+
+/// A redefined function stands in for another sort order: both leave an index with the wrong order.
+pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) -> TestResult {
+    const SCHEMA: &str = r#"CREATE TABLE words (word text); INSERT INTO words VALUES ('ab');
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE INDEX by_key ON words (get_key(word));
+        CREATE INDEX by_icu ON words (word COLLATE "de-x-icu");
+        CREATE INDEX by_libc ON words (word);
+        CREATE INDEX by_bytes ON words (word COLLATE "C");
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+            AS 'BEGIN RETURN reverse($1); END';
+        ALTER DATABASE postgres SET default_transaction_read_only = on"#;
+    const FIND_WORD: &str =
+        "SET enable_seqscan = off; SELECT word FROM words WHERE get_key(word) = 'ba'";
+    const LIST_REBUILT_INDEXES: &str =
+        "SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class
+        WHERE relname LIKE 'by%' AND relfilenode <> oid";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let find_versions_file = || {
+        let create_path =
+            |number| get_mount_point(&fixture).join(format!("{number}/pagefork.collations"));
+        (1..20).rev().map(create_path).find(|path| path.exists()).unwrap()
+    };
+    wait_until_stopped(&fixture).await;
+    let mut session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    run_query(&session, "CREATE DATABASE closed ALLOW_CONNECTIONS false").await;
+    let versions = fs::read_to_string(find_versions_file()).unwrap();
+    assert_contains(&versions, "libicui18n");
+
+    // A branch of an earlier release has no file.
+    for (stored_versions, expected_word, expected_indexes) in [
+        (Some(versions.as_str()), "", ""),
+        (None, "", ""),
+        (Some("glibc 2.17, libicui18n.so.50"), "ab", "by_icu,by_key,by_libc"),
+    ] {
+        let path = find_versions_file();
+        stored_versions.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
+        drop(session);
+        wait_until_stopped(&fixture).await;
+        session = fixture.connect(0, "main").await;
+        assert_eq!(run_query(&session, FIND_WORD).await, expected_word);
+        assert_eq!(run_query(&session, LIST_REBUILT_INDEXES).await, expected_indexes);
+        assert_eq!(fs::read_to_string(find_versions_file()).unwrap(), versions);
+    }
+    let sql = "SELECT datallowconn FROM pg_database WHERE datname = 'closed'";
+    assert_eq!(run_query(&session, sql).await, "f");
+    Ok(())
+}
+
 /// `logical_bytes` changes only when a checkpoint is committed. The session keeps the instance running.
 pub async fn checkpoint_idle_and_busy_branches(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;

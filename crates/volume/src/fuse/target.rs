@@ -15,6 +15,8 @@ use crate::branch::{Branch, OperationResult};
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
 const LSN_FILE_NAME: &str = "pagefork.lsn";
+/// It never exists. A session looks it up before it writes the commit record of a schema change.
+const SCHEMA_CHANGE_FILE_NAME: &str = "pagefork.schema_change";
 pub const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 pub const ROOT_ATTRIBUTES: FileAttr = FileAttr {
     ino: INodeNo::ROOT,
@@ -105,6 +107,11 @@ impl Target {
         if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
             let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
             return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
+        }
+        if parent == InodeId::ROOT && name == SCHEMA_CHANGE_FILE_NAME.as_bytes() {
+            let count = &mut self.branch.state.lock().schema_change_count;
+            *count = count.wrapping_add(1);
+            return Err(Errno::ENOENT);
         }
         let lookup = self.branch.run_transaction(|files| {
             Ok(files.find_file(parent, name)?.inspect(|file| files.add_reference(file.inode_id)))

@@ -1,0 +1,22 @@
+# Indexes on a machine with another libc or ICU
+
+## Problem
+
+A branch runs on whichever query node takes it over. A B-tree on text is ordered by that node's glibc or ICU, and after a change of
+order a lookup misses rows. PostgreSQL only warns, and records no version for `C.UTF-8`. This was found by reading, and the test
+simulates it: it edits the recorded versions and redefines an indexed function.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Refuse to start on other versions | No query node's operating system could ever be upgraded. Not built |
+| Ask the server for the versions at each start | One more backend in the start of every fork. Not built |
+| Read the versions once in the node | Wrong after a package upgrade under a running node. Not built |
+| The postmaster prints them, the node compares them with a file and rebuilds | Chosen. An ordinary start loads one small library and reads one small file |
+
+The rebuild is durable through WAL, but the file only when it is persisted. A crash between the two, followed by a move back, would
+pair new indexes with the old versions. So the file is first persisted with a value that matches nothing.
+
+A branch without the file is rebuilt only if PostgreSQL's record of ICU's version differs. Rebuilding all of them would make every
+fork of an old position copy its indexes. A change of glibc before such a branch's first start is therefore not detected.
