@@ -6,7 +6,7 @@ use std::{
     process::Stdio,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use pagefork_postgres::find_installations;
 use pagefork_sdk::{ApiClient, Branch, CreateBranchRequest};
 use pagefork_transfer::write_output_file;
@@ -17,6 +17,16 @@ use super::{branch::PositionOptions, postgres_sql::convert_error};
 
 /// Removes the temporary fork of an export that was killed.
 const FORK_TTL_SECONDS: u64 = 24 * 60 * 60;
+const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', ' ORDER BY datname)
+    FROM pg_catalog.pg_database WHERE datname NOT IN ('postgres', 'template0', 'template1')";
+const LIST_UNLOGGED_RELATIONS: &str =
+    "SELECT string_agg(oid::regclass::text, ', ' ORDER BY relname)
+    FROM pg_catalog.pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S')";
+
+pub struct ExportSource<'a> {
+    url: &'a str,
+    is_temporary_fork: bool,
+}
 
 /// Returns a branch's `url` for another of its databases.
 pub fn select_database(url: &str, database: Option<&str>) -> String {
@@ -41,22 +51,22 @@ pub fn create_tool_command(name: &str, major_version: Option<u8>) -> Command {
     command
 }
 
-/// Runs `export` on the URL of a temporary fork at `position`, or without a position on `branch`'s.
+/// Runs `export` on a temporary fork at `position`, or without a position on `branch`.
 pub async fn run_at_position(
     client: &ApiClient,
     tenant: &str,
     branch: Branch,
     PositionOptions { lsn, timestamp }: PositionOptions,
-    export: impl AsyncFnOnce(&str) -> Result<()>,
+    export: impl AsyncFnOnce(ExportSource<'_>) -> Result<()>,
 ) -> Result<()> {
     if lsn.is_none() && timestamp.is_none() {
-        return export(&branch.url).await;
+        return export(ExportSource { url: &branch.url, is_temporary_fork: false }).await;
     }
     let (parent, ttl_seconds) = (Some(branch.name), Some(FORK_TTL_SECONDS));
     let request = CreateBranchRequest { parent, lsn, timestamp, ttl_seconds, ..Default::default() };
     let fork = client.create_branch(tenant, &request).await;
     let fork = fork.context("cannot fork at the position")?;
-    let result = export(&fork.url).await;
+    let result = export(ExportSource { url: &fork.url, is_temporary_fork: true }).await;
     let deletion = client.delete_branch(tenant, &fork.name, true).await;
     result
         .and(deletion.with_context(|| format!("cannot delete the temporary fork {:?}", fork.name)))
@@ -65,11 +75,31 @@ pub async fn run_at_position(
 /// Writes an archive if `path` does not end in `.sql`, else a script. `None` is standard output.
 pub async fn export_dump(
     client: &ApiClient,
-    url: &str,
+    source: ExportSource<'_>,
+    database: Option<&str>,
     path: Option<&Path>,
     may_overwrite: bool,
 ) -> Result<()> {
+    let url = &select_database(source.url, database);
     let connection = client.connect_postgres(url).await.map_err(convert_error)?;
+    let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
+    if database.is_none()
+        && let Some(names) = list_names(LIST_OTHER_DATABASES).await?
+    {
+        bail!(
+            "a dump holds one database, and besides postgres the branch has {names:.500}; export \
+             each with --database"
+        );
+    }
+    if source.is_temporary_fork
+        && let Some(names) = list_names(LIST_UNLOGGED_RELATIONS).await?
+    {
+        bail!(
+            "the contents of unlogged tables and sequences are not kept for a past position: \
+             {names:.500}; export without --lsn and --timestamp, or export a fork at the position, \
+             in which they are empty"
+        );
+    }
     let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
     let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
     drop(connection);

@@ -11,8 +11,16 @@ pub struct PostgresSplitter {
     offset: usize,
     /// The newlines before `offset`.
     newline_count: usize,
+    scan: TokenScan,
     statement: Option<OpenStatement>,
     is_input_complete: bool,
+}
+
+/// Where the scan of an incomplete token continues, so that a literal of many chunks is read once.
+#[derive(Default)]
+struct TokenScan {
+    length: usize,
+    nested_comment_count: usize,
 }
 
 #[derive(Default)]
@@ -43,8 +51,8 @@ impl PostgresSplitter {
 
     /// Returns `None` if the next statement needs more input, or after the last one.
     pub fn take_statement(&mut self) -> Result<Option<ScriptStatement>> {
-        while let rest @ [first_byte, ..] = &self.buffer[self.offset..] {
-            let length = match measure_token(rest) {
+        while let rest @ [_, ..] = &self.buffer[self.offset..] {
+            let length = match measure_token(rest, &mut self.scan) {
                 // A token that ends otherwise may continue in the next chunk.
                 Some(length) if length < rest.len() || b";\n".contains(&rest[length - 1]) => length,
                 _ if self.is_input_complete => rest.len(),
@@ -60,12 +68,9 @@ impl PostgresSplitter {
             let (token, start, line_number) =
                 (&rest[..length], self.offset, self.newline_count + 1);
             self.offset += length;
+            self.scan = TokenScan::default();
             self.newline_count += token.iter().filter(|&&byte| byte == b'\n').count();
-            // The server reports an unterminated comment.
-            let is_comment =
-                token.starts_with(b"--") || token.starts_with(b"/*") && token.ends_with(b"*/");
-            let is_blank = first_byte.is_ascii_whitespace() || token == BYTE_ORDER_MARK;
-            if is_comment || is_blank || token == b";" && self.statement.is_none() {
+            if is_separator(token) || token == b";" && self.statement.is_none() {
                 continue;
             }
             let open_statement = || OpenStatement { start, line_number, ..Default::default() };
@@ -105,21 +110,52 @@ impl OpenStatement {
     }
 }
 
+/// Returns the tokens of one statement, without white space and comments.
+pub fn list_tokens(mut sql: &str) -> impl Iterator<Item = &str> {
+    let take_token = move || {
+        let text = Some(sql.as_bytes()).filter(|text| !text.is_empty())?;
+        let token;
+        (token, sql) =
+            sql.split_at(measure_token(text, &mut TokenScan::default()).unwrap_or(text.len()));
+        Some(token)
+    };
+    std::iter::from_fn(take_token).filter(|token| !is_separator(token.as_bytes()))
+}
+
+/// Returns the tokens before the final semicolon, with keywords and unquoted names in lower case.
+pub fn split_keywords(sql: &str) -> Vec<String> {
+    let fold_case = |token: &str| match token.ends_with(['\'', '"']) || token.starts_with('$') {
+        true => token.to_owned(),
+        false => token.to_ascii_lowercase(),
+    };
+    let mut tokens = Vec::from_iter(list_tokens(sql).map(fold_case));
+    tokens.pop_if(|token| token == ";");
+    tokens
+}
+
+/// An unterminated block comment is not one, so that the server reports it.
+fn is_separator(token: &[u8]) -> bool {
+    let is_comment = token.starts_with(b"--") || token.starts_with(b"/*") && token.ends_with(b"*/");
+    // Since version 16, a vertical tab is white space too.
+    is_comment || token[0].is_ascii_whitespace() || token == b"\x0b" || token == BYTE_ORDER_MARK
+}
+
 fn is_word_byte(byte: u8) -> bool {
     byte.is_ascii_alphanumeric() || byte == b'_' || !byte.is_ascii()
 }
 
 /// Returns the length of the token that starts `text`, or `None` if it does not end there.
-fn measure_token(text: &[u8]) -> Option<usize> {
-    let find_end = |start: usize, terminator: &[u8]| {
-        let index =
-            text[start..].windows(terminator.len()).position(|bytes| bytes == terminator)?;
-        Some(start + index + terminator.len())
+fn measure_token(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
+    let mut find_end = |start: usize, terminator: &[u8]| {
+        let start = start.max(scan.length);
+        let index = text[start..].windows(terminator.len()).position(|bytes| bytes == terminator);
+        scan.length = index.map_or(text.len().saturating_sub(terminator.len()), |it| start + it);
+        index.map(|_| scan.length + terminator.len())
     };
     match text {
-        [b'-', b'-', ..] => find_end(2, b"\n"),
-        [b'/', b'*', ..] => measure_block_comment(text),
-        [b'e' | b'E', b'\'', ..] => measure_escape_string(text),
+        [b'-', b'-', ..] => text.iter().position(|byte| b"\r\n".contains(byte)),
+        [b'/', b'*', ..] => measure_block_comment(text, scan),
+        [b'e' | b'E', b'\'', ..] => measure_escape_string(text, scan),
         // A doubled quote reads as two adjacent tokens.
         [b'\'' | b'"', ..] => find_end(1, &text[..1]),
         [b'$', b'0'..=b'9', ..] => Some(1),
@@ -136,25 +172,27 @@ fn measure_token(text: &[u8]) -> Option<usize> {
     }
 }
 
-fn measure_block_comment(text: &[u8]) -> Option<usize> {
-    let (mut length, mut depth) = (2, 1);
-    while depth > 0 {
-        match text.get(length..length + 2)? {
-            b"/*" => (length, depth) = (length + 2, depth + 1),
-            b"*/" => (length, depth) = (length + 2, depth - 1),
-            _ => length += 1,
+fn measure_block_comment(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
+    let TokenScan { length, nested_comment_count } = scan;
+    *length = (*length).max(2);
+    loop {
+        match text.get(*length..*length + 2)? {
+            b"*/" if *nested_comment_count == 0 => return Some(*length + 2),
+            b"*/" => (*length, *nested_comment_count) = (*length + 2, *nested_comment_count - 1),
+            b"/*" => (*length, *nested_comment_count) = (*length + 2, *nested_comment_count + 1),
+            _ => *length += 1,
         }
     }
-    Some(length)
 }
 
-fn measure_escape_string(text: &[u8]) -> Option<usize> {
-    let mut length = 2;
+fn measure_escape_string(text: &[u8], TokenScan { length, .. }: &mut TokenScan) -> Option<usize> {
+    *length = (*length).max(2);
     loop {
-        match text.get(length..)? {
-            [b'\\', ..] | [b'\'', b'\'', ..] => length += 2,
-            [b'\'', ..] => return Some(length + 1),
-            _ => length += 1,
+        match text.get(*length..)? {
+            [] => return None,
+            [b'\\', ..] | [b'\'', b'\'', ..] => *length += 2,
+            [b'\'', ..] => return Some(*length + 1),
+            _ => *length += 1,
         }
     }
 }
@@ -183,6 +221,19 @@ mod tests {
             }
             assert_eq!(Vec::from_iter(results.iter().map(|result| &result.sql)), statements);
             assert_eq!(results[6].line_number, 8);
+        }
+    }
+
+    #[test]
+    fn resume_the_scan_of_a_long_token() {
+        const LINE: &[u8] = b"one line of a stored document\n";
+        for opening in ["'", "E'", "$tag$", "/* /*"] {
+            let mut splitter = PostgresSplitter::default();
+            for chunk in [b"SELECT ", opening.as_bytes()].into_iter().chain([LINE; 100]) {
+                splitter.add_input(chunk);
+                assert!(splitter.take_statement().unwrap().is_none());
+            }
+            assert!(splitter.scan.length > 99 * LINE.len(), "opening={opening}");
         }
     }
 }

@@ -20,8 +20,8 @@ use super::{
     branch::PositionOptions,
     directory_import::import_directory,
     output::Output,
-    postgres_export::{export_dump, run_at_position, select_database},
-    postgres_import::import_dump,
+    postgres_export::{ExportSource, export_dump, run_at_position, select_database},
+    postgres_import::{analyze_tables, load_dump},
     postgres_sql::convert_error,
 };
 
@@ -77,7 +77,7 @@ pub struct ExportCommand {
     /// Replace FILE if it exists.
     #[arg(long)]
     force: bool,
-    /// PostgreSQL: the database to export [default: postgres].
+    /// PostgreSQL: the database to export. Required if the branch has others than postgres.
     #[arg(long, value_name = "NAME")]
     database: Option<String>,
 }
@@ -97,10 +97,14 @@ impl ImportCommand {
         if is_postgres_url(&url) {
             let url = select_database(&url, self.database.as_deref());
             let connection = client.connect_postgres(&url).await.map_err(convert_error)?;
-            let import = import_dump(&connection, (!is_standard_stream(&file)).then_some(&file));
-            let lsn = run_until_signal(import)
-                .await
-                .with_context(|| format!("cannot import {file:?}"))?;
+            let import = async {
+                let load = load_dump(&connection, (!is_standard_stream(&file)).then_some(&file));
+                run_until_signal(load).await?.commit().await
+            };
+            let lsn = import.await.with_context(|| format!("cannot import {file:?}"))?;
+            if let Err(error) = run_until_signal(analyze_tables(&connection)).await {
+                eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
+            }
             return Ok(
                 output.print_message(&json!({ "lsn": lsn }), &format!("Imported at lsn={lsn}."))?
             );
@@ -137,9 +141,9 @@ impl ExportCommand {
         let description = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&description.url) {
             let path = (!is_standard_stream(&file)).then_some(file.as_path());
-            let export = async |url: &str| {
-                let url = select_database(url, database.as_deref());
-                run_until_signal(export_dump(client, &url, path, force)).await
+            let export = async |source: ExportSource<'_>| {
+                run_until_signal(export_dump(client, source, database.as_deref(), path, force))
+                    .await
             };
             (run_at_position(client, &tenant, description, position, export).await)
                 .with_context(|| format!("cannot export to {file:?}"))?;

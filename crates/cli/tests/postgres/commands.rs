@@ -59,6 +59,25 @@ const SUMMARIZE: &str =
     nextval('items_id_seq') > max(id), lo_get(7), (SELECT roles FROM pg_policies),
     has_table_privilege('Report Reader', 'items', 'SELECT')) FROM items";
 
+pub async fn refuse_incomplete_exports(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let export = async |options: &[&str]| {
+        let arguments = [&["export", TENANT, "main", "-"], options].concat();
+        try_command(&mut fixture.create_pagefork_command(&arguments)).await
+    };
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, "CREATE UNLOGGED TABLE scratch AS SELECT 'unlogged row' AS value").await;
+    let lsn = run_query(&main, "SELECT pagefork_lsn()").await;
+    assert_contains(&export(&[]).await.unwrap(), "unlogged row");
+    assert_contains(&export(&["--lsn", &lsn]).await.unwrap_err(), "past position: scratch");
+    assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
+
+    run_query(&main, "CREATE DATABASE reports").await;
+    assert_contains(&export(&[]).await.unwrap_err(), "the branch has reports");
+    assert_contains(&export(&["--database=postgres"]).await.unwrap(), "unlogged row");
+    Ok(())
+}
+
 pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let directory = TempDir::new().unwrap();

@@ -11,6 +11,8 @@ mod clients;
 mod commands;
 mod failover;
 mod fixture;
+mod imports;
+mod local_server;
 mod regression;
 mod sandbox;
 mod storage;
@@ -70,12 +72,15 @@ fn main() -> ExitCode {
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15, 18],
         commands::import_and_export_dumps: [15, 18],
+        commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],
         commands::run_command_on_fork: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15],
         failover::fence_paused_owner_with_read_lease: [18],
         failover::release_locks_of_killed_forwarder: [15],
+        imports::match_psql: [15, 18],
+        imports::leave_nothing_after_failure: [15, 18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::separate_instances: [15],

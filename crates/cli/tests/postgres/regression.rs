@@ -6,49 +6,18 @@
 use std::{
     collections::BTreeSet,
     fs,
-    os::unix::fs::chown,
     path::{Path, PathBuf},
 };
 
-use pagefork_test_support::{TEST_TIMEOUT, retry_until_success};
-use tempfile::TempDir;
-use tokio::process::{Child, Command};
+use tokio::process::Command;
 
-use crate::fixture::*;
+use crate::{fixture::*, local_server::LocalServer};
 
 const SUITE_DIRECTORY: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/postgres-15-regress");
 const CREATE_ROLES_PATH: &str =
     concat!(env!("CARGO_MANIFEST_DIR"), "/../postgres/assets/create_roles.sql");
-const NOBODY_USER_ID: u32 = 65_534;
 /// It lists the built-in `SECURITY DEFINER` functions, and finds `pagefork_lsn`.
 const EXPECTED_DIFFERENCES: [&str; 1] = ["opr_sanity"];
-
-/// Returns a server that listens only on a socket in `directory`.
-async fn start_local_server(fixture: &Fixture, directory: &Path) -> Child {
-    let is_root = rustix::process::geteuid().is_root();
-    if is_root {
-        chown(directory, Some(NOBODY_USER_ID), None).unwrap();
-    }
-    let create_command = |program| {
-        let mut command = fixture.create_command(program);
-        if is_root {
-            command.uid(NOBODY_USER_ID).gid(NOBODY_USER_ID);
-        }
-        command.current_dir(directory).args(["-D", "data"]);
-        command
-    };
-    let arguments = ["--username=pagefork_admin", "--auth=trust", "--locale=C.UTF-8", "--no-sync"];
-    run_command(create_command("initdb").args(arguments)).await;
-    let mut command = create_command("postgres");
-    command.args(["--listen_addresses=", "--fsync=off", "-k"]).arg(directory);
-    let server = command.stderr(std::process::Stdio::null()).spawn().unwrap();
-    let mut command = fixture.create_command("psql");
-    command
-        .args(["-X", "-U", "pagefork_admin", "-f", CREATE_ROLES_PATH, "postgres", "-h"])
-        .arg(directory);
-    retry_until_success(async || try_command(&mut command).await, TEST_TIMEOUT).await;
-    server
-}
 
 /// Returns the directory with each test's output. `target` holds the connection's variables.
 async fn run_suite(
@@ -95,14 +64,15 @@ pub async fn match_local_server(major_version: u8) -> TestResult {
     (try_command(fixture.create_command(script_path).arg(SUITE_DIRECTORY)).await).map_err(
         |output| Skip(format!("cannot fetch the suite of the installed version: {output}")),
     )?;
-    let server_directory = TempDir::new().unwrap();
-    let _server = start_local_server(&fixture, server_directory.path()).await;
+    let server = LocalServer::start(&fixture, "pagefork_admin").await;
+    let arguments = ["-X", "-f", CREATE_ROLES_PATH, &server.format_url("postgres")];
+    run_command(fixture.create_command("psql").args(arguments)).await;
     fixture.fork_branch("main", "fork", None).await;
 
     let address = fixture.get_address(0);
     let (host, port) = address.split_once(':').unwrap();
     let branch = [("PGHOST", host), ("PGPORT", port), ("PGUSER", "acme~fork")];
-    let socket_directory = server_directory.path().to_str().unwrap();
+    let socket_directory = server.directory.path().to_str().unwrap();
     let local = [("PGHOST", socket_directory), ("PGPORT", "5432"), ("PGUSER", "postgres")];
     let output_directories =
         ["branch", "local"].map(|name| PathBuf::from(format!("{SUITE_DIRECTORY}-{name}")));

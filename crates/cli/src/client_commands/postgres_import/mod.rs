@@ -5,6 +5,10 @@
 //!
 //! Invariant: the import is one transaction, which commits only if the whole dump has been read.
 
+mod grantor;
+mod roles;
+mod transaction;
+
 use std::{path::Path, pin::pin, process::Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,54 +19,45 @@ use tokio::{
     fs::File,
     io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
 };
-use tokio_postgres::{Client, error::SqlState};
+use tokio_postgres::Client;
 
+use self::transaction::ImportTransaction;
 use super::{
-    postgres_export::create_tool_command, postgres_splitter::PostgresSplitter,
-    postgres_sql::convert_error, sql::INPUT_CHUNK_BYTES,
+    postgres_export::create_tool_command,
+    postgres_splitter::{PostgresSplitter, list_tokens},
+    postgres_sql::convert_error,
+    sql::INPUT_CHUNK_BYTES,
 };
 
 const TAR_MAGIC_OFFSET: usize = 257;
 const DUMP_HEADER: &[u8] = b"-- PostgreSQL database dump";
 const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
-/// The script's own transactions, statements that need a superuser, and a setting that servers before
-/// version 17 lack. Each is a prefix, in `pg_dump`'s spelling.
-const SKIPPED_STATEMENTS: [&str; 6] = [
-    "BEGIN;",
-    "COMMIT",
-    "COMMENT ON EXTENSION ",
-    "SET SESSION AUTHORIZATION ",
-    "RESET SESSION AUTHORIZATION",
-    "SET transaction_timeout ",
-];
-const STATEMENTS_WITH_ROLES: [&str; 4] =
-    ["GRANT ", "REVOKE ", "CREATE POLICY ", "ALTER DEFAULT PRIVILEGES "];
 
-/// `path` is `None` for standard input. Returns a position that contains the import.
-pub async fn import_dump(client: &Client, path: Option<&Path>) -> Result<u64> {
-    client.batch_execute("BEGIN").await.map_err(convert_error)?;
+/// `path` is `None` for standard input. The caller commits the result.
+pub async fn load_dump<'a>(
+    client: &'a Client,
+    path: Option<&Path>,
+) -> Result<ImportTransaction<'a>> {
+    let mut transaction = ImportTransaction::begin(client).await?;
     match path {
-        Some(path) if path.is_dir() => run_archive(client, path).await?,
+        Some(path) if path.is_dir() => run_archive(&mut transaction, path).await?,
         Some(path) => {
-            run_stream(client, File::open(path).await?, path.is_file().then_some(path)).await?
+            let file_path = path.is_file().then_some(path);
+            run_stream(&mut transaction, File::open(path).await?, file_path).await?
         }
-        None => run_stream(client, io::stdin(), None).await?,
+        None => run_stream(&mut transaction, io::stdin(), None).await?,
     }
-    let commit = client.batch_execute("COMMIT").await;
-    commit.map_err(convert_error).context("the commit failed; check whether it was applied")?;
-    // A dump has no planner statistics before version 18.
-    client
-        .batch_execute("ANALYZE")
-        .await
-        .map_err(convert_error)
-        .context("the import was committed")?;
-    let row = client.query_one("SELECT pg_catalog.pagefork_lsn()", &[]).await?;
-    Ok(row.try_get::<_, i64>(0)?.try_into()?)
+    Ok(transaction)
+}
+
+/// A dump has no planner statistics before version 18.
+pub async fn analyze_tables(client: &Client) -> Result<()> {
+    client.batch_execute("ANALYZE").await.map_err(convert_error)
 }
 
 /// `file_path` names the input if it can be opened again.
 async fn run_stream(
-    client: &Client,
+    transaction: &mut ImportTransaction<'_>,
     mut input: impl AsyncRead + Unpin,
     file_path: Option<&Path>,
 ) -> Result<()> {
@@ -74,22 +69,22 @@ async fn run_stream(
         ([], _) => bail!("it is empty"),
         ([0x1f, 0x8b, ..], _) => bail!("it is compressed; pipe it through gunzip, and import -"),
         _ if prefix.starts_with(b"SQLite format") => bail!("it is a SQLite database, not a dump"),
-        _ if !is_tar && !prefix.starts_with(b"PGDMP") => run_script(client, input).await,
-        (_, Some(path)) => run_archive(client, path).await,
+        _ if !is_tar && !prefix.starts_with(b"PGDMP") => run_script(transaction, input).await,
+        (_, Some(path)) => run_archive(transaction, path).await,
         (_, None) => {
             let (file, path) = tempfile::NamedTempFile::new()?.into_parts();
             // `copy` also flushes.
             io::copy(&mut input, &mut File::from_std(file)).await?;
-            run_archive(client, &path).await
+            run_archive(transaction, &path).await
         }
     }
 }
 
-async fn run_archive(client: &Client, path: &Path) -> Result<()> {
+async fn run_archive(transaction: &mut ImportTransaction<'_>, path: &Path) -> Result<()> {
     let mut command = create_tool_command("pg_restore", None);
     command.args(["--file=-", "--"]).arg(path).stdout(Stdio::piped());
     let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
-    run_script(client, child.stdout.take().expect("it is piped")).await?;
+    run_script(transaction, child.stdout.take().expect("it is piped")).await?;
     ensure!(child.wait().await?.success(), "pg_restore cannot read it");
     Ok(())
 }
@@ -99,7 +94,10 @@ async fn read_line(input: &mut (impl AsyncBufRead + Unpin), line: &mut Vec<u8>) 
     Ok(input.take(INPUT_CHUNK_BYTES as u64).read_until(b'\n', line).await?)
 }
 
-async fn run_script(client: &Client, input: impl AsyncRead + Unpin) -> Result<()> {
+async fn run_script(
+    transaction: &mut ImportTransaction<'_>,
+    input: impl AsyncRead + Unpin,
+) -> Result<()> {
     let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
     let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
     let (mut is_complete, mut data_line_count) = (true, 0);
@@ -123,7 +121,7 @@ async fn run_script(client: &Client, input: impl AsyncRead + Unpin) -> Result<()
         splitter.add_input(&line);
         while let Some(ScriptStatement { sql, line_number }) = splitter.take_statement()? {
             let line_number = line_number + data_line_count;
-            let result = run_statement(client, &sql, &mut input).await;
+            let result = run_statement(transaction, &sql, &mut input).await;
             data_line_count += result.with_context(|| format!("line {line_number}"))?;
         }
         if line.is_empty() {
@@ -135,53 +133,14 @@ async fn run_script(client: &Client, input: impl AsyncRead + Unpin) -> Result<()
 
 /// Returns the number of lines that it has read from `input`.
 async fn run_statement(
-    client: &Client,
+    transaction: &mut ImportTransaction<'_>,
     sql: &str,
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
-    let has_prefix = |prefixes: &[&str]| {
-        let get_prefix = |length| sql.get(..length).unwrap_or_default();
-        prefixes.iter().any(|prefix| get_prefix(prefix.len()).eq_ignore_ascii_case(prefix))
-    };
-    if has_prefix(&["COPY "]) {
-        return copy_rows(client, sql, input).await;
+    if list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("copy")) {
+        return copy_rows(transaction.client, sql, input).await;
     }
-    ensure!(
-        !has_prefix(&["ROLLBACK;", "ABORT", "END"]),
-        "the script ends the import's transaction"
-    );
-    if has_prefix(&STATEMENTS_WITH_ROLES) {
-        run_with_roles(client, sql).await?;
-    } else if !has_prefix(&SKIPPED_STATEMENTS) && !is_owner_change(sql) {
-        client.batch_execute(sql).await.map_err(convert_error)?;
-    }
-    Ok(0)
-}
-
-/// The tenant's role must own every object, because no other role can log in.
-fn is_owner_change(sql: &str) -> bool {
-    let role_name = sql.rsplit_once(" OWNER TO ").and_then(|(_, rest)| rest.strip_suffix(';'));
-    let is_identifier = |name: &str| {
-        name.starts_with('"') && name.ends_with('"')
-            || name.chars().all(|character| character.is_alphanumeric() || "_$".contains(character))
-    };
-    sql.starts_with("ALTER ") && role_name.is_some_and(is_identifier)
-}
-
-/// A dump names roles without defining them, so this creates each that is missing.
-async fn run_with_roles(client: &Client, sql: &str) -> Result<()> {
-    while let Err(error) = client.batch_execute(&format!("SAVEPOINT s; {sql}\n; RELEASE s")).await {
-        let server_error =
-            error.as_db_error().filter(|it| *it.code() == SqlState::UNDEFINED_OBJECT);
-        let role_name = server_error.and_then(|error| {
-            error.message().strip_prefix("role \"")?.strip_suffix("\" does not exist")
-        });
-        let Some(role_name) = role_name else { return Err(convert_error(error)) };
-        let role = format!("\"{}\"", role_name.replace('"', "\"\""));
-        let create_role = format!("ROLLBACK TO s; RELEASE s; CREATE ROLE {role} ROLE CURRENT_USER");
-        client.batch_execute(&create_role).await.map_err(convert_error)?;
-    }
-    Ok(())
+    transaction.run_statement(sql).await.map(|()| 0)
 }
 
 /// Sends the lines up to `\.`, and returns their number.

@@ -1,0 +1,115 @@
+//! `pagefork import` against `psql -f`, which a superuser runs on a local server.
+
+use std::fs;
+
+use pagefork_sdk::TokenAccess;
+use tempfile::TempDir;
+
+use crate::{fixture::*, local_server::LocalServer};
+
+const SCRIPT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/imports.sql");
+/// Reads rows through a view and a `SECURITY DEFINER` function of a role with row security.
+const READ_AS_APPLICATION: &str = "SET ROLE app; SET app.customer = 'alice';
+    SELECT concat(string_agg(customer, ','), ' ', count_documents()) FROM my_documents";
+
+/// Returns the schema with its owners, grants and policies, the sequences' values and the rows.
+async fn dump_database(fixture: &Fixture, url: &str) -> String {
+    let dump = run_command(fixture.create_command("pg_dump").arg(url)).await;
+    // These lines have a random key.
+    let is_random =
+        |line: &&str| line.starts_with("\\restrict") || line.starts_with("\\unrestrict");
+    Vec::from_iter(dump.lines().filter(|line| !is_random(line))).join("\n")
+}
+
+#[track_caller]
+fn assert_same_dump(dump: &str, expected_dump: &str, description: &str) {
+    let difference = dump.lines().zip(expected_dump.lines()).find(|(line, other)| line != other);
+    assert!(dump == expected_dump, "{description}: first difference {difference:?} in:\n{dump}");
+}
+
+/// The script creates its roles, whereas its dumps only name them.
+pub async fn match_psql(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let server = LocalServer::start(&fixture, "postgres").await;
+    let run_program = async |program: &str, arguments: &[&str]| {
+        run_command(fixture.create_command(program).args(arguments)).await
+    };
+    let run_psql = async |url: &str, option: &str, value: &str| {
+        run_program("psql", &["-XAtq", "-v", "ON_ERROR_STOP=1", url, option, value]).await
+    };
+    let compare_import = async |branch: &str, path: &str, local_url: &str| {
+        let url = fixture.fork_branch("main", branch, None).await;
+        run_command(&mut fixture.create_pagefork_command(&["import", TENANT, branch, path])).await;
+        let expected_dump = dump_database(&fixture, local_url).await;
+        assert_same_dump(&dump_database(&fixture, &url).await, &expected_dump, branch);
+        for url in [local_url, &url] {
+            assert_eq!(run_psql(url, "-c", READ_AS_APPLICATION).await, "alice 1\n", "{url}");
+        }
+    };
+    let source_url = server.format_url("postgres");
+    run_psql(&source_url, "-f", SCRIPT_PATH).await;
+    compare_import("script", SCRIPT_PATH, &source_url).await;
+
+    let directory = TempDir::new().unwrap();
+    let get_path = |name: &str| directory.path().join(name).to_str().unwrap().to_owned();
+    for (name, option) in [("plain", "-Fp"), ("inserts", "--inserts"), ("custom", "-Fc")] {
+        run_program("pg_dump", &[option, "-f", &get_path(name), &source_url]).await;
+    }
+    run_psql(&source_url, "-c", "CREATE DATABASE restored").await;
+    let restored_url = server.format_url("restored");
+    run_psql(&restored_url, "-f", &get_path("plain")).await;
+    for name in ["plain", "inserts", "custom"] {
+        compare_import(name, &get_path(name), &restored_url).await;
+    }
+    Ok(())
+}
+
+/// The token can neither fork nor reset the protected branch, and a session stays open on it.
+pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
+    const CHANGES: &str = "CREATE TABLE created (); ALTER TABLE created OWNER TO created_role;
+        SELECT setval('items_id_seq', 1, false), nextval('other_sequence'); DELETE FROM scratch;";
+    let fixture = Fixture::start(major_version).await?;
+    let token = fixture.create_token(TokenAccess::Write, Some("main")).await.token;
+    let main = fixture.connect(0, "main").await;
+    let schema =
+        "CREATE TABLE items (id serial); INSERT INTO items SELECT FROM generate_series(1, 5);
+        CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id; CREATE EXTENSION citext;
+        CREATE ROLE other; GRANT other TO postgres; GRANT CREATE ON SCHEMA public TO other;
+        CREATE SEQUENCE other_sequence; ALTER SEQUENCE other_sequence OWNER TO other;
+        REVOKE other FROM postgres";
+    run_query(&main, schema).await;
+    let url = fixture.format_url(0, "main");
+    let expected_dump = dump_database(&fixture, &url).await;
+    let directory = TempDir::new().unwrap();
+    let path = directory.path().join("script.sql");
+    let import = async |script: &str| {
+        fs::write(&path, script).unwrap();
+        let mut command = fixture.create_pagefork_command(&["import", TENANT, "main"]);
+        try_command(command.arg(&path).env("PAGEFORK_TOKEN", &token)).await
+    };
+
+    for (statements, expected_text) in [
+        ("commit work; SELECT 1 / 0", "division by zero"),
+        ("BEGIN; /* comment */ END /* comment */ TRANSACTION; SELECT 1 / 0", "division by zero"),
+        ("START TRANSACTION; COMMIT AND CHAIN; ABORT; SELECT 1 / 0", "division by zero"),
+        ("ROLLBACK TRANSACTION; CREATE TABLE later (); SELECT 1 / 0", "division by zero"),
+        ("-- comment\rCOMMIT\n; SELECT 1 / 0", "division by zero"),
+        ("BEGIN; CREATE TABLE later ();", "ends inside a transaction"),
+        ("BEGIN CREATE TABLE later ();", "syntax error"),
+        ("COMMIT CREATE TABLE later ();", "syntax error"),
+        ("PREPARE TRANSACTION 'name';", "prepared transactions are disabled"),
+        ("DO $$ BEGIN COMMIT; END $$;", "invalid transaction termination"),
+        (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; --'", "multiple commands"),
+        ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
+        ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
+    ] {
+        let error = import(&format!("{CHANGES}\n{statements}")).await.unwrap_err();
+        assert_contains(&error, expected_text);
+        assert_same_dump(&dump_database(&fixture, &url).await, &expected_dump, statements);
+        assert_eq!(run_query(&main, "SELECT to_regrole('created_role') IS NULL").await, "t");
+    }
+    import("INSERT INTO items DEFAULT VALUES").await.unwrap();
+    let sql = "INSERT INTO items DEFAULT VALUES; SELECT string_agg(id::text, '') FROM items, scratch AS s (x)";
+    assert_eq!(run_query(&main, sql).await, "1234567");
+    Ok(())
+}

@@ -1,0 +1,84 @@
+-- A script for a superuser, whose result depends on owners, grantors and transaction control.
+CREATE ROLE auditor;
+CREATE ROLE app;
+CREATE ROLE api;
+CREATE ROLE "Table ""Owner""";
+CREATE EXTENSION citext;
+COMMENT ON EXTENSION citext IS 'a changed comment';
+
+-- Owners, none of which may create objects in the schema public.
+CREATE TABLE documents (id serial PRIMARY KEY, customer citext, body text);
+INSERT INTO documents (customer, body) VALUES ('alice', E'größe\n\\.\n; OWNER TO x;'), ('bob', NULL);
+alter table documents add column size integer default 7, OWNER TO "Table ""Owner""";
+CREATE VIEW my_documents AS SELECT * FROM documents;
+ALTER VIEW my_documents OWNER TO api;
+CREATE FUNCTION count_documents(minimum_id integer DEFAULT 0) RETURNS bigint LANGUAGE sql
+    SECURITY DEFINER AS 'SELECT count(*) FROM public.documents WHERE id >= minimum_id';
+ALTER FUNCTION count_documents OWNER TO api;
+CREATE SCHEMA "Private Schema" AUTHORIZATION auditor;
+CREATE TYPE "Private Schema".color AS ENUM ('red');
+ALTER TYPE "Private Schema".color OWNER TO api;
+CREATE TABLE "Private Schema".events (
+    id integer GENERATED ALWAYS AS IDENTITY,
+    document_id integer REFERENCES documents
+) PARTITION BY RANGE (id);
+CREATE TABLE "Private Schema".all_events PARTITION OF "Private Schema".events DEFAULT;
+ALTER TABLE "Private Schema".events OWNER TO auditor;
+COPY "Private Schema".events (document_id) FROM stdin;
+1
+2
+\.
+CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id;
+CREATE MATERIALIZED VIEW totals AS SELECT 2 AS total;
+ALTER MATERIALIZED VIEW totals OWNER TO app;
+CREATE SEQUENCE tickets INCREMENT 5 CACHE 3;
+ALTER SEQUENCE tickets OWNER TO api;
+SELECT setval('tickets', 41, false), lo_from_bytea(7, 'large');
+ALTER LARGE OBJECT 7 OWNER TO api;
+CREATE PUBLICATION changes;
+ALTER PUBLICATION changes OWNER TO api;
+
+-- Policies and grants. The role auditor holds grant options, and so could become the grantor.
+ALTER TABLE documents ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY;
+CREATE POLICY own_rows ON documents TO api USING (customer = current_setting('app.customer'));
+GRANT SELECT ON documents, totals TO api;
+GRANT SELECT ON my_documents TO auditor WITH GRANT OPTION;
+GRANT SELECT ON my_documents TO app, "Table ""Owner""";
+REVOKE SELECT ON TABLE my_documents FROM "Table ""Owner""";
+GRANT UPDATE (body) ON documents TO auditor WITH GRANT OPTION;
+GRANT UPDATE (body) ON documents TO app;
+GRANT EXECUTE ON FUNCTION count_documents TO auditor WITH GRANT OPTION;
+GRANT EXECUTE ON FUNCTION public.count_documents(minimum_id integer) TO app;
+REVOKE ALL ON FUNCTION count_documents FROM PUBLIC;
+GRANT USAGE ON SEQUENCE tickets TO auditor WITH GRANT OPTION;
+GRANT USAGE ON SEQUENCE tickets TO app;
+GRANT SELECT ON LARGE OBJECT 7 TO auditor WITH GRANT OPTION;
+GRANT SELECT ON LARGE OBJECT 7 TO app;
+GRANT SELECT ON ALL TABLES IN SCHEMA "Private Schema" TO api;
+ALTER DEFAULT PRIVILEGES FOR ROLE api GRANT SELECT ON TABLES TO auditor;
+set session authorization auditor;
+GRANT SELECT ON my_documents TO "Table ""Owner""";
+RESET ROLE;
+CREATE TABLE "Private Schema".of_auditor ();
+SET SESSION AUTHORIZATION DEFAULT;
+
+-- Transactions.
+CREATE TABLE steps (id serial, name text);
+START TRANSACTION ISOLATION LEVEL SERIALIZABLE;
+INSERT INTO steps (name) VALUES ('committed');
+SAVEPOINT s;
+INSERT INTO steps (name) VALUES ('rolled back to a savepoint');
+ROLLBACK TO s;
+COMMIT AND CHAIN;
+INSERT INTO steps (name) VALUES ('rolled back');
+ROLLBACK TRANSACTION;
+INSERT INTO steps (name) VALUES ('outside a transaction');
+ABORT;
+begin work;
+SET LOCAL search_path = "Private Schema";
+SET LOCAL ROLE auditor;
+SELECT set_config('app.step', 'local', true);
+CREATE TABLE in_private_schema ();
+end;
+SET LOCAL search_path = "Private Schema";
+CREATE TABLE in_public_schema AS SELECT current_setting('app.step') AS step;

@@ -1,0 +1,37 @@
+# Atomic PostgreSQL imports that keep a dump's meaning
+
+## Problem
+
+The import ran a script in one transaction and skipped statements by text prefix. Scripts showed three faults.
+`ROLLBACK TRANSACTION` ended the transaction, so later statements committed one by one. `setval` survived a failure. And every
+`OWNER TO` was skipped, so a view belonged to a role that bypasses row security and showed other users' rows.
+
+## Atomicity
+
+Only the chosen option was built. The others were rejected from the code.
+
+| Option | Why not |
+|---|---|
+| Import into a temporary fork, then reset the branch to it | A fork has empty unlogged tables, so a successful import would lose the branch's unlogged rows and its own. A reset is refused on a protected branch and to a write token, ends every session and cuts the history. A check for concurrent writes would fail spuriously, because checkpoints and page pruning move the head |
+| Hold back the volume's commits until the import ends | Other sessions would see and build on uncommitted state, so they would all have to end |
+| Import into a copy of the database, then rename it | Copies the data, needs the database to be idle, and does not undo roles |
+| One transaction that the script cannot end | Chosen |
+
+Each statement goes through the extended protocol, in which the server refuses a second statement. A disagreement between the
+splitter and the server, as under `standard_conforming_strings=off`, is therefore an error and cannot hide a `COMMIT`.
+
+Sequences are the only data that a rollback keeps. `ALTER SEQUENCE` moves one to a new file inside the transaction, so the import
+does that to all of them first. Restoring their values after a failure would not survive a killed client, and could hand out a value
+twice. The cost is that other sessions' `nextval` waits for the import, and that each sequence takes an entry of the lock table.
+
+## Owners and grants
+
+The importing role is no superuser, and making it one for a tenant's script would open the server's files. It differs from a
+superuser in three ways that matter, and `roles.rs` and `grantor.rs` close each:
+
+- It must be a member of a new owner. The role is created or granted when the server asks for it.
+- A new owner needs `CREATE` on the schema. That is granted to `PUBLIC` and revoked again within the transaction.
+- Its `GRANT` is recorded under the first of its roles that has the grant option, which need not be the owner. If the object has
+  such a grantee, the statement runs as the owner.
+
+The test compares `pg_dump`'s output with that of a local server, on which a superuser ran the same input with `psql -f`.
