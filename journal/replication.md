@@ -197,4 +197,5 @@ limit, so this run cannot show whether the 20 ms limits hold.
 A change of timing in the RPC layer made a test lose commits that were acknowledged after a forced recovery. Both survivors had waited their
 5 s. The first forced recovery, and while it restarted, the second ranked itself first and did the same. Each led the group alone, and one then
 erased the other. A replica now forces recovery only after it has ranked first for 3 s, and the failing schedule passes. Survivors that cannot
-reach each other can still both continue, which is why the override is the operator's decision.
+reach each other can still both continue, which is why the override is the operator's decision. That timer also failed, and
+[forced-recovery.md](forced-recovery.md) describes what replaced it.

@@ -63,11 +63,12 @@ pub struct NodeOptions {
     /// Storage or query node: the size of the page cache [default: a share of the memory budget]
     #[arg(long, value_name = "SIZE")]
     page_cache: Option<ByteSize>,
-    /// Log node or controller: continue from this node's data if its group finds no leader. Loses
-    /// the commits that only the missing members hold; use it once, when they are gone for good.
-    // Off by default because it can lose data; see "Rejoin safety" in journal/replication.md.
-    #[arg(long)]
-    force_recovery: bool,
+    /// Log node or controller: if a group cannot elect a leader, continue from its longest surviving
+    /// log. If nodes are gone for good, list the addresses of all others of this role, and give each
+    /// of them the same list. Loses the commits that only the lost disks held.
+    // Off by default because it can lose data; see journal/forced-recovery.md.
+    #[arg(long, value_name = "SURVIVORS", num_args = 0..=1, require_equals = true, value_delimiter = ',')]
+    force_recovery: Option<Vec<String>>,
     /// Turns off fair scheduling and the rate and connection quotas, for the control run of a
     /// benchmark. Pass it to every node.
     // Off by default: it gains nothing, and one tenant can stall all others (journal/quotas.md).
@@ -172,9 +173,9 @@ impl NodeOptions {
         join_secret: &JoinSecret,
     ) -> Result<ReplicationAdjustment> {
         let mark_directory = create_mark_directory(join_secret, self.get_advertised_address())?;
-        let force_recovery = self.force_recovery;
+        let force_recovery = self.force_recovery.clone();
         Ok(Arc::new(move |config| {
-            config.force_recovery = force_recovery;
+            config.force_recovery.clone_from(&force_recovery);
             config.high_water_mark_directory.clone_from(&mark_directory);
         }))
     }

@@ -8,7 +8,7 @@
 //! for the latest term and entry, which bound what it can have promised, and behaves as if it had made
 //! those promises until its log has caught up.
 
-use std::{collections::BTreeSet, sync::atomic::Ordering, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use openraft::BasicNode;
 use tokio::time::{self, Instant};
@@ -25,13 +25,8 @@ const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const FIRST_WARNING_DELAY: Duration = Duration::from_secs(3);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
-/// The time for which the operator override lets a group recover by itself.
-const FORCED_RECOVERY_DELAY: Duration = Duration::from_secs(5);
-/// A replica that has just forced recovery is briefly absent or ranks lower. Another one must rank first
-/// for this long, in which that replica becomes leader, or both would continue the group.
-const MIN_FIRST_RANK_DURATION: Duration = Duration::from_secs(3);
 pub(crate) const OVERRIDE_ADVICE: &str =
-    "if those members are lost for good, restart with the force-recovery override";
+    "if those members are lost for good, restart the others with the force-recovery override";
 
 /// Paces a polling loop, and logs why it waits.
 pub(crate) struct Poller {
@@ -55,7 +50,7 @@ impl Poller {
     }
 }
 
-fn list_addresses(membership: &Membership) -> impl Iterator<Item = String> {
+pub(crate) fn list_addresses(membership: &Membership) -> impl Iterator<Item = String> {
     membership.nodes().map(|(_, node)| node.addr.clone())
 }
 
@@ -78,7 +73,7 @@ pub(crate) async fn choose_founding_membership(
     let mut poller = Poller::new(group.id);
     loop {
         let members = member_receiver.borrow_and_update().clone();
-        if group.node.config.force_recovery {
+        if group.node.config.force_recovery.is_some() {
             known_addresses.clear();
         }
         known_addresses.extend(members.iter().cloned());
@@ -149,7 +144,7 @@ pub(crate) struct Fence {
 }
 
 /// Returns the membership of the longest log that is not known to be stale.
-fn find_latest_membership(statuses: &Statuses) -> Option<&Membership> {
+pub(crate) fn find_latest_membership(statuses: &Statuses) -> Option<&Membership> {
     let candidates = statuses.values().filter(|status| status.trust != Trust::Stale);
     candidates.max_by_key(|status| status.last_log_id)?.membership.as_ref()
 }
@@ -158,7 +153,7 @@ fn find_latest_membership(statuses: &Statuses) -> Option<&Membership> {
 /// a quorum of verified voters. It also holds for all voters, provided that the disks of a majority
 /// are current, so a majority must not be known to be old or empty. No weaker condition is
 /// sufficient; see "A reboot while a member is absent" in journal/replication.md.
-fn compute_fence(statuses: &Statuses) -> Option<Fence> {
+pub(crate) fn compute_fence(statuses: &Statuses) -> Option<Fence> {
     let membership = find_latest_membership(statuses)?;
     let get_status = |replica_id| statuses.get(get_address(membership, replica_id)?);
     let get_usable_status = |replica_id| {
@@ -177,9 +172,14 @@ fn compute_fence(statuses: &Statuses) -> Option<Fence> {
     })
 }
 
-/// Asks the members, and the nodes of the latest membership that any of them knows.
-async fn collect_all_statuses(group: &GroupState, replica: &Replica) -> Statuses {
+/// Asks the members, `additional_addresses`, and the nodes of the latest membership that any of them knows.
+pub(crate) async fn collect_all_statuses(
+    group: &GroupState,
+    replica: &Replica,
+    additional_addresses: &[String],
+) -> Statuses {
     let mut addresses: BTreeSet<_> = group.list_members().into_iter().collect();
+    addresses.extend(additional_addresses.iter().cloned());
     addresses.insert(group.node.config.address.clone());
     addresses.extend(replica.find_membership().iter().flat_map(list_addresses));
     let mut statuses = group.collect_statuses(addresses.iter().cloned()).await;
@@ -194,9 +194,9 @@ async fn collect_all_statuses(group: &GroupState, replica: &Replica) -> Statuses
 pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fence {
     let mut poller = Poller::new(group.id);
     loop {
-        let statuses = collect_all_statuses(group, replica).await;
+        let statuses = collect_all_statuses(group, replica, &[]).await;
         if let Some(fence) = compute_fence(&statuses) {
-            replica.fence_wait_reason.lock().take();
+            replica.wait_reason.lock().take();
             return fence;
         }
         let absent_addresses: Vec<_> = (find_latest_membership(&statuses).into_iter())
@@ -214,7 +214,7 @@ pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fen
                  destroyed; {OVERRIDE_ADVICE}"
             )
         };
-        *replica.fence_wait_reason.lock() = Some(reason.clone());
+        *replica.wait_reason.lock() = Some(reason.clone());
         poller.wait_for_next_poll(&reason).await;
     }
 }
@@ -230,37 +230,10 @@ pub(crate) async fn wait_for_catch_up(group: &GroupState, replica: &Replica) {
         poller.wait_for_next_poll(&format!("the log has not caught up with entry {fence:?}")).await;
         // The fence can name an unsynced entry that its only holder has since lost. Every fence is
         // sufficient by itself, so the lower one applies.
-        if let Some(new_fence) = compute_fence(&collect_all_statuses(group, replica).await) {
+        if let Some(new_fence) = compute_fence(&collect_all_statuses(group, replica, &[]).await) {
             *replica.fence.lock() = fence.min(new_fence.last_log_id);
         }
     }
-}
-
-/// Returns the latest known term once the operator override applies to this replica.
-pub(crate) async fn wait_for_forced_recovery(group: &GroupState, replica: &Replica) -> u64 {
-    let mut poller = Poller::new(group.id);
-    let mut first_rank_time = None;
-    while group.is_recovery_forced.load(Ordering::Relaxed) {
-        let statuses = collect_all_statuses(group, replica).await;
-        if statuses.values().any(|status| status.is_leader) {
-            break;
-        }
-        let best_address = (statuses.iter())
-            .filter(|(_, status)| matches!(status.origin, Origin::Founder(_) | Origin::Learner))
-            .max_by_key(|(_, status)| (status.last_log_id, status.is_recovery_forced))
-            .map(|(address, _)| address);
-        first_rank_time = (best_address == Some(&group.node.config.address))
-            .then(|| first_rank_time.unwrap_or_else(Instant::now));
-        if first_rank_time.is_some_and(|time| time.elapsed() >= MIN_FIRST_RANK_DURATION)
-            && poller.start.elapsed() >= FORCED_RECOVERY_DELAY
-        {
-            return statuses.values().map(|status| status.term).max().unwrap_or_default();
-        }
-        let reason = format!("force-recovery takes effect on the longest log, at {best_address:?}");
-        poller.wait_for_next_poll(&reason).await;
-    }
-    group.is_recovery_forced.store(false, Ordering::Relaxed);
-    std::future::pending().await
 }
 
 #[cfg(test)]
@@ -285,7 +258,7 @@ mod tests {
                 membership: Some(membership.clone()),
                 is_leader: false,
                 is_healthy: true,
-                is_recovery_forced: false,
+                is_override_pending: false,
             };
             Some((address, status))
         });

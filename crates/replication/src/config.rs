@@ -13,11 +13,10 @@ pub struct ReplicationConfig {
     /// Holds the high-water mark that reveals a restored copy of `directory`. It must be outside
     /// `directory`, survive the process, and be empty after a reboot, as a tmpfs is.
     pub high_water_mark_directory: PathBuf,
-    /// The operator override. A group that finds no leader within five seconds of being opened
-    /// continues from this node's copy, unless a reachable member has a longer log. It ends a wait
-    /// for members that will never return. It is off because it loses the commits that only those
-    /// members hold; see "Rejoin safety" in journal/replication.md.
-    pub force_recovery: bool,
+    /// The operator override, with the addresses of all surviving nodes, or none if every member
+    /// responds. A group whose survivors cannot elect a leader continues from their longest log. It is
+    /// off because it loses the commits that only the other members hold; see journal/forced-recovery.md.
+    pub force_recovery: Option<Vec<String>>,
     pub heartbeat_interval: Duration,
     /// A follower campaigns after a silence of `max_election_timeout` plus a random duration between
     /// the two timeouts. A leader refuses proposals after `max_election_timeout` without a quorum.
@@ -45,7 +44,7 @@ impl ReplicationConfig {
             address: address.into(),
             directory: directory.into(),
             high_water_mark_directory: PathBuf::from("/dev/shm"),
-            force_recovery: false,
+            force_recovery: None,
             heartbeat_interval: Duration::from_millis(100),
             min_election_timeout: Duration::from_millis(175),
             max_election_timeout: Duration::from_millis(300),
@@ -57,6 +56,10 @@ impl ReplicationConfig {
             max_queued_proposal_bytes: 64 * MIB as usize,
             max_partial_entries_in_flight: 2,
         }
+    }
+
+    pub(crate) fn get_named_survivors(&self) -> &[String] {
+        self.force_recovery.as_deref().unwrap_or_default()
     }
 
     pub(crate) fn create_raft_config(&self) -> Result<openraft::Config> {

@@ -109,8 +109,8 @@ pub(crate) struct GroupState {
     pub read_rounds: ReadRounds,
     pub reset_requests: mpsc::Sender<ResetRequest>,
     pub identity_writer: IdentityWriter,
-    /// The operator override is set, and the group has had no leader since it was opened.
-    pub is_recovery_forced: AtomicBool,
+    /// The operator override is set and undecided, so this process has not run Raft for the group.
+    pub is_override_pending: AtomicBool,
 }
 
 impl GroupState {
@@ -143,7 +143,7 @@ impl GroupState {
     pub fn create_not_leader_error(&self) -> Error {
         let (address, group_id) = (&self.node.config.address, self.id);
         let replica = self.get_replica().ok();
-        let message = match replica.and_then(|replica| replica.fence_wait_reason.lock().clone()) {
+        let message = match replica.and_then(|replica| replica.wait_reason.lock().clone()) {
             Some(reason) => format!("node {address} waits to rejoin group {group_id}: {reason}"),
             None => format!("node {address} does not lead group {group_id}"),
         };
@@ -181,7 +181,7 @@ impl GroupState {
             is_healthy: replica.get_raft().is_ok()
                 && self.node.wal.check_writable().is_ok()
                 && !self.node.is_space_low(),
-            is_recovery_forced: self.is_recovery_forced.load(Ordering::Relaxed),
+            is_override_pending: self.is_override_pending.load(Ordering::Relaxed),
         })
     }
 

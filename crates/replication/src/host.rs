@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Group, ReplicationConfig, StateMachine, compaction,
+    forced_recovery::list_recovered_groups,
     group::GroupState,
     handlers,
     identity::{Identity, Origin, read_identities},
@@ -103,6 +104,8 @@ pub struct ReplicationHost<S> {
     node: Arc<Node>,
     open_groups: Arc<OpenGroups>,
     unopened_groups: Arc<Mutex<StoredGroups>>,
+    /// The groups to which the operator override has been applied before.
+    recovered_group_ids: Arc<BTreeSet<u32>>,
     state_machine_type: PhantomData<fn() -> S>,
 }
 
@@ -112,6 +115,7 @@ impl<S> Clone for ReplicationHost<S> {
             node: self.node.clone(),
             open_groups: self.open_groups.clone(),
             unopened_groups: self.unopened_groups.clone(),
+            recovered_group_ids: self.recovered_group_ids.clone(),
             state_machine_type: PhantomData,
         }
     }
@@ -133,9 +137,20 @@ impl<S: StateMachine> ReplicationHost<S> {
             "wal_segment_bytes={segment_bytes} must be a positive multiple of {DIRECT_IO_ALIGNMENT}"
         );
         ensure!(entry_count > 0, InvalidArgument, "max_partial_entries_in_flight must be positive");
+        let (address, survivor_addresses) = (&config.address, config.get_named_survivors());
+        ensure!(
+            survivor_addresses.is_empty() || survivor_addresses.contains(address),
+            InvalidArgument,
+            "force-recovery must list this node's address {address}, but lists {survivor_addresses:?}"
+        );
         let (job_environment, job_config) = (environment.clone(), config.clone());
-        let recover = move || recover_directory(&job_environment, &job_config, S::FORMAT_VERSION);
-        let (wal, stored_groups) = environment.run_blocking(recover).await?;
+        let recover = move || -> Result<_> {
+            let content = recover_directory(&job_environment, &job_config, S::FORMAT_VERSION)?;
+            let (file_system, directory) = (&*job_environment.file_system, &job_config.directory);
+            let survivor_addresses = job_config.get_named_survivors();
+            Ok((content, list_recovered_groups(file_system, directory, survivor_addresses)?.into()))
+        };
+        let ((wal, stored_groups), recovered_group_ids) = environment.run_blocking(recover).await?;
         wal.spawn_background_tasks();
 
         let create_rpc_client = || RpcClient::new(environment.network.clone());
@@ -157,7 +172,13 @@ impl<S: StateMachine> ReplicationHost<S> {
         tokio::spawn(compaction::compact_logs(node.clone(), open_groups.clone()));
         tokio::spawn(scrubbing::scrub_files(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
-        Ok(Self { node, open_groups, unopened_groups, state_machine_type: PhantomData })
+        Ok(Self {
+            node,
+            open_groups,
+            unopened_groups,
+            recovered_group_ids,
+            state_machine_type: PhantomData,
+        })
     }
 
     /// Returns the groups that the directory knows and that are not open. Each of them must be opened,
@@ -187,6 +208,8 @@ impl<S: StateMachine> ReplicationHost<S> {
         members: watch::Receiver<Vec<String>>,
     ) -> Result<Group<S>> {
         let (reset_requests, reset_receiver) = mpsc::channel(1);
+        let has_override = self.node.config.force_recovery.is_some()
+            && !self.recovered_group_ids.contains(&group_id);
         let group = Arc::new(GroupState {
             node: self.node.clone(),
             id: group_id,
@@ -197,7 +220,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             read_rounds: Default::default(),
             reset_requests,
             identity_writer: Default::default(),
-            is_recovery_forced: self.node.config.force_recovery.into(),
+            is_override_pending: has_override.into(),
         });
         match self.open_groups.groups.write().entry(group_id) {
             btree_map::Entry::Vacant(entry) => entry.insert(group.clone()),

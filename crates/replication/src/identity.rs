@@ -40,6 +40,12 @@ pub(crate) enum Origin {
     Removed,
 }
 
+impl Origin {
+    pub fn has_data(&self) -> bool {
+        matches!(self, Self::Founder(_) | Self::Learner)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Identity {
     pub replica_id: ReplicaId,
@@ -64,7 +70,7 @@ impl Identity {
     }
 
     pub fn has_data(&self) -> bool {
-        matches!(self.origin, Origin::Founder(_) | Origin::Learner)
+        self.origin.has_data()
     }
 
     /// Blocks.

@@ -15,6 +15,7 @@ mod compaction;
 mod config;
 mod convergence;
 mod disk_space;
+mod forced_recovery;
 mod group;
 mod group_status;
 mod handlers;

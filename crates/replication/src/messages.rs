@@ -137,7 +137,7 @@ pub(crate) struct ReplicaStatus {
     pub is_leader: bool,
     /// Raft is running, the WAL is writable, and the disk is not low on space.
     pub is_healthy: bool,
-    pub is_recovery_forced: bool,
+    pub is_override_pending: bool,
 }
 
 #[cfg(test)]

@@ -43,8 +43,8 @@ pub(crate) struct Replica {
     pub low_space_peers: LowSpacePeers,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
-    /// Why the replica cannot get a fence yet.
-    pub fence_wait_reason: Mutex<Option<String>>,
+    /// Why the replica cannot start Raft yet.
+    pub wait_reason: Mutex<Option<String>>,
     /// The snapshot that is being received, and its transfer ID.
     pub incoming_snapshot: tokio::sync::Mutex<Option<(u64, PartialSnapshot)>>,
     raft: RwLock<Option<Raft>>,
@@ -74,7 +74,7 @@ impl Replica {
             peer_clocks: PeerClocks::default(),
             low_space_peers: LowSpacePeers::default(),
             fence: Mutex::default(),
-            fence_wait_reason: Mutex::default(),
+            wait_reason: Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             raft: RwLock::default(),
             applied_term: AtomicU64::new(0),

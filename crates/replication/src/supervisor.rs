@@ -1,10 +1,6 @@
 //! Runs a group's replica on this node, and restarts or replaces it.
 
-use std::{
-    pin::pin,
-    sync::{Arc, atomic::Ordering},
-    time::Duration,
-};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::Fuse};
 use openraft::async_runtime::WatchReceiver;
@@ -14,12 +10,13 @@ use tokio::{sync::mpsc, time};
 use crate::{
     admission::{self, OVERRIDE_ADVICE, Poller},
     convergence,
+    forced_recovery::{self, Decision},
     group::{GroupState, ResetRequest},
     host::DISK_RETRY_DELAY,
     identity::{Identity, Origin},
     log_store::LogStore,
     messages::{CheckRemoval, Trust},
-    raft_types::{CommandBatch, Payload, Raft, SnapshotMeta, Vote},
+    raft_types::{Payload, Raft, SnapshotMeta, Vote},
     replica::{Replica, ReplicaStorage, convert_raft_error},
     snapshot_store::SnapshotStore,
     state_machine::Application,
@@ -90,7 +87,7 @@ impl Supervisor {
                     storage = self.replace_storage(storage, Origin::Removed).await;
                 }
                 Exit::ForcedRecovery { latest_term } => {
-                    self.force_recovery(&replica, latest_term).await;
+                    forced_recovery::force_recovery(group, &replica, latest_term).await;
                     storage.identity = replica.get_identity();
                 }
                 Exit::Failed(error) => {
@@ -118,7 +115,7 @@ impl Supervisor {
     }
 
     async fn replace_storage(&self, old_storage: ReplicaStorage, origin: Origin) -> ReplicaStorage {
-        self.group.is_recovery_forced.store(false, Ordering::Relaxed);
+        forced_recovery::end_override(&self.group).await;
         let storage = self.create_storage(origin).await;
         old_storage.log.discard_entries();
         old_storage.snapshots.discard_snapshots().await;
@@ -159,14 +156,22 @@ impl Supervisor {
                 }
             }
         };
+        let run = async {
+            match forced_recovery::wait_for_decision(&self.group, replica).await {
+                Decision::ForceRecovery { latest_term } => Exit::ForcedRecovery { latest_term },
+                Decision::StartNormally => {
+                    forced_recovery::end_override(&self.group).await;
+                    replica.wait_reason.lock().take();
+                    let result = self.run_replica(replica, applied).await;
+                    Exit::Failed(result.expect_err("a replica ends only with an error"))
+                }
+            }
+        };
         tokio::select! {
             biased;
             request = wait_for_reset => Exit::Reset(request),
             () = self.wait_for_removal(replica) => Exit::Removed,
-            latest_term = admission::wait_for_forced_recovery(&self.group, replica) => {
-                Exit::ForcedRecovery { latest_term }
-            }
-            Err(error) = self.run_replica(replica, applied) => Exit::Failed(error),
+            exit = run => exit,
         }
     }
 
@@ -295,34 +300,5 @@ impl Supervisor {
             }
             time::sleep(REMOVAL_POLL_INTERVAL).await;
         }
-    }
-
-    /// Makes the stopped replica the only voter. As leader it then replaces the other members' data.
-    async fn force_recovery(&self, replica: &Replica, latest_term: u64) {
-        let group = &self.group;
-        let last_log_id = replica.log.get_last_log_id();
-        tracing::warn!(
-            group_id = group.id,
-            ?last_log_id,
-            "forcing recovery: later commits are lost"
-        );
-        group.is_recovery_forced.store(false, Ordering::Relaxed);
-        let term = latest_term.max(replica.log.get_term()) + 1;
-        let voter = (replica.id, group.node.config.address.as_str());
-        replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
-        let time = group.node.environment.clock.get_time();
-        let marker = CommandBatch { id: 0, time, commands: Default::default() };
-        replica.log.write_entry(term, Payload::Normal(marker)).await;
-        let membership = admission::create_membership([voter].into_iter());
-        replica.log.write_entry(term, Payload::Membership(membership)).await;
-        if replica.snapshots.get_current().is_none() {
-            replica.snapshots.remove_corrupt_file().await;
-        }
-        let trust_replica = |identity: &mut Identity| {
-            identity.is_stale = false;
-            identity.verified_boot_token = group.node.wal.boot_token;
-            identity.format_version = Some(group.format_version);
-        };
-        group.update_identity(replica, trust_replica).await;
     }
 }

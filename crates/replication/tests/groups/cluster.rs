@@ -194,7 +194,7 @@ impl Node {
 }
 
 impl Cluster {
-    fn get_addresses(&self, node_indexes: &[usize]) -> Vec<String> {
+    pub fn get_addresses(&self, node_indexes: &[usize]) -> Vec<String> {
         node_indexes.iter().map(|index| self.nodes[*index].config.address.clone()).collect()
     }
 

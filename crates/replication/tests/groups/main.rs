@@ -3,6 +3,7 @@
 mod cluster;
 mod consensus;
 mod disks;
+mod forced_recovery;
 mod membership;
 mod random_faults;
 mod rejoin;

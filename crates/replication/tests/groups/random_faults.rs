@@ -12,10 +12,10 @@ use crate::cluster::{Cluster, Node, run_seeds};
 const DEFAULT_SEED_COUNT: u64 = 8;
 
 /// The last number that was proposed, and the pairs of index and number that were acknowledged.
-type History = Arc<Mutex<(u64, Vec<(usize, u64)>)>>;
+pub type History = Arc<Mutex<(u64, Vec<(usize, u64)>)>>;
 
 /// Commits and reads until the process ends. A read must include every earlier acknowledgement.
-fn spawn_client(node: &Node, history: History) {
+pub fn spawn_client(node: &Node, history: History) {
     let (group, list) = node.groups[0].clone();
     node.host.spawn_task(async move {
         loop {
@@ -48,11 +48,13 @@ async fn restart_nodes(cluster: &mut Cluster, history: &History) {
 }
 
 /// Set `SEED_COUNT` for a longer run.
+pub fn get_seed_count() -> u64 {
+    std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap())
+}
+
 #[test]
 fn stay_linearizable_and_converge_under_random_faults() {
-    let seed_count =
-        std::env::var("SEED_COUNT").map_or(DEFAULT_SEED_COUNT, |text| text.parse().unwrap());
-    run_seeds(seed_count, (5, 3), async |cluster, seed| {
+    run_seeds(get_seed_count(), (5, 3), async |cluster, seed| {
         let mut random = SeededRandom::seed_from_u64(seed);
         let history = History::new(Mutex::new((1 << 32, Vec::new())));
         restart_nodes(cluster, &history).await;

@@ -104,7 +104,7 @@ fn wait_for_the_override_when_every_disk_is_an_old_copy() {
             cluster.acknowledged.truncate(100);
             for node in &mut cluster.nodes {
                 node.host.crash_process();
-                node.config.force_recovery = true;
+                node.config.force_recovery = Some(Vec::new());
             }
             cluster.start_with_commits(3).await;
         });
@@ -117,7 +117,7 @@ fn continue_from_the_last_intact_member_with_the_override() {
         cluster.start_with_commits(100).await;
         cluster.nodes[0].wipe_directory();
         cluster.nodes[1].wipe_directory();
-        cluster.nodes[2].config.force_recovery = true;
+        cluster.nodes[2].config.force_recovery = Some(cluster.get_addresses(&[2]));
         cluster.start_node(2).await;
         cluster.commit_numbers(3).await;
         cluster.start_with_commits(3).await;
@@ -189,7 +189,8 @@ fn continue_without_a_destroyed_member_after_a_cluster_power_loss() {
             cluster.nodes.iter_mut().for_each(|node| node.lose_power());
             let survivor_indexes: Vec<_> = (0..size).filter(|i| *i != destroyed_index).collect();
             for &index in &survivor_indexes {
-                cluster.nodes[index].config.force_recovery = is_forced;
+                cluster.nodes[index].config.force_recovery =
+                    is_forced.then(|| cluster.get_addresses(&survivor_indexes));
                 cluster.start_node(index).await;
             }
             if is_forced {
