@@ -10,11 +10,11 @@ use tokio::{
 use crate::fixture::*;
 
 /// Reads a cursor from its socket line by line, so that the test controls the backpressure.
-struct CursorReader(Lines<BufReader<TcpStream>>);
+pub struct CursorReader(Lines<BufReader<TcpStream>>);
 
 impl CursorReader {
     /// Updates the baton of `stream`.
-    async fn open(
+    pub async fn open(
         fixture: &Fixture,
         client: &ApiClient,
         stream: &mut HttpStream,
@@ -39,7 +39,7 @@ impl CursorReader {
         reader
     }
 
-    async fn read_entry(&mut self) -> Option<Value> {
+    pub async fn read_entry(&mut self) -> Option<Value> {
         self.0.next_line().await.unwrap().map(|line| serde_json::from_str(&line).unwrap())
     }
 

@@ -4,9 +4,12 @@ mod bad_input;
 mod batons;
 mod consecutive_writes;
 mod cursors;
+mod equivalence;
 mod fixture;
 mod isolation;
 mod pipelines;
 mod socket;
+#[path = "../shared/sql_generator.rs"]
+mod sql_generator;
 mod stock_clients;
 mod websockets;

@@ -35,7 +35,11 @@ impl Socket {
 
     /// Connects to `main`, authenticates and opens stream 1.
     pub async fn open(client: &ApiClient, token: &str) -> Self {
-        let mut socket = Self::connect(client, MAIN_PATH, &["hrana3"]).await.unwrap();
+        Self::open_at(client, MAIN_PATH, token).await
+    }
+
+    pub async fn open_at(client: &ApiClient, path: &str, token: &str) -> Self {
+        let mut socket = Self::connect(client, path, &["hrana3"]).await.unwrap();
         assert_eq!(socket.authenticate_with(token).await, json!({"type": "hello_ok"}));
         let response = socket.call_stream(1, json!({"type": "open_stream"})).await;
         assert_eq!(response["response"], json!({"type": "open_stream"}));
