@@ -55,3 +55,23 @@ After a reset or an import, the new schema can have the cookie of the old one, a
 schema. Failing the connection would break pools. The extension instead adds an offset to the cookie that it shows, and
 subtracts it from what SQLite writes. Doing so at every new tag would make busy writers exhaust SQLite's retries of a
 statement, so the tag counts imports, and only that count or a new timeline changes the offset.
+
+## A second database in the connection
+
+SQLite ignores errors in the second phase of a commit with a super-journal, and the branch committed there. A failed commit
+therefore reported success after the local file had committed. With a super-journal the branch now commits in the first
+phase, at the `SQLITE_FCNTL_SYNC` that carries the super-journal's name. Other commits cannot use that call, because a
+rollback makes it too, without a name.
+
+A super-journal is named after the main database. Named after a URL it does not exist for recovery, which then takes the
+attached file's journal for committed and keeps a partial write.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Refuse every commit with a second file | It breaks a documented use |
+| A real super-journal in the temporary directory | A reboot can empty that directory |
+| `synchronous = off` on a main branch, so that SQLite needs no super-journal for one other file | Chosen. The branch commits first, and its error rolls the file back. Two other files are refused |
+
+`PRAGMA locking_mode = exclusive` on a local main database changes attached databases without calling their VFS, and an
+exclusive pager makes no call between transactions. The only point at which the extension can act is the attachment and each
+shared lock. There it reads the connection's default mode, and sets it back while it keeps the mode of local files.

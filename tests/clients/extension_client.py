@@ -13,6 +13,7 @@ import tempfile
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from typing import Any
 
 from extension_loader import load_extension
@@ -116,6 +117,28 @@ def match_local_file() -> None:
         assert query_hrana("PRAGMA integrity_check", branch) == [["ok"]]
         assert query_hrana("PRAGMA page_size", branch) == [[str(page_size)]]
         assert connection.execute("PRAGMA integrity_check").fetchall() == [("ok",)]
+
+
+def match_scripts(path: str) -> None:
+    """`path` holds a script for each seed. A step is SQL, and whether its result is abandoned."""
+    with open(path) as file:
+        scripts = json.load(file)
+
+    def run_step(connection: sqlite3.Connection, sql: str, is_abandoned: bool) -> object:
+        try:
+            with closing(connection.execute(sql)) as cursor:
+                return cursor.fetchone() if is_abandoned else cursor.fetchall()
+        except sqlite3.Error as error:
+            return str(error)
+
+    for seed, steps in enumerate(scripts):
+        branch = f"seed-{seed}"
+        fork_branch(branch)
+        connection, local = connect(branch), sqlite3.connect("", isolation_level=None)
+        for index, step in enumerate(steps):
+            outcome, expected = run_step(connection, *step), run_step(local, *step)
+            assert outcome == expected, (seed, index, step, outcome, expected)
+        assert list(connect(branch).iterdump()) == list(local.iterdump()), seed
 
 
 def count_increments() -> None:
@@ -225,6 +248,68 @@ def displace_idle_writer() -> None:
     assert connection.execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
 
 
+def commit_with_attached_files() -> None:
+    """A reset makes the branch's commit fail, with the branch as the main or an attached database."""
+    for is_main, name in [(True, "first"), (False, "second")]:
+        fork_branch(name)
+        directory = tempfile.TemporaryDirectory()
+        url = os.environ["DATABASE_URL"].replace("/main/", f"/{name}/")
+        paths = [f"{directory.name}/local.db", f"file:{url}?vfs=pagefork"]
+        branch, local = ("main", "other") if is_main else ("other", "main")
+        connection = sqlite3.connect(paths[is_main], uri=True, isolation_level=None)
+        connection.execute("ATTACH ? AS other", [paths[not is_main]])
+        connection.executescript(f"""
+            PRAGMA synchronous = full; PRAGMA {branch}.auto_vacuum = full;
+            CREATE TABLE {branch}.orders AS SELECT zeroblob(100000) AS id;
+            CREATE TABLE {local}.outbox AS VALUES (1), (2), (3)
+        """)
+        move = (
+            "BEGIN; DELETE FROM orders; INSERT INTO orders SELECT * FROM outbox; DELETE FROM outbox"
+        )
+        counts = "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM outbox)"
+        connection.executescript(move)
+        call_api("POST", f"{BRANCHES_PATH}/{name}/reset", {"source": name})
+        assert get_error_name(connection.commit) == "SQLITE_IOERR", name
+        assert connection.execute(counts).fetchall() == [(1, 3)], name
+        connection.executescript(f"{move}; COMMIT")
+        assert connection.execute(counts).fetchall() == [(3, 0)], name
+        assert query_hrana("SELECT sum(id) FROM orders", name) == [["6"]]
+        assert call_api("GET", f"{BRANCHES_PATH}/{name}")["logical_bytes"] == 3 * 4096
+
+        if is_main:
+            connection.execute("ATTACH ? AS third", [f"{directory.name}/third.db"])
+            connection.executescript("BEGIN; CREATE TABLE third.t(a); DROP TABLE outbox")
+            assert get_error_name(connection.commit) == "SQLITE_CANTOPEN"
+            assert connection.execute(counts).fetchall() == [(3, 0)]
+
+
+def attach_in_exclusive_mode() -> None:
+    query_hrana("CREATE TABLE t(a)")
+    attach = f"ATTACH 'file:{os.environ['DATABASE_URL']}?vfs=pagefork' AS branch"
+    pragma = "PRAGMA locking_mode = exclusive"
+    for statements in [(pragma, attach), (attach, pragma)]:
+        with tempfile.NamedTemporaryFile() as file:
+            connection = sqlite3.connect(file.name, uri=True, isolation_level=None)
+            connection.executescript(";".join(statements))
+            for _ in range(3):
+                (row_id,) = query_hrana("INSERT INTO t VALUES (0) RETURNING rowid")[0]
+                assert connection.execute("SELECT count(*) FROM t").fetchall() == [(int(row_id),)]
+            assert connection.execute("PRAGMA main.locking_mode").fetchall() == [("exclusive",)]
+
+
+def recreate_tenant() -> None:
+    """Both tenants reach the same timeline, LSN and schema cookie."""
+    query_hrana("CREATE TABLE t AS SELECT 'old' AS a")
+    connection = connect(parameters=f"&token={os.environ['ADMIN_TOKEN']}")
+    for _ in range(2):
+        assert connection.execute("SELECT * FROM t").fetchall() == [("old",)]
+    call_api("DELETE", "/v1/tenants/acme?purge=true")
+    call_api("POST", "/v1/tenants", {"name": "acme"})
+    query_hrana("CREATE TABLE t AS SELECT 'new' AS b")
+    connection.execute("INSERT INTO t(b) VALUES ('added')")
+    assert query_hrana("SELECT b FROM t") == [["new"], ["added"]]
+
+
 def survive_restart() -> None:
     idle, writer = connect(), connect()
     idle.execute("CREATE TABLE t AS SELECT 1 AS a")
@@ -238,4 +323,4 @@ def survive_restart() -> None:
 
 if __name__ == "__main__":
     load_extension()
-    globals()[sys.argv[1]]()
+    globals()[sys.argv[1]](*sys.argv[2:])

@@ -10,7 +10,9 @@ use bytes::Bytes;
 use pagefork_protocol::file::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES};
 use pagefork_types::{
     split_by_page,
-    sqlite_header::{CACHE_CHECK_READ, INVALID_HEADER_BYTE, SCHEMA_COOKIE},
+    sqlite_header::{
+        CACHE_CHECK_READ, HEADER_BYTES, INVALID_HEADER_BYTE, SCHEMA_COOKIE, SqliteHeader,
+    },
 };
 
 use crate::{
@@ -114,6 +116,8 @@ impl BranchFile {
             Ok(response) => response,
             Err(_) => {
                 self.connection = Some(self.endpoint.connect()?);
+                // The URL may now name another database that has reached the same LSN.
+                self.is_pager_stale = true;
                 self.send_request(FileOperation::Begin)?
             }
         };
@@ -269,7 +273,15 @@ impl BranchFile {
         Ok(())
     }
 
-    /// In exclusive locking mode, SQLite writes again after a commit without taking a lock.
+    /// Performs the truncation that SQLite would otherwise perform in the second phase of its commit.
+    pub fn truncate_to_header_size(&mut self) -> Result<()> {
+        let mut bytes = [0; HEADER_BYTES];
+        self.read_at(&mut bytes, 0)?;
+        let size_bytes = SqliteHeader::parse(&bytes).ok().and_then(|it| it.get_size_bytes());
+        size_bytes.map_or(Ok(()), |size_bytes| self.truncate(size_bytes))
+    }
+
+    /// SQLite writes without a lock when it rolls back after a commit in the first phase.
     fn get_writer(&mut self) -> Result<&mut Writer> {
         self.begin_write()?;
         (self.writer.as_mut()).ok_or_else(|| FileError::new("SQLITE_BUSY", "database is locked"))

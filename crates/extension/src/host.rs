@@ -7,14 +7,24 @@ use std::{
     sync::OnceLock,
 };
 
-use rusqlite::ffi::sqlite3_vfs;
+use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt, sqlite3_vfs};
 
-// Indexes in `sqlite3_api_routines`, which only ever grows. The last is from SQLite 3.8.7.
+// Indexes in `sqlite3_api_routines`, which only ever grows. All but the last exist in SQLite 3.8.7.
+const EXEC_INDEX: usize = 55;
+const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
+const FILE_CONTROL_INDEX: usize = 127;
 const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
+const NEXT_STATEMENT_INDEX: usize = 152;
 const LOG_INDEX: usize = 167;
 const URI_PARAMETER_INDEX: usize = 189;
+const AUTO_EXTENSION_INDEX: usize = 192;
+const DATABASE_NAME_INDEX: usize = 264;
+const DATABASE_NAME_VERSION: c_int = 3_039_000;
+
+type RowCallback = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut c_void) -> c_int;
+type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut c_void, *const c_void) -> c_int;
 
 static HOST: OnceLock<Host> = OnceLock::new();
 
@@ -22,6 +32,17 @@ pub struct Host {
     /// Opens everything that is not a branch.
     pub default_vfs: *mut sqlite3_vfs,
     pub vfs_register: unsafe extern "C" fn(*mut sqlite3_vfs, c_int) -> c_int,
+    pub auto_extension: unsafe extern "C" fn(EntryPoint) -> c_int,
+    pub next_statement: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
+    exec: unsafe extern "C" fn(
+        *mut sqlite3,
+        *const c_char,
+        RowCallback,
+        *mut c_void,
+        *mut c_void,
+    ) -> c_int,
+    file_control: unsafe extern "C" fn(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int,
+    database_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char>,
     mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
     uri_parameter: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char,
@@ -38,7 +59,15 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
     HOST.get_or_init(|| unsafe {
         let vfs_find: unsafe extern "C" fn(*const c_char) -> *mut sqlite3_vfs =
             transmute_copy(&*api.add(VFS_FIND_INDEX));
+        let version_number: unsafe extern "C" fn() -> c_int =
+            transmute_copy(&*api.add(VERSION_NUMBER_INDEX));
         Host {
+            auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
+            next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
+            exec: transmute_copy(&*api.add(EXEC_INDEX)),
+            file_control: transmute_copy(&*api.add(FILE_CONTROL_INDEX)),
+            database_name: (version_number() >= DATABASE_NAME_VERSION)
+                .then(|| transmute_copy(&*api.add(DATABASE_NAME_INDEX))),
             default_vfs: vfs_find(ptr::null()),
             vfs_register: transmute_copy(&*api.add(VFS_REGISTER_INDEX)),
             mprintf: transmute_copy(&*api.add(MPRINTF_INDEX)),
@@ -64,6 +93,43 @@ impl Host {
         unsafe { (self.log)(result_code, c"%s".as_ptr(), convert_text(message).as_ptr()) }
     }
 
+    /// Runs `sql` on the open connection `database`. Returns the first value of its last row, or `None`
+    /// if it fails.
+    pub unsafe fn query_text(&self, database: *mut sqlite3, sql: &str) -> Option<String> {
+        unsafe extern "C" fn copy_value(
+            output: *mut c_void,
+            _column_count: c_int,
+            values: *mut *mut c_char,
+            _names: *mut c_void,
+        ) -> c_int {
+            // SAFETY: `output` is the string below. A row has a value, which is null or a C string.
+            unsafe { *output.cast::<String>() = copy_text(*values).unwrap_or_default() };
+            ffi::SQLITE_OK
+        }
+        let (sql, mut text) = (convert_text(sql), String::new());
+        // SAFETY: by this function's contract.
+        let code = unsafe {
+            (self.exec)(database, sql.as_ptr(), copy_value, (&raw mut text).cast(), ptr::null_mut())
+        };
+        (code == ffi::SQLITE_OK).then_some(text)
+    }
+
+    /// `database` must be open. An older SQLite lists only `main`.
+    pub unsafe fn list_database_names(&self, database: *mut sqlite3) -> Vec<String> {
+        let Some(get_name) = self.database_name else { return vec!["main".to_owned()] };
+        // SAFETY: by this function's contract. The result is null or a C string.
+        (0..).map_while(|index| unsafe { copy_text(get_name(database, index)) }).collect()
+    }
+
+    /// `database` must be open.
+    pub unsafe fn get_main_file(&self, database: *mut sqlite3) -> *mut sqlite3_file {
+        let mut file: *mut sqlite3_file = ptr::null_mut();
+        let (operation, output) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
+        // SAFETY: by this function's contract.
+        unsafe { (self.file_control)(database, c"main".as_ptr(), operation, output) };
+        file
+    }
+
     /// `file_name` must be what SQLite passed to `xOpen` for a main database.
     pub unsafe fn get_uri_parameter(
         &self,
@@ -71,11 +137,14 @@ impl Host {
         name: &CStr,
     ) -> Option<String> {
         // SAFETY: by this function's contract. The result is null or a C string.
-        unsafe {
-            let value = (self.uri_parameter)(file_name, name.as_ptr());
-            (!value.is_null()).then(|| CStr::from_ptr(value).to_string_lossy().into_owned())
-        }
+        unsafe { copy_text((self.uri_parameter)(file_name, name.as_ptr())) }
     }
+}
+
+/// `text` must be null or a C string.
+pub unsafe fn copy_text(text: *const c_char) -> Option<String> {
+    // SAFETY: by this function's contract.
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
 }
 
 fn convert_text(text: &str) -> CString {

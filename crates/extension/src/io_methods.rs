@@ -2,18 +2,19 @@
 //! WAL mode.
 
 use std::{
-    ffi::{CStr, c_char, c_int, c_void},
+    ffi::{c_char, c_int, c_void},
     io::{self, Read, Seek, SeekFrom, Write},
-    slice,
+    ptr, slice,
 };
 
-use rusqlite::ffi::{self, sqlite3_file};
+use rusqlite::ffi::{self, sqlite3, sqlite3_file};
 use tempfile::SpooledTempFile;
 
 use crate::{
     branch_file::BranchFile,
     error::{FileError, Result},
-    host::get_host,
+    host::{copy_text, get_host},
+    settings::restore_normal_locking,
 };
 
 pub enum FileContent {
@@ -28,6 +29,8 @@ pub struct OpenFile {
     /// The first error since the last transaction began. Those that follow it are its consequences.
     error: Option<FileError>,
     has_new_error: bool,
+    /// The connection, if the file is one of its attached databases. Otherwise null.
+    attaching_database: *mut sqlite3,
 }
 
 impl OpenFile {
@@ -37,6 +40,7 @@ impl OpenFile {
             content,
             error: None,
             has_new_error: false,
+            attaching_database: ptr::null_mut(),
         }
     }
 }
@@ -62,6 +66,12 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
     xFetch: None,
     xUnfetch: None,
 };
+
+/// `file` must be null or a file of any VFS.
+pub unsafe fn has_branch_methods(file: *const sqlite3_file) -> bool {
+    // SAFETY: by this function's contract.
+    unsafe { file.as_ref() }.is_some_and(|file| ptr::eq(file.pMethods, &METHODS))
+}
 
 /// A VFS can give SQLite only a result code, so the message goes to SQLite's log and to standard error.
 pub fn report_error(error: &FileError, result_code: c_int) -> c_int {
@@ -178,9 +188,16 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 }
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    // SAFETY: SQLite passes an open file. The pragmas call its methods, so it is not borrowed yet.
+    let mode_result = unsafe {
+        match (*file.cast::<OpenFile>()).attaching_database {
+            database if database.is_null() || level != ffi::SQLITE_LOCK_SHARED => Ok(()),
+            database => restore_normal_locking(database),
+        }
+    };
     let lock = |content: &mut FileContent| match content {
         FileContent::Branch(branch) if level == ffi::SQLITE_LOCK_SHARED => {
-            branch.begin_read().map(|()| ffi::SQLITE_OK)
+            mode_result.and_then(|()| branch.begin_read()).map(|()| ffi::SQLITE_OK)
         }
         FileContent::Branch(branch) => {
             Ok(if branch.begin_write()? { ffi::SQLITE_OK } else { ffi::SQLITE_BUSY })
@@ -209,25 +226,44 @@ unsafe extern "C" fn check_reserved_lock(_file: *mut sqlite3_file, is_held: *mut
 }
 
 /// Commits at `SQLITE_FCNTL_COMMIT_PHASETWO`. It is the only call that follows every write and
-/// truncation of a commit, and that a rollback never makes.
+/// truncation of a commit, and that a rollback never makes. SQLite ignores its error in a commit with a
+/// super-journal, so that one happens at the `SQLITE_FCNTL_SYNC` that names the super-journal.
 unsafe extern "C" fn control_file(
     file: *mut sqlite3_file,
     operation: c_int,
     argument: *mut c_void,
 ) -> c_int {
     let commit = |content: &mut FileContent| match content {
-        FileContent::Branch(branch) => branch.commit().map(|()| ffi::SQLITE_OK),
+        FileContent::Branch(branch) => {
+            if operation == ffi::SQLITE_FCNTL_SYNC {
+                branch.truncate_to_header_size()?;
+            }
+            branch.commit().map(|()| ffi::SQLITE_OK)
+        }
         FileContent::Journal(_) => Ok(ffi::SQLITE_NOTFOUND),
     };
     // SAFETY: SQLite passes an open file. A pragma's argument is its result, its name and its value.
     unsafe {
         match operation {
-            ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
+            ffi::SQLITE_FCNTL_SYNC if argument.is_null() => ffi::SQLITE_NOTFOUND,
+            ffi::SQLITE_FCNTL_SYNC | ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
                 run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR), commit)
             }
+            ffi::SQLITE_FCNTL_PDB => {
+                let database = *argument.cast::<*mut sqlite3>();
+                // No statement exists yet while a connection opens its main database.
+                if !(get_host().next_statement)(database, ptr::null_mut()).is_null() {
+                    (*file.cast::<OpenFile>()).attaching_database = database;
+                    // The first lock tries again, and reports a failure.
+                    let _ = restore_normal_locking(database);
+                }
+                ffi::SQLITE_OK
+            }
             ffi::SQLITE_FCNTL_PRAGMA => {
-                let [result, name] = &mut *argument.cast::<[*mut c_char; 2]>();
-                let Some(text) = run_pragma(&*file.cast(), CStr::from_ptr(*name)) else {
+                let [result, name, value] = &mut *argument.cast::<[*mut c_char; 3]>();
+                let [name, value] = [*name, *value]
+                    .map(|text| copy_text(text).unwrap_or_default().to_ascii_lowercase());
+                let Some(text) = run_pragma(&*file.cast(), &name, &value) else {
                     return ffi::SQLITE_NOTFOUND;
                 };
                 *result = get_host().allocate_text(&text);
@@ -238,13 +274,20 @@ unsafe extern "C" fn control_file(
     }
 }
 
-fn run_pragma(file: &OpenFile, name: &CStr) -> Option<String> {
+fn run_pragma(file: &OpenFile, name: &str, value: &str) -> Option<String> {
     let FileContent::Branch(branch) = &file.content else { return None };
-    match &name.to_bytes().to_ascii_lowercase()[..] {
+    match (name, value) {
         // An exclusive lock would keep one snapshot forever.
-        b"locking_mode" => Some("normal".to_owned()),
-        b"pagefork_lsn" => Some(branch.lsn.to_string()),
-        b"pagefork_error" => Some(file.error.as_ref().map(ToString::to_string).unwrap_or_default()),
+        ("locking_mode", "normal") => None,
+        ("locking_mode", _) => Some("normal".to_owned()),
+        // These keep the values of `configure_connection`.
+        ("secure_delete", "" | "on") | ("synchronous", "" | "off") => None,
+        ("secure_delete", _) if file.attaching_database.is_null() => Some("1".to_owned()),
+        ("synchronous", _) if file.attaching_database.is_null() => Some("0".to_owned()),
+        ("pagefork_lsn", _) => Some(branch.lsn.to_string()),
+        ("pagefork_error", _) => {
+            Some(file.error.as_ref().map(ToString::to_string).unwrap_or_default())
+        }
         _ => None,
     }
 }

@@ -11,6 +11,7 @@ mod connection;
 mod error;
 mod host;
 mod io_methods;
+mod settings;
 mod vfs;
 
 use std::ffi::{c_char, c_int, c_void};

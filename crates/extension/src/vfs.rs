@@ -20,6 +20,7 @@ use crate::{
     error::{FileError, Result},
     host::{Host, get_host},
     io_methods::{FileContent, OpenFile, report_error},
+    settings::configure_connection,
 };
 
 const MAX_JOURNAL_MEMORY_BYTES: usize = 4 << 20;
@@ -40,7 +41,10 @@ pub unsafe fn register_vfs(host: &Host) -> c_int {
             xFullPathname: Some(get_full_path),
             ..default_vfs
         };
-        (host.vfs_register)(Box::leak(Box::new(vfs)), 0)
+        match (host.auto_extension)(configure_connection) {
+            ffi::SQLITE_OK => (host.vfs_register)(Box::leak(Box::new(vfs)), 0),
+            code => code,
+        }
     })
 }
 
@@ -85,6 +89,13 @@ unsafe extern "C" fn open_file(
                 flags |= ffi::SQLITE_OPEN_READONLY;
             }
             FileContent::Branch(Box::new(branch))
+        } else if flags & ffi::SQLITE_OPEN_SUPER_JOURNAL != 0 {
+            let message = "when the main database is a branch, a transaction can write to at most one \
+                           attached database; open a local file as the main database instead";
+            return report_error(
+                &FileError::new("invalid_argument", message),
+                ffi::SQLITE_CANTOPEN,
+            );
         } else if flags & ffi::SQLITE_OPEN_WAL == 0 {
             FileContent::Journal(SpooledTempFile::new(MAX_JOURNAL_MEMORY_BYTES))
         } else {

@@ -12,7 +12,10 @@ use tokio::{
     process::Command,
 };
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    sql_generator::{generate_script, list_seeds},
+};
 
 const CLIENTS_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/clients");
 /// A default build of Python, such as pyenv's, cannot load extensions.
@@ -50,6 +53,17 @@ async fn match_a_local_file() {
 }
 
 #[tokio::test]
+async fn match_stock_sqlite_on_generated_statements() {
+    let (fixture, file) = (Fixture::start().await, tempfile::NamedTempFile::new().unwrap());
+    let list_steps = |seed| generate_script(seed).into_iter().map(|it| (it.sql, it.is_abandoned));
+    let scripts = Vec::from_iter(list_seeds().map(|seed| Vec::from_iter(list_steps(seed))));
+    std::fs::write(&file, serde_json::to_vec(&scripts).unwrap()).unwrap();
+    let arguments = ["extension_client.py", "match_scripts", file.path().to_str().unwrap()];
+    let mut command = create_command(&fixture, PYTHON_PATH, &arguments).await;
+    capture_output(&mut command).await.unwrap_or_else(|output| panic!("{output}"));
+}
+
+#[tokio::test]
 async fn serialize_with_hrana_clients() {
     run_python_scenario("count_increments").await;
 }
@@ -57,6 +71,21 @@ async fn serialize_with_hrana_clients() {
 #[tokio::test]
 async fn notice_schema_changes_that_keep_the_cookie() {
     run_python_scenario("change_schemas").await;
+}
+
+#[tokio::test]
+async fn roll_back_an_attached_file_when_the_branch_commit_fails() {
+    run_python_scenario("commit_with_attached_files").await;
+}
+
+#[tokio::test]
+async fn read_an_attached_branch_in_exclusive_locking_mode() {
+    run_python_scenario("attach_in_exclusive_mode").await;
+}
+
+#[tokio::test]
+async fn forget_the_pages_of_a_purged_tenant() {
+    run_python_scenario("recreate_tenant").await;
 }
 
 #[tokio::test]

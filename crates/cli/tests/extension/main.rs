@@ -3,3 +3,5 @@
 mod drivers;
 mod fixture;
 mod raw_pages;
+#[path = "../shared/sql_generator.rs"]
+mod sql_generator;
