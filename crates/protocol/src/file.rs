@@ -69,7 +69,8 @@ pub enum FileResponse {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct FileSnapshot {
-    /// Changes when a reset or an import replaces the file, whose schema cookie may stay the same.
+    /// Changes when a reset, an import or a new tenant of the same name replaces the file, whose
+    /// schema cookie may stay the same.
     pub file_id: (u64, u64),
     pub lsn: u64,
     pub size_bytes: u64,

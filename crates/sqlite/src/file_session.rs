@@ -13,7 +13,8 @@ use pagefork_protocol::{
 };
 use pagefork_scheduler::Priority;
 use pagefork_types::{
-    ErrorCode, Result, error,
+    ErrorCode, Result, error, mix_bits,
+    sqlite_free_space::FreeSpace,
     sqlite_header::{HEADER_BYTES, SqliteHeader},
 };
 use rusqlite::ffi;
@@ -28,6 +29,7 @@ use crate::{
     engine_tag::{IMPORT_COUNTER, UNCLASSIFIED_SCHEMA},
     scheduler::set_task_priority,
     transfer::check_engine,
+    written_blocks::{WrittenBlocks, read_free_space},
 };
 
 /// SQLite's busy handler does not count this wait, and retries about twelve times a second.
@@ -53,6 +55,10 @@ pub struct FileSession {
     client_position: Option<SnapshotInfo>,
     /// Of a write, which has left the transaction incomplete.
     write_error: Option<SqlError>,
+    /// Since the lock was taken.
+    written_blocks: WrittenBlocks,
+    /// The first trunk of the freelist when the lock was taken.
+    base_free_space: Option<FreeSpace>,
 }
 
 impl Drop for FileSession {
@@ -74,6 +80,8 @@ impl SqliteEngine {
             lock_request: None,
             client_position: None,
             write_error: None,
+            written_blocks: WrittenBlocks::default(),
+            base_free_space: None,
         }
     }
 }
@@ -86,7 +94,8 @@ impl FileSession {
     ) -> Option<SqlResult<FileResponse>> {
         let FileRequest { writes, operation } = request;
         if !writes.is_empty() {
-            self.modify_file(move |transaction| {
+            let mut written_blocks = std::mem::take(&mut self.written_blocks);
+            self.modify_file(|transaction| {
                 writes.iter().try_for_each(|(offset, bytes)| {
                     coroutine::yield_if_due()?;
                     if *offset > transaction.get_size_bytes() {
@@ -94,10 +103,12 @@ impl FileSession {
                             error!(InvalidArgument, "offset={offset} is past the end").into()
                         );
                     }
+                    written_blocks.add_write(*offset, bytes.len());
                     transaction.write_at(bytes, *offset)
                 })
             })
             .await;
+            self.written_blocks = written_blocks;
         }
         match operation {
             FileOperation::Begin => return Some(self.begin_transaction().await),
@@ -154,7 +165,10 @@ impl FileSession {
             });
         let transaction = Transaction::new(snapshot, None, self.engine.0.scratch_space.clone());
         Ok(FileResponse::Begun(FileSnapshot {
-            file_id: (info.timeline.id.0, info.attributes.engine_tag & IMPORT_COUNTER),
+            file_id: (
+                self.branch.tenant_id.0,
+                mix_bits(info.timeline.id.0) ^ (info.attributes.engine_tag & IMPORT_COUNTER),
+            ),
             lsn: info.lsn.0,
             size_bytes: self.transaction.insert(transaction).get_size_bytes(),
             is_writable: info.is_writable && self.position == Position::Head,
@@ -187,6 +201,11 @@ impl FileSession {
             self.lock_request = Some(LockRequest::Granted(head, lock));
             return Ok(FileResponse::Busy);
         }
+        self.written_blocks = WrittenBlocks::default();
+        let mut is_first_trunk = true;
+        let should_read_trunk = move |_| std::mem::take(&mut is_first_trunk);
+        self.base_free_space =
+            self.run_call(|transaction| read_free_space(transaction, should_read_trunk)).await?;
         let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
         self.get_transaction()?.write_access =
             Some(WriteAccess { client, branch, lock: Some(lock), guess_deadline: None });
@@ -220,6 +239,8 @@ impl FileSession {
     }
 
     async fn commit(&mut self) -> SqlResult<FileResponse> {
+        let written_blocks = std::mem::take(&mut self.written_blocks);
+        let base_free_space = self.base_free_space.take().unwrap_or_default();
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
                 return Err(create_read_only_error());
@@ -234,6 +255,7 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
+            written_blocks.erase_free_space(transaction, Some(&base_free_space))?;
             transaction.commit(true, UNCLASSIFIED_SCHEMA)?;
             transaction.write_access = None;
             Ok(*transaction.get_info())

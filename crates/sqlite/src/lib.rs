@@ -22,6 +22,7 @@ mod error;
 mod expensive_functions;
 mod file_session;
 mod functions;
+mod import_writer;
 mod limiter;
 mod memory;
 mod page_cache_hook;
@@ -39,6 +40,7 @@ mod temporary_file;
 mod transfer;
 mod value;
 mod vfs;
+mod written_blocks;
 
 pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};

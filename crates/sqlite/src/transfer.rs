@@ -1,25 +1,31 @@
 //! Copies a whole database file into or out of a branch, with memory that does not depend on its size.
 //!
 //! Invariants:
-//! - An import is one commit, which is sent only after the whole file has arrived.
+//! - An import's data is one commit, which is sent only after the whole file has arrived. A second one
+//!   follows if the file's free pages are not zeros, because a page can precede its freelist entry.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
-use pagefork_client::{BranchAddress, BranchLock, CommitBuilder, Snapshot};
+use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
     storage::MAX_PAGES_PER_READ,
-    tenant::{Engine, TimelineAttributes},
+    tenant::{Engine, Position, Principal, TimelineAttributes},
 };
 use pagefork_types::{
     Lsn, PageNumber, Result, ensure, error,
+    sqlite_free_space::{FreeSpace, has_content},
     sqlite_header::{HEADER_BYTES, SqliteHeader, check_completeness},
 };
+use roaring::RoaringBitmap;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{Permit, SqliteEngine, engine_tag::generate_import_tag, yield_before_work};
+use crate::{
+    Arguments, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
+    import_writer::ImportWriter, yield_before_work,
+};
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const CONCURRENT_READ_COUNT: usize = 6;
@@ -31,7 +37,7 @@ const EMPTY_SCHEMA_PREFIX: [u8; 5] = [13, 0, 0, 0, 0];
 /// The right to import into a branch that is empty. Other writers wait until it is dropped.
 pub struct DatabaseImport {
     engine: SqliteEngine,
-    builder: CommitBuilder,
+    principal: Principal,
     base: Snapshot,
     lock: BranchLock,
 }
@@ -42,13 +48,29 @@ impl SqliteEngine {
         check_engine(&base)?;
         ensure!(
             base.get_info().attributes.page_count == 0
-                || base.read_page(0).await?[HEADER_BYTES..].starts_with(&EMPTY_SCHEMA_PREFIX),
+                || base.read_page(0).await?[HEADER_BYTES..].starts_with(&EMPTY_SCHEMA_PREFIX)
+                || self.has_only_internal_tables(branch).await?,
             AlreadyExists,
             "branch {:?} is not empty; import into a new tenant, or drop all tables and views first",
             branch.name
         );
-        let builder = CommitBuilder::new(base.clone(), branch.principal, Vec::new());
-        Ok(DatabaseImport { engine: self.clone(), builder, base, lock })
+        Ok(DatabaseImport { engine: self.clone(), principal: branch.principal, base, lock })
+    }
+
+    /// `sqlite_sequence` cannot be dropped.
+    async fn has_only_internal_tables(&self, branch: &BranchAddress) -> Result<bool> {
+        let mut session = self.open_session(branch.clone(), Position::Head);
+        let query = async move {
+            let sql = "SELECT 1 FROM sqlite_schema WHERE substr(name, 1, 7) <> 'sqlite_' LIMIT 1";
+            let mut rows = Vec::new();
+            session.execute(sql, Arguments::default(), &mut rows).await.map(|_| rows.is_empty())
+        };
+        let quota = self.get_tenant_quota(branch.tenant_id);
+        match self.run_task(branch.tenant_id, &quota, query).await {
+            Ok(is_empty) => Ok(is_empty),
+            Err(SqlError::Store(error)) => Err(error),
+            Err(SqlError::Sql { .. }) => Ok(false),
+        }
     }
 
     /// Returns the size of the snapshot's database file, and its content.
@@ -105,7 +127,7 @@ impl DatabaseImport {
     }
 
     async fn commit_chunks(
-        mut self,
+        self,
         mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
         file_bytes: Option<u64>,
     ) -> Result<(Lsn, u64)> {
@@ -117,6 +139,7 @@ impl DatabaseImport {
             buffer.extend_from_slice(&chunk);
         }
         let mut header = SqliteHeader::parse(&buffer)?;
+        header.check_is_self_contained()?;
         let size_bytes = header.normalize(file_bytes)?;
         buffer[..HEADER_BYTES].copy_from_slice(header.as_bytes());
         let page_count = PageNumber::try_from(size_bytes.div_ceil(page_size as u64))
@@ -124,20 +147,27 @@ impl DatabaseImport {
         let _memory_permit = self.engine.reserve_buffers(&self.base, size_bytes)?;
 
         let mut chunks = stream::iter([Ok(Bytes::from(buffer))]).chain(chunks);
-        let (mut page, mut page_number, mut offset) = (Vec::with_capacity(page_size), 0, 0);
+        let free_space = FreeSpace::new(&header, size_bytes);
+        let mut writer = ImportWriter::new(self.base.clone(), self.principal, free_space);
+        let (mut unit, mut offset) = (Vec::new(), 0);
+        let mut nonzero_units = RoaringBitmap::new();
         while let Some(chunk) = chunks.try_next().await? {
             let mut remainder = &chunk[..chunk.len().min((size_bytes - offset) as usize)];
             while !remainder.is_empty() {
                 let part;
-                (part, remainder) = remainder.split_at(remainder.len().min(page_size - page.len()));
-                page.extend_from_slice(part);
+                let missing_bytes = writer.unit_bytes - unit.len();
+                (part, remainder) = remainder.split_at(remainder.len().min(missing_bytes));
+                unit.extend_from_slice(part);
                 offset += part.len() as u64;
-                if page.len() == page_size || offset == size_bytes {
-                    page.resize(page_size, 0);
-                    // Separate allocations, because the page cache may keep any one of them.
-                    let full_page = std::mem::replace(&mut page, Vec::with_capacity(page_size));
-                    self.builder.write_page(page_number, full_page.into()).await?;
-                    page_number += 1;
+                if unit.len() == writer.unit_bytes || offset == size_bytes {
+                    let start = offset - unit.len() as u64;
+                    if has_content(&unit) {
+                        nonzero_units.insert((start / writer.unit_bytes as u64) as u32);
+                    }
+                    unit.resize(unit.len().next_multiple_of(page_size), 0);
+                    writer.free_space.erase_pages(start, &mut unit);
+                    writer.write_unit(start, &unit).await?;
+                    unit.clear();
                 }
             }
             yield_before_work(0).await;
@@ -147,8 +177,17 @@ impl DatabaseImport {
             page_count,
             engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
         };
-        let snapshot = self.builder.commit(attributes, Some(self.lock)).await?;
-        Ok((snapshot.get_info().lsn, size_bytes))
+        // The lock stays for the second commit.
+        let has_free_pages = writer.free_space.get_next_trunk_offset().is_some();
+        let mut lock = Some(self.lock);
+        let snapshot = writer.builder.commit(attributes, lock.take_if(|_| !has_free_pages)).await?;
+        let lsn = snapshot.get_info().lsn;
+        let writer = ImportWriter::new(snapshot, self.principal, writer.free_space);
+        let last_lsn = writer.erase_free_pages(nonzero_units, lock).await.map_err(|cause| {
+            let message = "its free pages may still hold deleted rows; run VACUUM";
+            error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
+        })?;
+        Ok((last_lsn, size_bytes))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Checks a source, uploads it, and compares what the storage nodes then return with it.
 
-use std::{io, path::PathBuf, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
@@ -52,18 +52,23 @@ impl Import {
         let prepare = move || {
             let progress = &task_progress;
             let reader = SourceReader { temporary_directory: &directory_path, progress };
-            let (file, lock) = match source {
+            let (mut file, lock) = match source {
                 ImportSource::Path(path) => reader.open_path(&path)?,
-                ImportSource::StandardInput => reader.open_stream(io::stdin(), None)?,
+                ImportSource::StandardInput => reader.open_standard_input()?,
             };
             begin_phase(progress, "Checking", Some(file.size_bytes));
             // The sequential pass also prefetches for the integrity check.
-            let checksum = std::thread::scope(|scope| {
+            let mut checksum = std::thread::scope(|scope| {
                 let thread = scope.spawn(|| compute_checksum(&file, progress));
                 let result = if checks_integrity { lock.check_integrity() } else { Ok(()) };
                 let checksum = thread.join().expect("computing a checksum does not panic")?;
                 result.map(|()| checksum)
             })?;
+            // The trees of an unchecked file may misstate which bytes are unused.
+            if checks_integrity && file.find_stale_tails(&lock)? {
+                begin_phase(progress, "Checking", Some(file.size_bytes));
+                checksum = compute_checksum(&file, progress)?;
+            }
             anyhow::Ok((file, lock, checksum))
         };
         let (file, _lock, checksum) = spawn_blocking(prepare).await??;

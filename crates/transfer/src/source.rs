@@ -7,9 +7,10 @@
 //! | `-wal` alone, or a hot journal | Copy them, and let SQLite recover the copy |
 
 use std::{
+    collections::BTreeMap,
     fs::{self, File},
-    io::{self, Cursor, Read},
-    os::unix::fs::FileExt,
+    io::{self, Cursor, Read, Seek},
+    os::{fd::AsFd, unix::fs::FileExt},
     path::{Path, PathBuf},
     time::{Duration, SystemTime},
 };
@@ -17,7 +18,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::encode_path_segment;
-use pagefork_types::sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format};
+use pagefork_types::{
+    sqlite_free_space::{FreeSpace, has_content},
+    sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format},
+};
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
     backup::{Backup, StepResult},
@@ -40,6 +44,9 @@ pub(crate) struct DatabaseFile {
     file: File,
     modified_at: SystemTime,
     header: SqliteHeader,
+    free_space: FreeSpace,
+    /// The start and the length of each unused end of an overflow page that is not zeros.
+    stale_tails: BTreeMap<u64, usize>,
     pub size_bytes: u64,
 }
 
@@ -68,7 +75,15 @@ impl SourceReader<'_> {
         )
     }
 
-    pub fn open_stream(
+    /// A database that the shell has redirected is read by its path, so that its `-wal` is found.
+    pub fn open_standard_input(&self) -> Result<(DatabaseFile, DatabaseLock)> {
+        match find_redirected_database() {
+            Some(path) => self.open_path(&path),
+            None => self.open_stream(io::stdin(), None),
+        }
+    }
+
+    fn open_stream(
         &self,
         mut input: impl Read,
         size_bytes: Option<u64>,
@@ -79,7 +94,7 @@ impl SourceReader<'_> {
         if is_script(&prefix) {
             build_database(input, &path)?;
         } else {
-            SqliteHeader::parse(&prefix)?;
+            SqliteHeader::parse(&prefix)?.check_is_self_contained()?;
             io::copy(&mut input, &mut File::create(&path)?)
                 .with_context(|| self.describe_copy())?;
         }
@@ -185,7 +200,41 @@ impl DatabaseFile {
         file.read_exact_at(&mut prefix, 0)?;
         let mut header = SqliteHeader::parse(&prefix)?;
         let size_bytes = header.normalize(Some(metadata.len()))?;
-        Ok(Self { file, modified_at: metadata.modified()?, header, size_bytes })
+        let mut free_space = FreeSpace::new(&header, size_bytes);
+        let mut page = vec![0; free_space.get_page_size()];
+        while let Some(offset) = free_space.get_next_trunk_offset() {
+            file.read_exact_at(&mut page, offset)?;
+            free_space.add_trunk(&page);
+        }
+        Ok(Self {
+            file,
+            modified_at: metadata.modified()?,
+            header,
+            free_space,
+            stale_tails: BTreeMap::new(),
+            size_bytes,
+        })
+    }
+
+    /// An overflow page can end in a deleted row. Only its B-tree shows how much of it is in use.
+    /// Returns whether the result of [`Self::read_chunks`] has changed.
+    pub fn find_stale_tails(&mut self, lock: &DatabaseLock) -> Result<bool> {
+        let sql =
+            "SELECT pageno, payload, unused FROM dbstat WHERE pagetype = 'overflow' AND unused > 0";
+        let mut statement = lock.0.prepare(sql).map_err(convert_error)?;
+        let (page_size, mut tail) = (self.header.get_page_size(), Vec::new());
+        for row in statement.query_map([], |row| <(u32, u32, u32)>::try_from(row))? {
+            let (page_number, payload_bytes, unused_bytes) = row.map_err(convert_error)?;
+            // The payload follows the number of the next page.
+            let start =
+                u64::from(page_number.saturating_sub(1)) * page_size + 4 + u64::from(payload_bytes);
+            tail.resize(unused_bytes as usize, 0);
+            self.file.read_exact_at(&mut tail, start)?;
+            if has_content(&tail) {
+                self.stale_tails.insert(start, tail.len());
+            }
+        }
+        Ok(!self.stale_tails.is_empty())
     }
 
     /// Returns the content as a branch stores it. The last chunk is an error if the file has changed.
@@ -196,6 +245,10 @@ impl DatabaseFile {
             ensure!(self.file.metadata()?.modified()? == self.modified_at, CHANGE_MESSAGE);
             if offset == 0 {
                 chunk[..HEADER_BYTES].copy_from_slice(self.header.as_bytes());
+            }
+            self.free_space.erase_pages(offset, &mut chunk);
+            for (start, &length) in self.stale_tails.range(offset..offset + CHUNK_BYTES) {
+                chunk[(start - offset) as usize..][..length].fill(0);
             }
             Ok(chunk)
         })
@@ -241,6 +294,15 @@ impl DatabaseLock {
         }
         Ok(None)
     }
+}
+
+fn find_redirected_database() -> Option<PathBuf> {
+    let mut input = File::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
+    let path = fs::canonicalize("/dev/stdin").ok()?;
+    let mut magic = [0; MAGIC.len()];
+    input.read_exact_at(&mut magic, 0).ok()?;
+    let is_at_start = input.stream_position().ok()? == 0;
+    (magic == *MAGIC && is_at_start && !path.starts_with("/dev/fd")).then_some(path)
 }
 
 fn is_sql_error(error: &rusqlite::Error) -> bool {

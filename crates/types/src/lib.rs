@@ -7,6 +7,7 @@ mod ids;
 mod layout;
 mod names;
 mod page_batch;
+pub mod sqlite_free_space;
 pub mod sqlite_header;
 mod timestamp;
 

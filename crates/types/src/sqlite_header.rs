@@ -78,11 +78,23 @@ impl SqliteHeader {
         self.0[FORMAT_VERSIONS] != [1, 1]
     }
 
-    fn get_page_size(&self) -> u64 {
+    pub fn get_page_size(&self) -> u64 {
         match u16::from_be_bytes([self.0[16], self.0[17]]) {
             1 => 65_536,
             page_size => page_size.into(),
         }
+    }
+
+    /// The WAL mode of a file shows that it may lack commits, but not whether it does.
+    pub fn check_is_self_contained(&self) -> Result<()> {
+        ensure!(
+            !self.is_wal_mode(),
+            InvalidArgument,
+            "the database is in WAL mode, so its latest commits may be in a -wal file that this stream \
+             lacks; pass the database's path to `pagefork import`, or send a copy made with \
+             `sqlite3 FILE \"VACUUM INTO 'copy.db'\"`"
+        );
+        Ok(())
     }
 
     /// Returns `None` if the last writer was older than SQLite 3.7.0, which did not record the size.

@@ -31,9 +31,18 @@ impl Fixture {
     }
 
     pub fn create_command(&self, arguments: &[&str]) -> Command {
+        self.create_program(BINARY_PATH, arguments)
+    }
+
+    /// In `script`, `$0` is the path of `pagefork`.
+    pub fn create_shell(&self, script: &str) -> Command {
+        self.create_program("sh", &["-c", script, BINARY_PATH])
+    }
+
+    fn create_program(&self, program: &str, arguments: &[&str]) -> Command {
         let description = self.cluster.get_description();
         let mut command =
-            create_client_command(BINARY_PATH, &description.url, &description.admin_token);
+            create_client_command(program, &description.url, &description.admin_token);
         command.args(arguments).current_dir(&self.directory);
         command
     }

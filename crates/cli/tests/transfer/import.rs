@@ -3,8 +3,8 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use pagefork_sdk::CreateBranchRequest;
-use pagefork_test_support::capture_output;
+use pagefork_sdk::{CreateBranchRequest, Method};
+use pagefork_test_support::{assert_contains, capture_output};
 
 use crate::fixture::*;
 
@@ -24,7 +24,8 @@ async fn import_fork_and_export_every_page_size() {
         );
         let local = fixture.create_database(file, &settings, 2001);
         fixture.import_file(tenant, file).await.unwrap();
-        assert_eq!(fixture.summarize_branch(tenant, "main").await, summarize_database(&local));
+        let original_summary = summarize_database(&local);
+        assert_eq!(fixture.summarize_branch(tenant, "main").await, original_summary);
 
         let (client, original) =
             (&fixture.cluster.client, fs::read(fixture.get_path(file)).unwrap());
@@ -36,7 +37,14 @@ async fn import_fork_and_export_every_page_size() {
         fixture.run_pagefork(&["export", tenant, "child", "out.db", "--force"]).await.unwrap();
         assert_eq!(fixture.summarize_file("out.db"), summarize_database(&local));
         fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
-        assert!(fs::read(fixture.get_path("out.db")).unwrap() == original, "{tenant}");
+        assert_eq!(fixture.summarize_file("out.db"), original_summary);
+        // The import has zeroed the free space.
+        let exported = fs::read(fixture.get_path("out.db")).unwrap();
+        assert_eq!(exported.len(), original.len());
+        assert!(
+            exported.iter().zip(original).all(|(&new, old)| new == old || new == 0),
+            "{tenant}"
+        );
     }
 }
 
@@ -205,4 +213,39 @@ async fn import_fork_and_export_past_the_lock_page() {
     );
     let row = copy.query_row(&sql, [], |row| row.try_into());
     assert_eq!(row, Ok((ROW_COUNT, "ok".to_owned())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn read_the_wal_of_standard_input_or_refuse_the_stream() {
+    let fixture = Fixture::start().await;
+    let settings = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 0";
+    let local = fixture.create_database("app.db", settings, 100);
+    local.execute_batch("PRAGMA wal_checkpoint; DELETE FROM t WHERE id > 50").unwrap();
+    fixture.create_tenant("acme").await;
+    let url =
+        format!("{}/v1/tenants/acme/branches/main/database", fixture.cluster.client.get_url());
+    // Other processes open the file, so that this one keeps its locks.
+    let run_script = async |script: &str| capture_output(&mut fixture.create_shell(script)).await;
+    for script in [
+        "cat app.db | \"$0\" import acme main -",
+        &format!("curl -s --fail-with-body --oauth2-bearer $PAGEFORK_TOKEN -T app.db {url} >&2"),
+    ] {
+        assert_contains(&run_script(script).await.unwrap_err(), "WAL mode");
+    }
+    run_script("\"$0\" import acme main - < app.db").await.unwrap();
+    assert_eq!(fixture.summarize_branch("acme", "main").await, summarize_database(&local));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_into_a_branch_that_has_only_internal_tables() {
+    let fixture = Fixture::start().await;
+    fixture.create_tenant("acme").await;
+    let script = "CREATE TABLE u(id INTEGER PRIMARY KEY AUTOINCREMENT); ANALYZE; DROP TABLE u";
+    fixture.cluster.client.execute_script("acme", "main", script).await.unwrap();
+    let local = fixture.create_database("app.db", "", 10);
+    let path = "/v1/tenants/acme/branches/main/database";
+    let body = fs::read(fixture.get_path("app.db")).unwrap();
+    let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body).await;
+    response.unwrap().check_status().unwrap();
+    assert_eq!(fixture.summarize_branch("acme", "main").await, summarize_database(&local));
 }

@@ -1,0 +1,77 @@
+//! A branch's bytes, which any of its tokens can export, contain no deleted row.
+
+use std::fs;
+
+use pagefork_sdk::Method;
+use pagefork_test_support::{capture_output, get_extension_path};
+use tokio::process::Command;
+
+use crate::fixture::*;
+
+/// Inserts in random order, which leaves copies of rows in the pages that they move out of.
+const FILL_SQL: &str = "PRAGMA secure_delete = off;
+    CREATE TABLE people(id INTEGER PRIMARY KEY, email UNIQUE);
+    WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 10006)
+    INSERT INTO people SELECT i * 7919 % 10007, format('%d%.*c@%s', i * 31 % 10007, i % 100, 'x',
+        iif(i % 3, 'private', 'public')) FROM n;
+    CREATE TABLE notes AS SELECT group_concat(email) FROM people;";
+const DELETE_SQL: &str = "PRAGMA secure_delete = off;
+    DELETE FROM people WHERE email LIKE '%@private'; DROP TABLE notes";
+
+async fn check_export(fixture: &Fixture, tenant: &str) {
+    fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+    let bytes = fs::read(fixture.get_path("out.db")).unwrap();
+    assert_eq!(bytes.windows(8).filter(|text| text == b"@private").count(), 0, "{tenant}");
+    let sql = "SELECT count(*) || (SELECT * FROM pragma_integrity_check) FROM people
+        WHERE email LIKE '%@public'";
+    assert_eq!(fixture.query_text(tenant, "main", sql).await, "3335ok", "{tenant}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_rows_deleted_through_hrana_and_the_extension() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    fixture.create_tenant("hrana").await;
+    client.execute_script("hrana", "main", &[FILL_SQL, DELETE_SQL].concat()).await.unwrap();
+    check_export(&fixture, "hrana").await;
+
+    // An attached branch has the `secure_delete` of the local database.
+    let token = fixture.create_tenant("attached").await;
+    client.execute_script("attached", "main", FILL_SQL).await.unwrap();
+    let url = client.get_branch("attached", "main").await.unwrap().url;
+    let mut shell = Command::new("sqlite3");
+    shell.env("PAGEFORK_TOKEN", token).args([
+        ":memory:",
+        &format!(".load {}", get_extension_path()),
+        &format!("ATTACH 'file:{url}?vfs=pagefork' AS branch; {DELETE_SQL}"),
+    ]);
+    capture_output(&mut shell).await.unwrap();
+    check_export(&fixture, "attached").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_rows_deleted_before_an_import() {
+    let fixture = Fixture::start().await;
+    for (page_size, auto_vacuum) in
+        [(512, "INCREMENTAL"), (1024, "INCREMENTAL"), (4096, "NONE"), (65_536, "NONE")]
+    {
+        let [name, rest_tenant] = ["command", "rest"].map(|route| format!("{route}-{page_size}"));
+        let settings =
+            format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
+        let local = fixture.create_database(&name, &settings, 1);
+        local.execute_batch(&[FILL_SQL, DELETE_SQL].concat()).unwrap();
+        fixture.import_file(&name, &name).await.unwrap();
+        check_export(&fixture, &name).await;
+
+        // Only the command erases the ends of overflow pages, which these rows have at this size.
+        if page_size == 512 {
+            continue;
+        }
+        fixture.create_tenant(&rest_tenant).await;
+        let path = format!("/v1/tenants/{rest_tenant}/branches/main/database");
+        let body = fs::read(fixture.get_path(&name)).unwrap();
+        let response = fixture.cluster.client.send_raw(Method::PUT, &path, &[], body).await;
+        response.unwrap().check_status().unwrap();
+        check_export(&fixture, &rest_tenant).await;
+    }
+}
