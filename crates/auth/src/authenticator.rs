@@ -112,9 +112,10 @@ impl Authenticator {
         self.wait_for_keys(token).await?;
         let claims = &self.verify_token(token)?.claims;
         let (mut cached_id, principal) = match &claims.grant {
-            Grant::Tenant(grant) if grant.tenant_name == tenant_name => {
-                (Some(grant.tenant_id), Principal::Token { id: grant.token_id, scope: grant.scope })
-            }
+            Grant::Tenant(grant) if grant.tenant_name == tenant_name => (
+                Some(grant.tenant_id),
+                Principal::from_token(grant.token_id, grant.scope, grant.creators),
+            ),
             Grant::Tenant(_) => return Err(create_missing_tenant_error(tenant_name)),
             Grant::Admin => (self.0.directory.get_tenant_id(tenant_name), Principal::Admin),
         };

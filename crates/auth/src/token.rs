@@ -6,13 +6,15 @@
 //! ```json
 //! {"grant": {"tenant": {"tid": 7, "name": "acme", "id": 42, "scope": {"Read": 5}}}, "exp": 1800000000}
 //! ```
+//!
+//! The grant of a token that another token created also has `by`, the IDs of its creators.
 
 use std::time::Duration;
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use pagefork_protocol::{
     keys::{KeyKind, TokenKey, TokenKeys},
-    tenant::TokenScope,
+    tenant::{TokenCreators, TokenScope},
 };
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{Result, TenantId, Timestamp, TokenId, ensure, error};
@@ -31,6 +33,8 @@ pub struct TenantGrant {
     #[serde(rename = "id")]
     pub token_id: TokenId,
     pub scope: TokenScope,
+    #[serde(rename = "by", default, skip_serializing_if = "TokenCreators::is_empty")]
+    pub creators: TokenCreators,
 }
 
 #[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -177,6 +181,7 @@ mod tests {
             tenant_name: "acme".into(),
             token_id: TokenId(u64::MAX),
             scope: TokenScope::Read(Some(BranchId(5))),
+            creators: TokenCreators::default().append_id(TokenId(3)).unwrap(),
         }
     }
 

@@ -25,7 +25,7 @@ pub(crate) fn has_permission(
 ) -> bool {
     use Permission::{Delete, Describe, Fork, Read, Write};
 
-    let Principal::Token { id, scope } = principal else { return true };
+    let Some((id, scope)) = principal.get_token() else { return true };
     let is_in_scope =
         |branch_id: Option<BranchId>| branch_id.is_none_or(|branch_id| branch_id == branch.id);
     match scope {
@@ -67,7 +67,7 @@ pub(crate) fn require_permission(
 
 pub(crate) fn require_tenant_scope(principal: Principal) -> Result<()> {
     ensure!(
-        matches!(principal, Principal::Admin | Principal::Token { scope: TokenScope::Tenant, .. }),
+        principal.get_token().is_none_or(|(_, scope)| scope == TokenScope::Tenant),
         PermissionDenied,
         "the operation requires the tenant token or the admin token"
     );

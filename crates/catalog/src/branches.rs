@@ -77,7 +77,7 @@ impl Tenant {
         let fork_point = self.resolve_position(parent_timeline, fork.position, context.now)?;
         let parent_name = Some(parent.name.clone());
         let timeline_id = self.create_timeline(fork_point, context);
-        let creator = if let Principal::Token { id, .. } = principal { Some(id) } else { None };
+        let creator = principal.get_token().map(|(id, _)| id);
         let branch = Branch {
             id: BranchId(timeline_id.0),
             name,

@@ -192,7 +192,7 @@ impl Tenant {
         };
 
         // Each token has its own key space, so one token cannot read another's outcomes.
-        let token_id = if let Principal::Token { id, .. } = principal { id.0 } else { 0 };
+        let token_id = principal.get_token().map_or(0, |(id, _)| id.0);
         let key = key_hash as u64 ^ (key_hash >> 64) as u64 ^ token_id;
         if let Some((original_hash, outcome)) = self.idempotent_outcomes.get(&key) {
             ensure!(
@@ -286,6 +286,12 @@ impl Tenant {
             }
             Record::RevokeToken { token_id } => {
                 require_tenant_scope(principal)?;
+                ensure!(
+                    principal.get_creators().list_ids().all(|id| id != token_id),
+                    InvalidArgument,
+                    "this request's token was created from that token, and would be revoked with it; \
+                     if that is intended, send the request with that token or with the admin token"
+                );
                 self.revoked_tokens.insert(token_id);
                 Ok(RecordOutcome::Done)
             }
@@ -306,17 +312,17 @@ impl Tenant {
             "the tenant's restore from a backup is incomplete; wait for it, run it again, or delete \
              the tenant"
         );
-        match principal {
-            Principal::Token { id, .. }
-                if id.get_generation() < self.token_generation
-                    || (id.get_generation() > self.token_generation
-                        && self.last_restore.is_some())
-                    || self.revoked_tokens.contains(&id) =>
-            {
-                Err(error!(Unauthenticated, "the token has been revoked"))
-            }
-            _ => Ok(()),
-        }
+        let Some((id, _)) = principal.get_token() else { return Ok(()) };
+        let is_revoked = id.get_generation() < self.token_generation
+            || (id.get_generation() > self.token_generation && self.last_restore.is_some())
+            || self.revoked_tokens.contains(&id);
+        ensure!(!is_revoked, Unauthenticated, "the token has been revoked");
+        ensure!(
+            !principal.get_creators().list_ids().any(|id| self.revoked_tokens.contains(&id)),
+            Unauthenticated,
+            "the token has been revoked, together with a token that it was created from"
+        );
+        Ok(())
     }
 
     fn update_settings(

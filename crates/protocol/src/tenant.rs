@@ -174,6 +174,59 @@ pub enum Principal {
         id: TokenId,
         scope: TokenScope,
     },
+    /// A token that another token created. It ends with the revocation of any of its `creators`.
+    DerivedToken {
+        id: TokenId,
+        scope: TokenScope,
+        creators: TokenCreators,
+    },
+}
+
+impl Principal {
+    pub fn from_token(id: TokenId, scope: TokenScope, creators: TokenCreators) -> Self {
+        match creators.is_empty() {
+            true => Self::Token { id, scope },
+            false => Self::DerivedToken { id, scope, creators },
+        }
+    }
+
+    /// Returns `None` for the administrator.
+    pub fn get_token(&self) -> Option<(TokenId, TokenScope)> {
+        match *self {
+            Self::Admin => None,
+            Self::Token { id, scope } | Self::DerivedToken { id, scope, .. } => Some((id, scope)),
+        }
+    }
+
+    pub fn get_creators(&self) -> TokenCreators {
+        match self {
+            Self::DerivedToken { creators, .. } => *creators,
+            Self::Admin | Self::Token { .. } => TokenCreators::default(),
+        }
+    }
+}
+
+/// The chain of tokens that led to a token, oldest first. The unused entries are zero.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TokenCreators([TokenId; Self::MAX_COUNT]);
+
+impl TokenCreators {
+    pub const MAX_COUNT: usize = 7;
+
+    pub fn list_ids(self) -> impl Iterator<Item = TokenId> {
+        self.0.into_iter().take_while(|id| id.0 != 0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.list_ids().next().is_none()
+    }
+
+    /// Returns `None` if the chain has [`Self::MAX_COUNT`] entries.
+    pub fn append_id(mut self, id: TokenId) -> Option<Self> {
+        let count = self.list_ids().count();
+        *self.0.get_mut(count)? = id;
+        Some(self)
+    }
 }
 
 /// What a token may do within its tenant. A `BranchId` restricts it to one branch.

@@ -61,7 +61,8 @@ impl TokenCommand {
                 )?;
             }
             Self::Revoke { tenant, id } => {
-                output.confirm_action(&format!("Revoke token {id}"), Consequence::Routine)?;
+                let action = format!("Revoke token {id} and every token that was created from it");
+                output.confirm_action(&action, Consequence::Routine)?;
                 client.revoke_token(&tenant, &id).await?;
                 let message = format!("Revoked token {id}.");
                 output.print_message(&json!({ "id": id, "revoked": true }), &message)?;

@@ -185,3 +185,37 @@ async fn create_and_replace_tokens() {
     (request.access, request.branch) = (TokenAccess::Read, Some("missing".into()));
     assert_rejected(client.create_token(TENANT, &request).await, 404, "branch_not_found");
 }
+
+#[tokio::test]
+async fn revoke_every_descendant_of_a_token() {
+    let fixture = Fixture::start().await;
+    let create_child = async |creator: &ApiClient, access, branch: Option<&str>| {
+        let request =
+            CreateTokenRequest { access, branch: branch.map(Into::into), ttl_seconds: None };
+        let token = creator.create_token(TENANT, &request).await?;
+        Ok((token.id, creator.with_token(&token.token)?))
+    };
+    let mut chain = vec![(fixture.tenant.token_id.clone(), fixture.owners[1].clone())];
+    for index in 0..7 {
+        chain.push(create_child(&chain[index].1, TokenAccess::Tenant, None).await.unwrap());
+    }
+    let result = create_child(&chain[7].1, TokenAccess::Read, None).await;
+    assert_rejected(result.map(drop), 403, "permission_denied");
+    let (_, sibling) = create_child(&chain[1].1, TokenAccess::Read, None).await.unwrap();
+    let (_, runner) = create_child(&chain[3].1, TokenAccess::Fork, None).await.unwrap();
+    runner.create_branch(TENANT, &CreateBranchRequest::new("job", "main")).await.unwrap();
+    let (_, job) = create_child(&runner, TokenAccess::Write, Some("job")).await.unwrap();
+    let mut stream = job.open_stream(TENANT, "job");
+    stream.execute_batch(["BEGIN", "INSERT INTO items VALUES ('revoked')"]).await.unwrap();
+
+    assert_rejected(chain[3].1.revoke_token(TENANT, &chain[2].0).await, 400, "invalid_argument");
+    fixture.owners[0].revoke_token(TENANT, &chain[2].0).await.unwrap();
+    assert_sql_rejected(stream.execute_and_close("COMMIT").await, "revoked");
+    for client in chain[2..].iter().map(|(_, client)| client).chain([&runner, &job]) {
+        assert_rejected(client.get_branch(TENANT, "job").await, 401, "unauthenticated");
+        assert_sql_rejected(list_items(client, TENANT, "job").await, "revoked");
+    }
+    for client in [&chain[0].1, &chain[1].1, &sibling] {
+        assert_eq!(list_items(client, TENANT, "job").await.unwrap(), [""; 0]);
+    }
+}

@@ -11,10 +11,10 @@ use pagefork_auth::{Access, TenantGrant};
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{
     record::{Record, RecordOutcome},
-    tenant::{Position, Principal, TokenScope},
+    tenant::{Position, TokenCreators, TokenScope},
 };
 use pagefork_types::{
-    ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, validate_branch_name,
+    ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, error, validate_branch_name,
 };
 use serde_json::json;
 
@@ -60,7 +60,7 @@ pub(super) async fn create_token(
     RestRequest { context, path: tenant, body, .. }: RestRequest<String, CreateTokenRequest>,
 ) -> RestResult<(StatusCode, Json<Token>)> {
     validate_request(&body)?;
-    let (access, scope, token_id) =
+    let (access, scope, token_id, creators) =
         context.run_with_access(&tenant, |access| resolve_grant(&context, access, &body)).await?;
     let Access { tenant_id, expires_at: creator_expires_at, .. } = access;
     let id = format_token_id(tenant_id, token_id);
@@ -69,7 +69,7 @@ pub(super) async fn create_token(
     let now = context.state.environment.clock.get_time();
     let expires_at = body.ttl_seconds.map(|ttl_seconds| now + Duration::from_secs(ttl_seconds));
     let expires_at = expires_at.into_iter().chain(creator_expires_at).min();
-    let grant = TenantGrant { tenant_id, tenant_name: tenant, token_id, scope };
+    let grant = TenantGrant { tenant_id, tenant_name: tenant, token_id, scope, creators };
     let (token, expires_at) =
         context.state.authenticator.get_signer().create_tenant_token(grant, expires_at);
     let token = Token {
@@ -98,12 +98,12 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
     Ok(())
 }
 
-/// Returns the new token's scope and ID. Fails unless `access` may create it.
+/// Returns the new token's scope, ID and creators. Fails unless `access` may create it.
 async fn resolve_grant(
     context: &RequestContext,
     access: Access,
     request: &CreateTokenRequest,
-) -> Result<(Access, TokenScope, TokenId)> {
+) -> Result<(Access, TokenScope, TokenId, TokenCreators)> {
     let Access { tenant_id, principal, .. } = access;
     let create_scope = |branch_id| match request.access {
         TokenAccess::Read => TokenScope::Read(branch_id),
@@ -113,14 +113,15 @@ async fn resolve_grant(
     };
     // A fork token can pass on its access to one of its own forks: it can read no other branch.
     // The new token has the same ID, so that one revocation ends both.
-    if let Principal::Token { id, scope: TokenScope::Fork(_) } = principal
+    if let Some((id, TokenScope::Fork(_))) = principal.get_token()
         && let (TokenAccess::Read | TokenAccess::Write, Some(name)) =
             (request.access, &request.branch)
     {
         validate_branch_name(name)?;
         let branch = BranchAddress { tenant_id, principal, name: name.clone() };
         let snapshot = context.state.client.open_snapshot(&branch, Position::Head).await?;
-        return Ok((access, create_scope(Some(snapshot.get_info().branch_id)), id));
+        let scope = create_scope(Some(snapshot.get_info().branch_id));
+        return Ok((access, scope, id, principal.get_creators()));
     }
 
     let (info, _) = context.fetch_tenant(access).await?;
@@ -130,7 +131,18 @@ async fn resolve_grant(
     });
     let request_key =
         create_request_key(context, &(tenant_id, principal, scope, request.ttl_seconds))?;
-    Ok((access, scope, TokenId::new(info.token_generation, request_key as u64)))
+    let creators = match principal.get_token() {
+        None => TokenCreators::default(),
+        Some((id, _)) => principal.get_creators().append_id(id).ok_or_else(|| {
+            error!(
+                PermissionDenied,
+                "this token ends a chain of {} tokens that created each other, so it cannot create \
+                 more; use an earlier token of the chain, or one that the admin token created",
+                TokenCreators::MAX_COUNT + 1
+            )
+        })?,
+    };
+    Ok((access, scope, TokenId::new(info.token_generation, request_key as u64), creators))
 }
 
 /// Revoke every token of a tenant, and create a new tenant token (admin)
@@ -159,12 +171,13 @@ pub(super) fn create_initial_token(
 ) -> (String, String) {
     let token_id = TokenId::new(generation, compute_hash(&tenant_id) as u64);
     let tenant_name = tenant_name.to_owned();
-    let grant = TenantGrant { tenant_id, tenant_name, token_id, scope: TokenScope::Tenant };
+    let (scope, creators) = (TokenScope::Tenant, TokenCreators::default());
+    let grant = TenantGrant { tenant_id, tenant_name, token_id, scope, creators };
     let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
     (format_token_id(tenant_id, token_id), token)
 }
 
-/// Revoke a token
+/// Revoke a token, and every token that was created from it
 #[utoipa::path(delete, path = "/v1/tenants/{tenant}/tokens/{id}",
     params(("tenant" = String, Path), ("id" = String, Path)),
     responses((status = 204, description = "Revoked")))]
