@@ -50,7 +50,9 @@ pub async fn run_noisy_neighbor(
     mut options: NoisyNeighborOptions,
     interrupt: Interrupt,
 ) -> Result<Report> {
-    if let (Some(url), Some(token)) = (options.url.first(), &options.token) {
+    if let Some(url) = options.url.first() {
+        let token =
+            options.token.as_ref().context("--url needs the admin token in PAGEFORK_TOKEN")?;
         let prefix = format!("bench-{:08x}-", rand::random::<u32>());
         let result = interrupt.run_until_set(run_phases(&options, &prefix, None)).await;
         let deletion = delete_tenants(&ApiClient::new(url, token)?, &prefix).await;

@@ -46,11 +46,11 @@ pub struct NoisyNeighborOptions {
     /// The control run: start the nodes without fair scheduling and quotas.
     #[arg(long, conflicts_with = "url")]
     pub no_isolation: bool,
-    /// Use the cluster with these query nodes instead of a temporary one.
-    #[arg(long, value_delimiter = ',', requires = "token")]
+    /// Use the cluster with these query nodes instead of a temporary one. PAGEFORK_TOKEN holds its admin token.
+    #[arg(long, value_delimiter = ',')]
     pub url: Vec<String>,
     /// The admin token for --url.
-    #[arg(long, env = "PAGEFORK_TOKEN", hide_env_values = true)]
+    #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     pub token: Option<String>,
     /// The cores to which each storage node of a temporary cluster is pinned. 0 pins nothing.
     #[arg(long, default_value_t = STANDARD_STORAGE_CORE_COUNT, value_name = "COUNT")]
