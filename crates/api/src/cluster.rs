@@ -22,7 +22,8 @@ pub struct Node {
     pub id: u32,
     /// `controller`, `log`, `storage` or `query`.
     pub role: String,
-    /// `healthy`, `unreachable` or `lost`.
+    /// `healthy`, `unreachable` or `lost`. While the controller has no leader, `healthy` means that
+    /// the node answered this query node just now.
     pub state: String,
     pub address: String,
     pub failure_domain: String,
@@ -50,6 +51,8 @@ pub struct Partition {
     pub id: u32,
     /// The IDs of its log nodes. The first is the preferred leader. A move lists one more.
     pub replicas: Vec<u32>,
+    /// The replicas that vote and have caught up. `null` if the partition's leader did not respond.
+    pub ready_replica_count: Option<u32>,
     pub cell: u32,
     /// Its recent load, to within a factor of two. Zero if it is light.
     pub requests_per_second: u32,

@@ -37,3 +37,20 @@ async fn read_commit_grow_and_fork_while_all_controllers_are_down() {
     cluster.client.create_tenant(&CreateTenantRequest::new("second")).await.unwrap();
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap().len(), 2);
 }
+
+#[tokio::test]
+async fn report_dead_and_hung_nodes_without_a_controller_quorum() {
+    let cluster = TestCluster::start(BINARY_PATH).await;
+    let mut failed_ids = cluster.list_node_ids(NodeRole::Controller)[..2].to_vec();
+    cluster.kill_nodes(&failed_ids).await;
+    let storage_id = cluster.list_node_ids(NodeRole::Storage)[0];
+    cluster.pause_node(storage_id).unwrap();
+    failed_ids.push(storage_id);
+    failed_ids.sort_unstable();
+
+    let lists_failed_nodes = async || {
+        let nodes = cluster.client.get_cluster_status().await.unwrap().nodes;
+        nodes.iter().filter(|node| node.state != "healthy").map(|node| &node.id).eq(&failed_ids)
+    };
+    wait_until(lists_failed_nodes, TEST_TIMEOUT).await;
+}

@@ -11,7 +11,10 @@ use prometheus_client::{
 };
 
 use super::{
-    error::RestResult, nodes::get_node_names, operations::encode_metrics, request::RestRequest,
+    error::RestResult,
+    nodes::{collect_health, get_node_names},
+    operations::encode_metrics,
+    request::RestRequest,
 };
 
 /// Get the health of the whole cluster for Prometheus (admin)
@@ -23,7 +26,7 @@ pub(super) async fn get_cluster_metrics(
 ) -> RestResult<impl IntoResponse> {
     context.require_admin(None)?;
     let ClusterHealth { map, controller, partitions } =
-        ClusterHealth::collect(&context.state.cluster).await;
+        collect_health(&context.state.cluster).await;
     let mut registry = Registry::with_prefix("pagefork");
     let nodes = Family::<[(&str, &str); 2], Gauge>::default();
     for (role, node_state) in map.nodes.iter().map(get_node_names) {
@@ -34,7 +37,7 @@ pub(super) async fn get_cluster_metrics(
                 .inc_by((state == node_state).into());
         }
     }
-    registry.register("nodes", "Nodes, as the controller last saw them", nodes);
+    registry.register("nodes", "Nodes by role and state", nodes);
 
     let full_disk_count = map.nodes.iter().filter(|node| node.assignment.is_disk_full).count();
     let degraded_count: u64 = partitions.values().map(|it| it.segments.degraded_count).sum();

@@ -1,14 +1,47 @@
 //! Routes that show, drain and remove nodes. The status does not need the controller.
 
+use std::{sync::Arc, time::Duration};
+
 use axum::{Json, http::StatusCode};
+use futures_util::future::join_all;
 use pagefork_api::{ClusterStatus, Node, NodeDrain, Partition};
-use pagefork_membership::ClusterHealth;
+use pagefork_membership::{Cluster, ClusterHealth};
 use pagefork_protocol::cluster::{
-    DrainNode, NodeInfo, NodeRole, NodeState, PartitionInfo, RemoveNode,
+    DrainNode, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo, RemoveNode,
 };
-use pagefork_types::NodeId;
+use pagefork_protocol::keys::GetCachedTokenKeys;
+use pagefork_types::{ErrorCode, NodeId};
 
 use super::{error::RestResult, request::RestRequest};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Only the controller's leader updates the nodes' states in the map. Without one, they are probed.
+pub(super) async fn collect_health(cluster: &Cluster) -> ClusterHealth {
+    let mut health = ClusterHealth::collect(cluster).await;
+    if health.controller.is_none() {
+        let update_state = async |node: &mut NodeInfo| {
+            if tokio::time::timeout(PROBE_TIMEOUT, probe_node(cluster, node)).await == Ok(true) {
+                node.state = NodeState::Healthy;
+            } else if node.state == NodeState::Healthy {
+                node.state = NodeState::Unreachable;
+            }
+        };
+        let updates: Vec<_> =
+            Arc::make_mut(&mut health.map).nodes.iter_mut().map(update_state).collect();
+        join_all(updates).await;
+    }
+    health
+}
+
+/// Returns whether the node responds.
+async fn probe_node(cluster: &Cluster, node: &NodeInfo) -> bool {
+    let result = match node.descriptor.role {
+        NodeRole::Controller => cluster.send_to_node(node.id, &GetControllerStatus).await.map(drop),
+        _ => cluster.send_to_node(node.id, &GetCachedTokenKeys).await.map(drop),
+    };
+    result.err().is_none_or(|error| matches!(error.code, ErrorCode::NotLeader { .. }))
+}
 
 /// Get the nodes, the log partitions and the cluster's health (admin)
 #[utoipa::path(get, path = "/v1/cluster",
@@ -17,7 +50,7 @@ pub(super) async fn get_cluster_status(
     RestRequest { context, .. }: RestRequest,
 ) -> RestResult<Json<ClusterStatus>> {
     context.require_admin(None)?;
-    let health = ClusterHealth::collect(&context.state.cluster).await;
+    let health = collect_health(&context.state.cluster).await;
     let describe_cluster = move || {
         let (map, problems) = (&health.map, health.list_problems());
         ClusterStatus {
@@ -73,6 +106,8 @@ fn describe_partition(partition: &PartitionInfo, health: &ClusterHealth) -> Part
     Partition {
         id: partition.id.0,
         replicas: partition.replicas.iter().map(|node_id| node_id.0).collect(),
+        ready_replica_count: (health.partitions.get(&partition.id))
+            .map(|health| health.group.ready_voters.len() as u32),
         cell: partition.cell_id.0,
         requests_per_second: partition.requests_per_second,
         segment_count: counts.map(|counts| counts.total_count),
