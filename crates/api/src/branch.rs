@@ -84,6 +84,8 @@ pub struct Branch {
     /// A reset keeps the ID. A new branch with the same name has another.
     pub id: u64,
     pub name: String,
+    /// `id` and `timeline_id` are unique only within this tenant.
+    pub tenant_id: u64,
     /// Changes with every reset.
     pub timeline_id: u64,
     /// The branch that it was forked or last reset from, which may since have been deleted.

@@ -31,6 +31,8 @@ pub use token::*;
 use utoipa::{IntoParams, ToSchema};
 
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// The request header that holds a [`Precondition`], encoded like a query string.
+pub const PRECONDITION_HEADER: &str = "pagefork-if";
 /// The response header that holds the position that a request committed or read.
 pub const LSN_HEADER: &str = "pagefork-lsn";
 /// The default `limit` of a list, and its maximum except in lists of tenants and branches.
@@ -75,6 +77,19 @@ pub struct DeleteOptions {
     pub purge: bool,
     /// With `purge`, purges this entry of the list of deleted tenants, and no live tenant.
     pub id: Option<u64>,
+}
+
+/// Ties a request to the tenant and branches that its sender saw, whose names may since have been reused.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Precondition {
+    pub tenant_id: Option<u64>,
+    /// That of the live branch that the request changes.
+    pub timeline_id: Option<u64>,
+    /// That of a fork's parent or of a reset's source.
+    pub source_timeline_id: Option<u64>,
+    /// The branch has no TTL, and the tenant's retention period is not zero.
+    pub restorable: bool,
 }
 
 /// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).

@@ -153,4 +153,6 @@ pub struct Usage {
     /// Cumulative requests refused because of a quota.
     pub refusal_count: u64,
     pub quota: Quota,
+    pub retention_seconds: u64,
+    pub default_ttl_seconds: Option<u64>,
 }

@@ -247,7 +247,7 @@ impl Authenticator {
     }
 
     /// Looks up a branch because that response, unlike `GetTenant`'s, does not grow with the tenant.
-    async fn confirm_tenant_exists(&self, tenant_id: TenantId) -> Result<()> {
+    pub async fn confirm_tenant_exists(&self, tenant_id: TenantId) -> Result<()> {
         let request =
             GetBranch { tenant_id, principal: Principal::Admin, name: MAIN_BRANCH.into() };
         match self.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await {

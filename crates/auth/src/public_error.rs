@@ -26,6 +26,7 @@ fn get_public_form(code: &ErrorCode) -> (u16, &'static str) {
         ErrorCode::TimelineReplaced => (409, "timeline_replaced"),
         ErrorCode::LockTimeout => (409, "lock_timeout"),
         ErrorCode::PositionNotRetained => (410, "position_not_retained"),
+        ErrorCode::PreconditionFailed => (412, "precondition_failed"),
         ErrorCode::TooLarge => (413, "too_large"),
         ErrorCode::QuotaExceeded | ErrorCode::StorageQuotaExceeded => (429, "quota_exceeded"),
         ErrorCode::Corrupt => (500, "corrupt"),

@@ -19,6 +19,7 @@ mod lookups;
 mod ownership;
 mod pins;
 mod placement;
+mod preconditions;
 mod quotas;
 mod recovery;
 mod retention;

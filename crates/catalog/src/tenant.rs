@@ -276,6 +276,11 @@ impl Tenant {
                 require_admin(principal)?;
                 self.apply_restore_step(step, context)
             }
+            Record::Conditional(conditional) => {
+                let (precondition, record) = *conditional;
+                self.check_precondition(principal, precondition, &record)?;
+                self.dispatch_record(principal, record, context)
+            }
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
                 self.token_generation = self.token_generation.checked_add(1).ok_or_else(|| {

@@ -7,8 +7,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DirectoryChanges, DirectoryEntry, DirectoryRequestKey,
-        ListTenants, PurgeTenant, ResolveTenant, RestoreTenant, WatchDirectory,
+        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges, DirectoryEntry,
+        DirectoryRequestKey, ListTenants, PurgeTenant, ResolveTenant, RestoreTenant,
+        WatchDirectory,
     },
     record::{AppendRecord, RecordOutcome},
     tenant::Principal,
@@ -36,6 +37,11 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let DeleteTenant { request_key, name, purge } = request;
         let change = DirectoryChange::Delete { purge };
+        controller.change_directory(request_key, name, change).await.map(drop)
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let DeleteTenantById { request_key, name, tenant_id, purge } = request;
+        let change = DirectoryChange::DeleteById { tenant_id, purge };
         controller.change_directory(request_key, name, change).await.map(drop)
     });
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {

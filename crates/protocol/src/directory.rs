@@ -3,7 +3,7 @@
 //! The directory maps names to IDs. The controller also appends the matching record to the tenant's
 //! log partition before it responds, and completes an interrupted operation by itself.
 
-use pagefork_types::{TenantId, Timestamp};
+use pagefork_types::{Result, TenantId, Timestamp, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -19,6 +19,18 @@ pub struct DirectoryEntry {
     pub created_at: Timestamp,
     /// Present for a deleted tenant that can still be restored.
     pub restorable_until: Option<Timestamp>,
+}
+
+/// Fails unless the tenant that is now called `name` is the one that a client saw.
+pub fn check_tenant_id(name: &str, tenant_id: TenantId, expected_id: TenantId) -> Result<()> {
+    ensure!(
+        tenant_id == expected_id,
+        PreconditionFailed,
+        "tenant {name:?} was created again meanwhile: it has id={}, expected {}; nothing was changed",
+        tenant_id.0,
+        expected_id.0
+    );
+    Ok(())
 }
 
 /// Makes a retry of a directory change apply once: a random number, or the hash of a client's
@@ -42,6 +54,16 @@ pub struct DeleteTenant {
     pub purge: bool,
 }
 define_request!(111, DeleteTenant => ());
+
+/// Like [`DeleteTenant`], and fails with `PreconditionFailed` unless the live tenant has `tenant_id`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteTenantById {
+    pub request_key: DirectoryRequestKey,
+    pub name: String,
+    pub tenant_id: TenantId,
+    pub purge: bool,
+}
+define_request!(118, DeleteTenantById => ());
 
 /// Permanently deletes the deleted tenant with `tenant_id`, or else the live tenant called `name`, or
 /// else the last deleted one.

@@ -119,9 +119,29 @@ pub enum Record {
     ChangePin { pin_id: PinId, action: PinAction },
     /// See [`RestoreStep`] for the outcomes.
     RestoreBackup(RestoreStep),
+
+    /// Applies a `Fork`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
+    /// precondition holds, and is otherwise rejected with `PreconditionFailed`.
+    Conditional(Box<(BranchPrecondition, Record)>),
+}
+
+/// What a client saw of the branches that its record names.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BranchPrecondition {
+    /// The timeline of the live branch that the record changes.
+    pub timeline_id: Option<TimelineId>,
+    /// The timeline of a fork's parent or of a reset's source.
+    pub source_timeline_id: Option<TimelineId>,
+    /// The data that a deletion or reset removes stays restorable for a nonzero retention period.
+    pub is_restorable: bool,
 }
 
 impl Record {
+    /// Returns the record that takes effect.
+    pub fn strip_precondition(&self) -> &Self {
+        if let Self::Conditional(conditional) = self { &conditional.1 } else { self }
+    }
+
     /// Returns whether the record counts against `branch_ops_per_second`.
     pub fn is_branch_operation(&self) -> bool {
         matches!(
@@ -132,6 +152,7 @@ impl Record {
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
                 | Self::RestoreBranch { .. }
+                | Self::Conditional(_)
         )
     }
 

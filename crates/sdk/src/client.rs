@@ -3,7 +3,9 @@ use std::{path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
 use http_body_util::{Either, Full};
-use pagefork_api::{ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER};
+use pagefork_api::{
+    ErrorBody, IDEMPOTENCY_KEY_HEADER, LSN_HEADER, PRECONDITION_HEADER, Precondition,
+};
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
@@ -24,6 +26,7 @@ struct ClientState {
     pool: Arc<ConnectionPool>,
     authorization: Option<HeaderValue>,
     idempotency_key: Option<HeaderValue>,
+    precondition: Option<HeaderValue>,
     timeout: Duration,
 }
 
@@ -64,8 +67,13 @@ impl ApiClient {
     pub fn new(url: &str, token: &str) -> Result<Self> {
         let pool = Arc::new(ConnectionPool::new(url, None)?);
         let authorization = create_authorization(token)?;
-        let state =
-            ClientState { pool, authorization, idempotency_key: None, timeout: DEFAULT_TIMEOUT };
+        let state = ClientState {
+            pool,
+            authorization,
+            idempotency_key: None,
+            precondition: None,
+            timeout: DEFAULT_TIMEOUT,
+        };
         Ok(Self(Arc::new(state)))
     }
 
@@ -93,6 +101,13 @@ impl ApiClient {
     pub fn with_idempotency_key(&self, key: &str) -> Result<Self> {
         let idempotency_key = Some(create_header_value("idempotency key", key)?);
         Ok(Self(Arc::new(ClientState { idempotency_key, ..(*self.0).clone() })))
+    }
+
+    /// Returns a client whose requests fail with `precondition_failed` unless `precondition` holds.
+    pub fn with_precondition(&self, precondition: &Precondition) -> Self {
+        let fields = serde_urlencoded::to_string(precondition).expect("its fields are scalars");
+        let precondition = Some(fields.try_into().expect("a query string is ASCII"));
+        Self(Arc::new(ClientState { precondition, ..(*self.0).clone() }))
     }
 
     pub(crate) fn get_ca_file(&self) -> Option<&Path> {
@@ -156,6 +171,9 @@ impl ApiClient {
         }
         if let Some(key) = &self.0.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
+        }
+        if let Some(precondition) = &self.0.precondition {
+            headers.insert(PRECONDITION_HEADER, precondition.clone());
         }
         request
     }

@@ -58,6 +58,8 @@ pub enum ErrorCode {
     /// A leader's queue refused this attempt. The caller gets `Unavailable` without a retry, unless
     /// another attempt may be applied.
     Overloaded,
+    /// The tenant or branch is no longer the one that the request describes.
+    PreconditionFailed,
 }
 
 impl Error {

@@ -1,15 +1,16 @@
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::{ArgGroup, Args, Subcommand};
 use pagefork_sdk::{
-    ApiClient, CreateBranchRequest, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
+    ApiClient, CreateBranchRequest, Precondition, ResetBranchRequest, UndeleteBranchRequest,
+    UpdateBranchRequest,
 };
 use serde_json::json;
 
 use super::{
     branch_run::RunCommand,
     branch_tree::print_tree,
-    confirmation::Consequence,
-    duration::{create_update, parse_seconds},
+    confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
+    duration::{create_update, parse_seconds, parse_time},
     output::Output,
     paging::collect_pages,
 };
@@ -57,8 +58,8 @@ pub struct PositionOptions {
     /// Use this position of the history instead of the head.
     #[arg(long)]
     pub lsn: Option<u64>,
-    /// Use the position at this RFC 3339 time, such as 2027-01-06T08:00:00Z.
-    #[arg(long, conflicts_with = "lsn")]
+    /// Use the position at this time, such as 2027-01-06T08:00:00Z or '10 minutes ago'.
+    #[arg(long, conflicts_with = "lsn", value_parser = parse_time)]
     pub timestamp: Option<jiff::Timestamp>,
 }
 
@@ -206,19 +207,28 @@ impl SingleBranchCommand {
                 source,
                 position: PositionOptions { lsn, timestamp },
             } => {
-                let action = format!("Replace the data of branch {branch} of tenant {tenant}");
-                output.confirm_action(&action, Consequence::Routine)?;
                 let source = source.unwrap_or_else(|| branch.clone());
+                let mut client = client.clone();
+                if output.is_interactive() {
+                    let target = client.get_branch(&tenant, &branch).await?;
+                    let source_timeline_id =
+                        Some(client.get_branch(&tenant, &source).await?.timeline_id);
+                    let precondition =
+                        create_removal_precondition(&client, &tenant, &target, false).await;
+                    let action = format!(
+                        "Replace the data of branch {branch} of tenant {tenant} with that of {source}"
+                    );
+                    // The replaced data of a branch with a TTL stays restorable until the branch expires.
+                    let is_permanent = !precondition.restorable && target.expires_at.is_none();
+                    output.confirm_action(&action, Consequence::of_deletion(is_permanent))?;
+                    client = client
+                        .with_precondition(&Precondition { source_timeline_id, ..precondition });
+                }
                 let request = ResetBranchRequest { source, lsn, timestamp };
                 client.reset_branch(&tenant, &branch, &request).await?
             }
             Self::Delete { tenant, branch, purge, timeline_id } => {
-                let action = format!("Delete branch {branch} of tenant {tenant}");
-                output.confirm_action(&action, Consequence::of_deletion(purge))?;
-                match timeline_id {
-                    Some(id) => client.purge_timeline(&tenant, &branch, id).await?,
-                    None => client.delete_branch(&tenant, &branch, purge).await?,
-                }
+                delete_branch(client, output, &tenant, &branch, purge, timeline_id).await?;
                 let message = format!("Deleted branch {branch}.");
                 let result = json!({ "name": branch, "deleted": true });
                 return Ok(output.print_message(&result, &message)?);
@@ -230,4 +240,49 @@ impl SingleBranchCommand {
         };
         Ok(output.print_object(&branch, BRANCH_FIELDS)?)
     }
+}
+
+async fn delete_branch(
+    client: &ApiClient,
+    output: &Output,
+    tenant: &str,
+    name: &str,
+    purge: bool,
+    timeline_id: Option<u64>,
+) -> Result<()> {
+    let action = format!("Delete branch {name} of tenant {tenant}");
+    if !output.is_interactive() {
+        output.confirm_action(&action, Consequence::of_deletion(purge))?;
+        return Ok(match timeline_id {
+            Some(id) => client.purge_timeline(tenant, name, id).await,
+            None => client.delete_branch(tenant, name, purge).await,
+        }?);
+    }
+    if timeline_id.is_none() {
+        match client.get_branch(tenant, name).await {
+            Err(error) if purge && error.get_code() == Some("branch_not_found") => {}
+            result => {
+                let precondition =
+                    create_removal_precondition(client, tenant, &result?, purge).await;
+                output
+                    .confirm_action(&action, Consequence::of_deletion(!precondition.restorable))?;
+                return Ok(client
+                    .with_precondition(&precondition)
+                    .delete_branch(tenant, name, purge)
+                    .await?);
+            }
+        }
+    }
+    let entry = (client.list_all_branches(tenant, true).await?.into_iter())
+        .filter(|entry| entry.name == name && timeline_id.is_none_or(|id| id == entry.timeline_id))
+        .max_by_key(|entry| (entry.deletion.as_ref().map(|it| it.deleted_at), entry.timeline_id))
+        .with_context(|| format!("branch {name:?} does not exist, or is already purged"))?;
+    let action = format!(
+        "Purge timeline {} of the former branch {name} of tenant {tenant}",
+        entry.timeline_id
+    );
+    output.confirm_action(&action, Consequence::Permanent)?;
+    Ok(restrict_to_tenant(client, entry.tenant_id)
+        .purge_timeline(tenant, name, entry.timeline_id)
+        .await?)
 }

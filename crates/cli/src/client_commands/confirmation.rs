@@ -1,8 +1,12 @@
 //! Asks before a destructive action.
+//!
+//! Invariant: names can be reused while a question is open, so the action applies only to the tenant
+//! and timelines that had them when it was asked.
 
 use std::io::{self, IsTerminal};
 
 use anyhow::{Result, ensure};
+use pagefork_sdk::{ApiClient, Branch, Precondition};
 
 use super::output::{Output, escape_text};
 
@@ -20,15 +24,44 @@ impl Consequence {
     }
 }
 
+/// Returns a client that acts only on the tenant with `tenant_id`.
+pub fn restrict_to_tenant(client: &ApiClient, tenant_id: u64) -> ApiClient {
+    client
+        .with_precondition(&Precondition { tenant_id: Some(tenant_id), ..Precondition::default() })
+}
+
+/// Returns the precondition for removing the data of `branch`.
+pub async fn create_removal_precondition(
+    client: &ApiClient,
+    tenant: &str,
+    branch: &Branch,
+    purge: bool,
+) -> Precondition {
+    // A token that cannot read the retention period cannot restore a branch either.
+    let has_retention =
+        async || client.get_usage(tenant).await.is_ok_and(|it| it.retention_seconds > 0);
+    Precondition {
+        tenant_id: Some(branch.tenant_id),
+        timeline_id: Some(branch.timeline_id),
+        source_timeline_id: None,
+        restorable: !purge && branch.expires_at.is_none() && has_retention().await,
+    }
+}
+
 impl Output {
+    /// Returns whether [`Self::confirm_action`] waits for an answer.
+    pub fn is_interactive(&self) -> bool {
+        !self.is_confirmed && io::stdin().is_terminal() && io::stderr().is_terminal()
+    }
+
     /// Fails unless the user agrees to `action`, which is an imperative without punctuation.
     pub fn confirm_action(&self, action: &str, consequence: Consequence) -> Result<()> {
         let (action, is_permanent) = (escape_text(action), consequence == Consequence::Permanent);
-        if self.is_confirmed {
-            return Ok(());
-        }
-        if !(io::stdin().is_terminal() && io::stderr().is_terminal()) {
-            ensure!(!is_permanent, "{action}: this cannot be undone; pass --yes to confirm it");
+        if !self.is_interactive() {
+            ensure!(
+                self.is_confirmed || !is_permanent,
+                "{action}: this cannot be undone; pass --yes to confirm it"
+            );
             return Ok(());
         }
         eprint!("{action}?{} [y/N] ", if is_permanent { " This cannot be undone." } else { "" });

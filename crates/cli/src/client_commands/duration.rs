@@ -1,6 +1,6 @@
-//! Durations on the command line.
+//! Durations and times on the command line.
 
-use jiff::{Span, SpanRelativeTo};
+use jiff::{Span, SpanRelativeTo, Timestamp};
 
 /// Parses whole seconds (`90`) or a duration with units (`15m`, `1h30m`, `7d`).
 pub fn parse_seconds(text: &str) -> Result<u64, String> {
@@ -14,6 +14,19 @@ pub fn parse_seconds(text: &str) -> Result<u64, String> {
         .ok_or_else(|| "expected whole seconds, or a duration such as 90s, 15m, 1h30m or 7d".into())
 }
 
+/// Parses an RFC 3339 time, or a duration followed by `ago`, which counts from this machine's clock.
+pub fn parse_time(text: &str) -> Result<Timestamp, String> {
+    let time = match text.strip_suffix(" ago") {
+        Some(duration) => parse_seconds(duration.trim()).ok().and_then(|seconds| {
+            Timestamp::now().checked_sub(std::time::Duration::from_secs(seconds)).ok()
+        }),
+        None => text.parse().ok(),
+    };
+    time.ok_or_else(|| {
+        "expected a time with its offset, such as 2027-01-06T08:00:00Z, or a duration such as '10 minutes ago'".into()
+    })
+}
+
 /// Combines an option that sets a value and a flag that removes it into a field of a PATCH request.
 pub fn create_update(seconds: Option<u64>, is_removed: bool) -> Option<Option<u64>> {
     (is_removed || seconds.is_some()).then_some(seconds)
@@ -22,6 +35,24 @@ pub fn create_update(seconds: Option<u64>, is_removed: bool) -> Option<Option<u6
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn parse_absolute_and_relative_times() {
+        assert_eq!(parse_time("1970-01-01T01:00:00+01:00"), Ok(Timestamp::UNIX_EPOCH));
+        for text in ["10 minutes ago", "10m ago", "600 ago"] {
+            let (start, time, end) = (Timestamp::now(), parse_time(text), Timestamp::now());
+            assert!(
+                (start..=end).contains(&(time.unwrap() + Span::new().minutes(10))),
+                "text={text:?}"
+            );
+        }
+        for text in ["yesterday", "2027-01-06 08:00", "10 minutes", "99999999999999999 ago"] {
+            assert!(
+                parse_time(text).unwrap_err().contains("2027-01-06T08:00:00Z"),
+                "text={text:?}"
+            );
+        }
+    }
 
     #[test]
     fn parse_seconds_and_units() {

@@ -1,4 +1,4 @@
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::{ArgGroup, Subcommand};
 use pagefork_sdk::{
@@ -7,7 +7,7 @@ use pagefork_sdk::{
 use serde_json::json;
 
 use super::{
-    confirmation::Consequence,
+    confirmation::{Consequence, restrict_to_tenant},
     duration::{create_update, parse_seconds},
     output::Output,
 };
@@ -200,12 +200,7 @@ impl TenantCommand {
                 output.print_object(&client.get_usage(&tenant).await?, USAGE_FIELDS)?;
             }
             Self::Delete { tenant, purge, id } => {
-                let action = format!("Delete tenant {tenant} and all its branches");
-                output.confirm_action(&action, Consequence::of_deletion(purge))?;
-                match id {
-                    Some(id) => client.purge_deleted_tenant(&tenant, id).await?,
-                    None => client.delete_tenant(&tenant, purge).await?,
-                }
+                delete_tenant(client, output, &tenant, purge, id).await?;
                 let message = format!("Deleted tenant {tenant}.");
                 output.print_message(&json!({ "name": tenant, "deleted": true }), &message)?;
             }
@@ -217,4 +212,48 @@ impl TenantCommand {
         }
         Ok(())
     }
+}
+
+async fn delete_tenant(
+    client: &ApiClient,
+    output: &Output,
+    name: &str,
+    purge: bool,
+    mut deleted_id: Option<u64>,
+) -> Result<()> {
+    let (mut client, mut is_permanent) = (client.clone(), purge);
+    if output.is_interactive() && deleted_id.is_none() {
+        match client.get_tenant(name).await {
+            Ok(tenant) => {
+                is_permanent |= tenant.retention_seconds == 0;
+                client = restrict_to_tenant(&client, tenant.id);
+            }
+            Err(error) if purge && error.get_code() == Some("tenant_not_found") => {
+                let mut entries = client.list_all_tenants(true).await?;
+                entries.retain(|entry| entry.name == name);
+                let ids: Vec<_> = entries.iter().map(|entry| entry.id).collect();
+                ensure!(
+                    ids.len() <= 1,
+                    "the deleted tenants {ids:?} have this name; select one with --id"
+                );
+                deleted_id = Some(*ids.first().ok_or(error)?);
+            }
+            // A tenant whose restore is incomplete refuses every request except its deletion.
+            Err(error) if error.get_code() == Some("invalid_argument") => {
+                let tenants = client.list_all_tenants(false).await?;
+                let tenant = tenants.iter().find(|tenant| tenant.name == name).ok_or(error)?;
+                client = restrict_to_tenant(&client, tenant.id);
+            }
+            Err(error) => return Err(error.into()),
+        }
+    }
+    let action = match deleted_id {
+        Some(id) => format!("Purge the deleted tenant {name} with ID {id}"),
+        None => format!("Delete tenant {name} and all its branches"),
+    };
+    output.confirm_action(&action, Consequence::of_deletion(is_permanent))?;
+    Ok(match deleted_id {
+        Some(id) => client.purge_deleted_tenant(name, id).await,
+        None => client.delete_tenant(name, purge).await,
+    }?)
 }

@@ -3,7 +3,11 @@ use clap::Subcommand;
 use pagefork_sdk::{ApiClient, CreateTokenRequest, TokenAccess};
 use serde_json::json;
 
-use super::{confirmation::Consequence, duration::parse_seconds, output::Output};
+use super::{
+    confirmation::{Consequence, restrict_to_tenant},
+    duration::parse_seconds,
+    output::Output,
+};
 
 pub const EXAMPLES: &str = "\
 `create` and `revoke` require the tenant token or the admin token; `rotate` requires the admin token.
@@ -53,6 +57,10 @@ impl TokenCommand {
                 output.print_object(&token, &["id", "access", "branch", "expires_at", "token"])?;
             }
             Self::Rotate { tenant } => {
+                let client = match output.is_interactive() {
+                    true => restrict_to_tenant(client, client.get_tenant(&tenant).await?.id),
+                    false => client.clone(),
+                };
                 let action = format!("Revoke every token of tenant {tenant}");
                 output.confirm_action(&action, Consequence::Permanent)?;
                 output.print_object(

@@ -1,6 +1,6 @@
 use std::{
     fs::File,
-    io::Write,
+    io::{BufRead, BufReader, Write},
     os::{fd::OwnedFd, unix::fs::OpenOptionsExt},
 };
 
@@ -91,31 +91,83 @@ async fn purge_deleted_branch() {
     assert_eq!(fixture.count_users("a").await, 1);
 }
 
+/// Runs a command on a terminal, and `interfere` while its question is open. Returns the question, and
+/// whether the command succeeded.
+async fn answer_question(
+    fixture: &Fixture,
+    arguments: &str,
+    interfere: impl Future<Output = ()>,
+    answer: &str,
+) -> (String, bool) {
+    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+    let master: OwnedFd = pty::openpt(flags).unwrap();
+    pty::unlockpt(&master).unwrap();
+    let path = pty::ptsname(&master, []).unwrap().into_string().unwrap();
+    let mut options = File::options();
+    options.read(true).write(true).custom_flags(OFlags::NOCTTY.bits() as i32);
+    let (terminal, mut master) = (options.open(path).unwrap(), File::from(master));
+    let arguments: Vec<_> = arguments.split(' ').collect();
+    let token = str::from_utf8(fixture.admin.get_token()).unwrap();
+    let mut child = (fixture.create_command(BINARY_PATH, token, &arguments))
+        .stdin(terminal.try_clone().unwrap())
+        .stderr(terminal)
+        .spawn()
+        .unwrap();
+    let mut question = Vec::new();
+    BufReader::new(&master).read_until(b']', &mut question).unwrap();
+    interfere.await;
+    master.write_all(answer.as_bytes()).unwrap();
+    (String::from_utf8(question).unwrap(), child.wait().await.unwrap().success())
+}
+
 #[tokio::test]
 async fn ask_on_terminal_before_deleting() {
     let fixture = Fixture::start().await;
     create_branch(&fixture, "a").await;
-    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
     for (answer, is_deleted) in [("\n", false), ("no\n", false), ("Y\n", true)] {
-        let keyboard: OwnedFd = pty::openpt(flags).unwrap();
-        pty::unlockpt(&keyboard).unwrap();
-        let path = pty::ptsname(&keyboard, []).unwrap().into_string().unwrap();
-        let mut options = File::options();
-        let terminal = options
-            .read(true)
-            .write(true)
-            .custom_flags(OFlags::NOCTTY.bits() as i32)
-            .open(path)
-            .unwrap();
-        let mut keyboard = File::from(keyboard);
-        keyboard.write_all(answer.as_bytes()).unwrap();
-        let mut command = fixture.create_command(
-            BINARY_PATH,
-            &fixture.tenant_token,
-            &["branch", "delete", "acme", "a"],
-        );
-        let status = command.stdin(terminal.try_clone().unwrap()).stderr(terminal).status().await;
-        assert_eq!(status.unwrap().success(), is_deleted, "answer={answer:?}");
+        let (_, is_success) =
+            answer_question(&fixture, "branch delete acme a", async {}, answer).await;
+        assert_eq!(is_success, is_deleted, "answer={answer:?}");
         assert_eq!(fixture.list_branch_names(true).await.len(), usize::from(is_deleted));
     }
+}
+
+#[tokio::test]
+async fn apply_an_answer_only_to_what_the_question_described() {
+    let fixture = Fixture::start().await;
+    let interfere = async |commands: &[&str]| {
+        for arguments in commands {
+            let arguments: Vec<_> = arguments.split(' ').collect();
+            let token = str::from_utf8(fixture.admin.get_token()).unwrap();
+            capture_output(&mut fixture.create_command(BINARY_PATH, token, &arguments))
+                .await
+                .unwrap();
+        }
+    };
+    create_branch(&fixture, "a").await;
+    let replace_branch = ["branch delete acme a", "branch create acme a"];
+    let replace_tenant = ["tenant delete acme", "tenant create acme", "branch create acme a"];
+    for (arguments, commands) in [
+        ("branch delete acme a", &replace_branch[..]),
+        ("branch reset acme a --source main", &replace_branch),
+        ("branch delete acme a", &["branch update acme a --ttl 1h"]),
+        ("tenant delete acme --purge", &replace_tenant),
+        ("token rotate acme", &replace_tenant),
+    ] {
+        let (_, is_success) =
+            answer_question(&fixture, arguments, interfere(commands), "y\n").await;
+        assert!(!is_success, "{arguments} after {commands:?}");
+        fixture.admin.get_branch("acme", "a").await.unwrap();
+    }
+
+    interfere(&["branch delete acme a"]).await;
+    let create_successor = interfere(&["branch create acme a --ttl 1h"]);
+    assert!(
+        answer_question(&fixture, "branch delete acme a --purge", create_successor, "y\n").await.1
+    );
+    assert_eq!(fixture.list_branch_names(true).await, [""; 0]);
+    let (question, is_success) =
+        answer_question(&fixture, "branch delete acme a", async {}, "y\n").await;
+    assert_contains(&question, "cannot be undone");
+    assert!(is_success);
 }

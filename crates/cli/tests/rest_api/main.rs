@@ -5,6 +5,7 @@ mod client_commands;
 mod fixture;
 mod fork_points;
 mod malformed_requests;
+mod preconditions;
 mod quotas;
 mod restore;
 mod tenants;

@@ -16,7 +16,7 @@ use std::{ops::Bound, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants},
+    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, check_tenant_id},
     record::Record,
     tenant::{Engine, TenantSettings},
 };
@@ -51,6 +51,10 @@ pub(crate) enum DirectoryChange {
     Purge {
         tenant_id: Option<TenantId>,
     },
+    DeleteById {
+        tenant_id: TenantId,
+        purge: bool,
+    },
 }
 
 /// A partition's final answer to a record. For a deletion, the value is `restorable_until`.
@@ -71,7 +75,9 @@ impl Operation {
             DirectoryChange::Create { engine, layout, settings } => {
                 Record::CreateTenant { engine, layout, settings }
             }
-            DirectoryChange::Delete { purge } => Record::DeleteTenant { directory_version, purge },
+            DirectoryChange::Delete { purge } | DirectoryChange::DeleteById { purge, .. } => {
+                Record::DeleteTenant { directory_version, purge }
+            }
             DirectoryChange::Restore { .. } => Record::RestoreTenant { directory_version },
             DirectoryChange::Purge { .. } => {
                 Record::DeleteTenant { directory_version, purge: true }
@@ -211,6 +217,9 @@ impl Directory {
                 self.allocate_tenant(&name, *engine, membership, now)
             }
             DirectoryChange::Delete { .. } => self.resolve_tenant(&name),
+            DirectoryChange::DeleteById { tenant_id, .. } => self
+                .resolve_tenant(&name)
+                .and_then(|entry| check_tenant_id(&name, entry.id, *tenant_id).map(|()| entry)),
             DirectoryChange::Restore { tenant_id } => self
                 .find_deleted_tenant(&name, *tenant_id)
                 .and_then(|entry| self.check_name_is_free(&name).map(|()| entry)),
@@ -253,7 +262,10 @@ impl Directory {
                 self.live_tenants.insert(entry.name.clone(), entry.clone());
                 self.name_changes.add_change(&entry.name, Some(entry.id));
             }
-            (DirectoryChange::Delete { .. }, Ok(restorable_until)) => {
+            (
+                DirectoryChange::Delete { .. } | DirectoryChange::DeleteById { .. },
+                Ok(restorable_until),
+            ) => {
                 self.live_tenants.remove(&entry.name);
                 let version = self.name_changes.add_change(&entry.name, None);
                 self.deadlines.insert((now + REMOVAL_RETENTION, Deadline::NameChange(version)));
@@ -280,7 +292,7 @@ impl Directory {
                 self.deleted_tenants.remove(&key);
                 self.release_tenant(entry.id);
             }
-            (DirectoryChange::Delete { .. }, Err(_)) => {}
+            (DirectoryChange::Delete { .. } | DirectoryChange::DeleteById { .. }, Err(_)) => {}
         }
         self.set_outcome(request_key, result.map(|_| entry), now);
     }

@@ -266,6 +266,7 @@ fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> 
         id: info.id.0,
         url: context.format_branch_url(info.tenant_id, tenant, &info.name, info.engine),
         name: info.name,
+        tenant_id: info.tenant_id.0,
         timeline_id: info.timeline_id.0,
         parent: info.parent,
         fork_lsn: info.fork_lsn.0,

@@ -8,14 +8,16 @@ use axum::{
     http::{HeaderMap, header, request::Parts, uri::Authority},
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
+use pagefork_api::{PRECONDITION_HEADER, Precondition};
 use pagefork_auth::{Access, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
+    directory::check_tenant_id,
     lookup::{GetBranch, GetTenant, SegmentInfo},
-    record::{Record, RecordOutcome},
+    record::{BranchPrecondition, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, TenantInfo},
 };
-use pagefork_types::{Result, TenantId, ensure, error, validate_branch_name};
+use pagefork_types::{Result, TenantId, TimelineId, ensure, error, validate_branch_name};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{RestState, audit::AuditNote, error::RestError, idempotency};
@@ -56,16 +58,16 @@ where
         let Path(path) = Path::from_request_parts(&mut parts, state)
             .await
             .map_err(|rejection| error!(InvalidArgument, "{}", rejection.body_text()))?;
-        let query = parse_query(parts.uri.query().unwrap_or_default())?;
+        let query = parse_fields(parts.uri.query().unwrap_or_default().as_bytes(), "query string")?;
         let body = parse_body(&read_body(body).await?)?;
         Ok(Self { context, path, body, query })
     }
 }
 
-fn parse_query<Q: DeserializeOwned>(query: &str) -> Result<Q> {
-    let pairs = form_urlencoded::parse(query.as_bytes());
+fn parse_fields<Q: DeserializeOwned>(text: &[u8], source: &str) -> Result<Q> {
+    let pairs = form_urlencoded::parse(text);
     serde_path_to_error::deserialize(serde_urlencoded::Deserializer::new(pairs))
-        .map_err(|cause| error!(InvalidArgument, "invalid query string: {cause}"))
+        .map_err(|cause| error!(InvalidArgument, "invalid {source}: {cause}"))
 }
 
 async fn read_body(body: Body) -> Result<Bytes> {
@@ -177,21 +179,52 @@ impl RequestContext {
         self.state.authenticator.authenticate_admin(self.get_token(), tenant)
     }
 
-    /// See [`pagefork_auth::Authenticator::run_with_access`].
+    pub fn get_precondition(&self) -> Result<Precondition> {
+        let Some(value) = self.headers.get(PRECONDITION_HEADER) else {
+            return Ok(Precondition::default());
+        };
+        parse_fields(value.as_bytes(), "Pagefork-If header")
+    }
+
+    /// See [`pagefork_auth::Authenticator::run_with_access`]. Also checks the precondition's `tenant_id`.
     pub async fn run_with_access<T, F: Future<Output = Result<T>>>(
         &self,
         tenant: &str,
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
-        self.state.authenticator.run_with_access(self.get_token(), tenant, operation).await
+        let (expected_id, operation) =
+            (self.get_precondition()?.tenant_id.map(TenantId), &operation);
+        let run_checked_operation = |access: Access| async move {
+            if let Some(expected_id) = expected_id.filter(|&id| id != access.tenant_id) {
+                // The node's copy of the directory may be stale. This lookup then refreshes it.
+                Box::pin(self.state.authenticator.confirm_tenant_exists(access.tenant_id)).await?;
+                check_tenant_id(tenant, access.tenant_id, expected_id)?;
+            }
+            operation(access).await
+        };
+        self.state
+            .authenticator
+            .run_with_access(self.get_token(), tenant, run_checked_operation)
+            .await
     }
 
-    /// Appends `record` to the tenant's log, under the request's `Idempotency-Key`.
+    /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
+        let Precondition { timeline_id, source_timeline_id, restorable, .. } =
+            self.get_precondition()?;
+        let precondition = BranchPrecondition {
+            timeline_id: timeline_id.map(TimelineId),
+            source_timeline_id: source_timeline_id.map(TimelineId),
+            is_restorable: restorable,
+        };
+        let record = match precondition == BranchPrecondition::default() {
+            true => record,
+            false => Record::Conditional(Box::new((precondition, record))),
+        };
         let key = idempotency::create_record_key(&self.headers, &record)?;
         let (state, record) = (&self.state, &record);
         self.run_with_access(tenant, |access| async move {
-            state.postgres.prepare_record(access.tenant_id, record).await;
+            state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
             state
                 .client
                 .append_record(access.tenant_id, access.principal, record.clone(), key)

@@ -6,7 +6,8 @@ use pagefork_api::{
 use pagefork_auth::Access;
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DirectoryEntry, ListTenants, PurgeTenant, RestoreTenant,
+        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, ListTenants, PurgeTenant,
+        RestoreTenant,
     },
     quota::Quota,
     record::{Record, RecordOutcome},
@@ -132,16 +133,23 @@ pub(super) async fn delete_tenant(
 ) -> RestResult<StatusCode> {
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
-    let request_key = create_request_key(&context, &("delete", &name, query.purge, query.id))?;
+    let expected_id = context.get_precondition()?.tenant_id.map(TenantId);
+    let request_key =
+        create_request_key(&context, &("delete", &name, query.purge, query.id, expected_id))?;
     let cluster = &context.state.cluster;
-    match (query.purge, query.id.map(TenantId)) {
-        (true, tenant_id) => {
+    match (query.purge, query.id.map(TenantId), expected_id) {
+        (purge, None, Some(tenant_id)) => {
+            cluster
+                .submit_to_controller(&DeleteTenantById { request_key, name, tenant_id, purge })
+                .await?
+        }
+        (true, tenant_id, _) => {
             cluster.submit_to_controller(&PurgeTenant { request_key, name, tenant_id }).await?
         }
-        (false, None) => {
+        (false, None, None) => {
             cluster.submit_to_controller(&DeleteTenant { request_key, name, purge: false }).await?
         }
-        (false, Some(_)) => return Err(error!(InvalidArgument, "id requires purge=true").into()),
+        (false, Some(_), _) => return Err(error!(InvalidArgument, "id requires purge=true").into()),
     }
     Ok(StatusCode::NO_CONTENT)
 }

@@ -43,6 +43,8 @@ pub(super) async fn get_usage(
         throttled_millis: counters.throttled_micros / MICROS_PER_MILLI,
         refusal_count: counters.refusal_count,
         quota: info.settings.quota.list_values().into(),
+        retention_seconds: info.settings.retention_seconds,
+        default_ttl_seconds: info.settings.default_ttl_seconds,
     }))
 }
 

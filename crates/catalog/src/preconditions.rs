@@ -1,0 +1,70 @@
+//! Checks that a record's branch names still denote what its client saw.
+
+use pagefork_protocol::{
+    record::{BranchPrecondition, Record},
+    tenant::Principal,
+};
+use pagefork_types::{Result, ensure, error};
+
+use crate::{Tenant, access::Permission, timelines::BranchState};
+
+impl Tenant {
+    pub(crate) fn check_precondition(
+        &self,
+        principal: Principal,
+        precondition: BranchPrecondition,
+        record: &Record,
+    ) -> Result<()> {
+        let (changed_name, source_name) = match record {
+            Record::Fork(fork) => (None, Some(&fork.parent)),
+            Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
+            Record::UpdateBranch { name, .. }
+            | Record::DeleteBranch { name, .. }
+            | Record::PurgeBranch { name, timeline_id: None } => (Some(name), None),
+            _ => {
+                return Err(error!(
+                    InvalidArgument,
+                    "the request takes no precondition on a branch"
+                ));
+            }
+        };
+        let find_branch = |name: Option<&String>, field: &str| {
+            let name = name.ok_or_else(|| {
+                error!(InvalidArgument, "the precondition {field} does not apply to this request")
+            })?;
+            self.find_branch(principal, name, Permission::Describe)
+        };
+        for (field, name, expected_id) in [
+            ("timeline_id", changed_name, precondition.timeline_id),
+            ("source_timeline_id", source_name, precondition.source_timeline_id),
+        ] {
+            let Some(expected_id) = expected_id else { continue };
+            let (timeline, branch) = find_branch(name, field)?;
+            ensure!(
+                timeline.link.id == expected_id,
+                PreconditionFailed,
+                "branch {:?} was reset or created again meanwhile: it has timeline_id={}, expected \
+                 {expected_id}; nothing was changed",
+                branch.name,
+                timeline.link.id
+            );
+        }
+        if precondition.is_restorable {
+            let (_, branch) = find_branch(changed_name, "restorable")?;
+            let obstacle = match (record, branch.state) {
+                (Record::PurgeBranch { .. } | Record::DeleteBranch { purge: true, .. }, _) => {
+                    "the request purges it"
+                }
+                (_, BranchState::Expiring { .. }) => "it has a TTL",
+                _ if self.settings.retention_seconds == 0 => "the tenant has retention_seconds=0",
+                _ => return Ok(()),
+            };
+            return Err(error!(
+                PreconditionFailed,
+                "branch {:?} would not stay restorable, because {obstacle}; nothing was changed",
+                branch.name
+            ));
+        }
+        Ok(())
+    }
+}
