@@ -11,6 +11,7 @@
  * @typedef {object} Branch
  * @property {number} id
  * @property {string} name
+ * @property {number} tenant_id
  * @property {number} timeline_id
  * @property {string | null} parent
  * @property {number} fork_lsn
@@ -21,10 +22,14 @@
  * @property {string | null} expires_at
  * @property {string} url
  *
+ * @typedef {{retention_seconds: number, default_ttl_seconds: number | null}} Settings
+ * @typedef {Record<string, number | boolean | undefined>} Precondition The fields of `Pagefork-If`.
+ *
  * @typedef {object} RequestOptions
  * @property {string} [method]
  * @property {object} [body]
  * @property {string} [idempotencyKey]
+ * @property {Precondition} [precondition]
  * @property {AbortSignal} [signal]
  */
 
@@ -73,9 +78,14 @@ export function formatBranchPath(tenant, ...segments) {
  * @param {RequestOptions} [options]
  * @returns {Promise<any>} The JSON body, or null for status 204.
  */
-export async function sendRequest(path, { method = "GET", body, idempotencyKey, signal } = {}) {
+export async function sendRequest(path, options = {}) {
+  const { method = "GET", body, idempotencyKey, precondition, signal } = options;
   const headers = new Headers({ Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}` });
   if (idempotencyKey) headers.set("Idempotency-Key", idempotencyKey);
+  if (precondition) {
+    const fields = Object.entries(precondition).filter(([, value]) => value !== undefined);
+    headers.set("Pagefork-If", fields.map((field) => field.join("=")).join("&"));
+  }
   const timeout = AbortSignal.timeout(REQUEST_TIMEOUT_MILLIS);
   let response;
   let content;
@@ -113,6 +123,17 @@ export function findBranch(tenant, name, signal) {
   return sendRequest(formatBranchPath(tenant, name), { signal }).catch((error) => {
     if (error.code !== "branch_not_found") throw error;
   });
+}
+
+/**
+ * Resolves to undefined if the token may not read them, or if they are unavailable.
+ * @param {string} tenant @param {AbortSignal} signal
+ * @returns {Promise<Settings | undefined>}
+ */
+export function findSettings(tenant, signal) {
+  return sendRequest(formatPath("tenants", tenant, "usage"), { signal }).catch(() =>
+    signal.throwIfAborted(),
+  );
 }
 
 /**

@@ -8,12 +8,23 @@ import {
   createName,
   showNotification,
 } from "./components.js";
-import { formatBytes, formatTime } from "./format.js";
+import { formatBytes, formatCount, formatTime } from "./format.js";
 
 /**
  * @typedef {import("./api.js").Branch} Branch
- * @typedef {"fork" | "reset" | "protect" | "delete"} Action
+ * @typedef {"fork" | "reset" | "protect" | "expire" | "delete"} Action
  */
+
+const MAX_SHOWN_ANCESTORS = 8;
+
+/** @param {string[]} names The parent first. */
+function createAncestry(names) {
+  if (names.length === 0) return "None";
+  const items = names.slice(0, MAX_SHOWN_ANCESTORS).flatMap((name) => [" ← ", createName(name)]);
+  const hiddenCount = names.length - MAX_SHOWN_ANCESTORS;
+  const remainder = hiddenCount > 0 && ` ← ${formatCount(hiddenCount)} more`;
+  return createElement("span", "", ...items.slice(1), remainder);
+}
 
 /** @param {string} url */
 function createUrlField(url) {
@@ -40,18 +51,20 @@ function createUrlField(url) {
  * @param {Action[]} actions Those that the token may use.
  * @param {(action: Action) => unknown} runAction
  * @param {() => void} selectParent
+ * @param {string[]} ancestorNames The parent first.
  */
-export function createBranchDetails(branch, actions, runAction, selectParent) {
+export function createBranchDetails(branch, actions, runAction, selectParent, ancestorNames) {
   const labels = {
     fork: "Fork",
     reset: "Reset",
     protect: branch.protected ? "Unprotect" : "Protect",
+    expire: "Expiry",
     delete: "Delete",
   };
   const buttons = actions.map((action) => {
     const className = action === "fork" ? "primary" : action === "delete" ? "caution" : "";
     const button = createButton(labels[action], () => runAction(action), className);
-    button.disabled = branch.protected && (action === "reset" || action === "delete");
+    button.disabled = branch.protected && ["reset", "expire", "delete"].includes(action);
     if (button.disabled) button.title = "The branch is protected.";
     return button;
   });
@@ -65,6 +78,7 @@ export function createBranchDetails(branch, actions, runAction, selectParent) {
     createDefinitionList(
       [
         ["Parent", branch.parent === null ? "None" : parentButton],
+        ["Ancestry", createAncestry(ancestorNames)],
         ["Size", formatBytes(branch.logical_bytes)],
         ["Head LSN", String(branch.head_lsn)],
         ["Fork LSN", String(branch.fork_lsn)],

@@ -1,8 +1,11 @@
 // The dialogs that change a branch. Each resolves as `showDialog` does.
+//
+// Invariant: a request has a precondition on everything that its dialog names or promises.
 
-import { formatBranchPath } from "./api.js";
+import { findBranch, findSettings, formatBranchPath } from "./api.js";
 import { createElement, createName } from "./components.js";
 import { createField, showDialog } from "./dialog.js";
+import { formatDuration, formatTime } from "./format.js";
 
 /** @typedef {import("./api.js").Branch} Branch */
 
@@ -19,7 +22,27 @@ function createParagraph(...children) {
   return createElement("p", "", ...children);
 }
 
-function createPositionFields() {
+/** @param {Branch} branch */
+function createPrecondition({ tenant_id, timeline_id }) {
+  return { tenant_id, timeline_id };
+}
+
+/** @param {string} placeholder @param {string} hint */
+function createTtlFields(placeholder, hint) {
+  const ttl = createInput({ type: "number", min: "1", placeholder });
+  const options = Object.entries(TTL_UNITS).map(
+    ([unit, seconds]) => new Option(unit, String(seconds), false, unit === "hours"),
+  );
+  const unit = createElement("select", "", ...options);
+  const fields = [createField("TTL", ttl, hint), createField("Unit", unit)];
+  return {
+    element: createElement("div", "field-pair", ...fields),
+    getSeconds: () => (ttl.value ? Number(ttl.value) * Number(unit.value) : undefined),
+  };
+}
+
+/** @param {(isHead: boolean) => void} [onChange] */
+function createPositionFields(onChange) {
   const kinds = createElement(
     "select",
     "",
@@ -35,7 +58,10 @@ function createPositionFields() {
     ["time", createField("Time", time, `In the time zone ${timeZone}.`)],
   ]);
   const slot = createElement("div", "field-slot");
-  kinds.onchange = () => slot.replaceChildren(fields.get(kinds.value) ?? "");
+  kinds.onchange = () => {
+    slot.replaceChildren(fields.get(kinds.value) ?? "");
+    onChange?.(kinds.value === "head");
+  };
   return {
     elements: [createField("Position", kinds), slot],
     getPosition: () => ({
@@ -45,78 +71,151 @@ function createPositionFields() {
   };
 }
 
-/** @param {string} tenant @param {Branch} parent @returns {Promise<Branch | undefined>} */
-export function showForkDialog(tenant, parent) {
+/** @typedef {(tenant: string, branch: Branch, signal: AbortSignal) => Promise<any>} BranchDialog */
+
+/** @type {BranchDialog} */
+export async function showForkDialog(tenant, parent, signal) {
+  const defaultTtl = (await findSettings(tenant, signal))?.default_ttl_seconds;
   const name = createInput({ placeholder: "Generated if empty" });
   const { elements, getPosition } = createPositionFields();
-  const ttl = createInput({ type: "number", min: "1", placeholder: "Tenant's default" });
-  const options = Object.entries(TTL_UNITS).map(
-    ([unit, seconds]) => new Option(unit, String(seconds), false, unit === "hours"),
-  );
-  const ttlUnit = createElement("select", "", ...options);
-  const ttlHint = "The branch is then deleted permanently.";
-  const ttlFields = [createField("TTL", ttl, ttlHint), createField("Unit", ttlUnit)];
+  let placeholder = defaultTtl === null ? "None" : "Tenant's default";
+  if (defaultTtl) placeholder = `Default: ${formatDuration(defaultTtl)}`;
+  const ttl = createTtlFields(placeholder, "The branch is then deleted permanently.");
   return showDialog({
     title: ["Fork ", createName(parent.name)],
-    content: [
-      createField("Name", name),
-      ...elements,
-      createElement("div", "field-pair", ...ttlFields),
-    ],
+    content: [createField("Name", name), ...elements, ttl.element],
     submitLabel: "Fork",
     createRequest: () => ({
       path: formatBranchPath(tenant),
       method: "POST",
+      precondition: { tenant_id: parent.tenant_id, source_timeline_id: parent.timeline_id },
       body: {
         name: name.value.trim() || undefined,
         parent: parent.name,
-        ttl_seconds: ttl.value ? Number(ttl.value) * Number(ttlUnit.value) : undefined,
+        ttl_seconds: ttl.getSeconds(),
         ...getPosition(),
       },
     }),
   });
 }
 
-/** @param {string} tenant @param {Branch} branch @returns {Promise<Branch | undefined>} */
-export function showResetDialog(tenant, branch) {
-  const source = createInput({ required: true, value: branch.parent ?? branch.name });
-  const { elements, getPosition } = createPositionFields();
-  const period = `for the retention period${branch.expires_at ? ", or until it expires" : ""}`;
-  const consequence = `Its current data stays restorable under Deleted ${period}.`;
+/**
+ * Resolves to undefined if the parent's name may now belong to an unrelated branch. IDs are log
+ * positions: the parent is older than the branch, and has reached the fork point or was reset since.
+ * @param {string} tenant @param {Branch} branch @param {AbortSignal} signal
+ */
+async function findParent(tenant, branch, signal) {
+  const parent = branch.parent ? await findBranch(tenant, branch.parent, signal) : undefined;
+  return parent && parent.id < branch.id && parent.head_lsn >= branch.fork_lsn ? parent : undefined;
+}
+
+/**
+ * Returns what happens to the data that a deletion or reset removes, and whether that is a promise
+ * to keep it.
+ * @param {Branch} branch @param {import("./api.js").Settings | undefined} settings
+ * @param {string} ttlConsequence
+ */
+function describeRemoval(branch, settings, ttlConsequence) {
+  if (settings?.retention_seconds === 0) {
+    const text = "The tenant has no retention period, so the current data cannot be restored.";
+    return { text, restorable: false };
+  }
+  if (branch.expires_at) return { text: ttlConsequence, restorable: false };
+  if (!settings) return { text: "The current data may not be restorable.", restorable: false };
+  const period = formatDuration(settings.retention_seconds);
+  return {
+    text: `The current data stays restorable under Deleted for ${period}.`,
+    restorable: true,
+  };
+}
+
+/** @type {BranchDialog} */
+export async function showResetDialog(tenant, branch, signal) {
+  const [parent, settings] = await Promise.all([
+    findParent(tenant, branch, signal),
+    findSettings(tenant, signal),
+  ]);
+  const source = createInput({ required: true, value: parent?.name ?? "" });
+  let isSourceEdited = false;
+  source.oninput = () => {
+    isSourceEdited = true;
+  };
+  const { elements, getPosition } = createPositionFields((isHead) => {
+    if (!isSourceEdited) source.value = isHead ? (parent?.name ?? "") : branch.name;
+  });
+  const { text, restorable } = describeRemoval(
+    branch,
+    settings,
+    "The current data stays restorable for the retention period, or until the branch expires.",
+  );
   return showDialog({
     title: ["Reset ", createName(branch.name)],
     content: [
       createParagraph(
-        `The source's data replaces this branch's, and open transactions fail. ${consequence}`,
+        `The source's data replaces this branch's, and open transactions fail. ${text}`,
       ),
-      createField("Source", source, "Any branch, this one included."),
       ...elements,
+      createField(
+        "Source",
+        source,
+        "Any branch, this one included. The position is in its history.",
+      ),
     ],
     submitLabel: "Reset",
     isDestructive: true,
     createRequest: () => ({
       path: formatBranchPath(tenant, branch.name, "reset"),
       method: "POST",
+      precondition: {
+        ...createPrecondition(branch),
+        source_timeline_id: source.value.trim() === parent?.name ? parent.timeline_id : undefined,
+        restorable,
+      },
       body: { source: source.value.trim(), ...getPosition() },
     }),
   });
 }
 
-/** @param {string} tenant @param {Branch} branch @returns {Promise<null | undefined>} */
-export function showDeleteDialog(tenant, branch) {
-  const consequence = branch.expires_at
-    ? "This branch has a TTL, so it cannot be restored."
-    : "It stays restorable under Deleted for the retention period.";
+/** @type {BranchDialog} */
+export async function showDeleteDialog(tenant, branch, signal) {
+  const { text, restorable } = describeRemoval(
+    branch,
+    await findSettings(tenant, signal),
+    "This branch has a TTL, so it cannot be restored.",
+  );
   return showDialog({
     title: ["Delete ", createName(branch.name)],
-    content: [createParagraph(`${consequence} Its children are unaffected.`)],
-    submitLabel: branch.expires_at ? "Delete permanently" : "Delete",
+    content: [createParagraph(`${text} Its children are unaffected.`)],
+    submitLabel: restorable ? "Delete" : "Delete permanently",
     isDestructive: true,
-    createRequest: () => ({ path: formatBranchPath(tenant, branch.name), method: "DELETE" }),
+    createRequest: () => ({
+      path: formatBranchPath(tenant, branch.name),
+      method: "DELETE",
+      precondition: { ...createPrecondition(branch), restorable },
+    }),
   });
 }
 
-/** @param {string} tenant @param {Branch} branch @returns {Promise<Branch | undefined>} */
+/** @type {BranchDialog} */
+export function showTtlDialog(tenant, branch) {
+  const ttl = createTtlFields("None", "From now. The branch is then deleted permanently.");
+  return showDialog({
+    title: ["Change the TTL of ", createName(branch.name)],
+    content: [
+      createParagraph("Leave it empty to keep the branch until you delete it."),
+      ttl.element,
+    ],
+    submitLabel: "Change TTL",
+    createRequest: () => ({
+      path: formatBranchPath(tenant, branch.name),
+      method: "PATCH",
+      precondition: createPrecondition(branch),
+      body: { ttl_seconds: ttl.getSeconds() ?? null },
+    }),
+  });
+}
+
+/** @type {BranchDialog} */
 export function showProtectionDialog(tenant, branch) {
   const verb = branch.protected ? "Unprotect" : "Protect";
   const consequence = branch.protected
@@ -130,6 +229,7 @@ export function showProtectionDialog(tenant, branch) {
     createRequest: () => ({
       path: formatBranchPath(tenant, branch.name),
       method: "PATCH",
+      precondition: createPrecondition(branch),
       body: { protected: !branch.protected },
     }),
   });
@@ -141,7 +241,7 @@ export function showProtectionDialog(tenant, branch) {
  * @returns {Promise<Branch | undefined>}
  */
 export function showUndeleteDialog(tenant, branch) {
-  const { replaced } = branch.deletion;
+  const { replaced, deleted_at } = branch.deletion;
   const value = replaced ? `${branch.name}-before-reset` : branch.name;
   const name = createInput({ required: true, value });
   const explanation = replaced
@@ -150,11 +250,16 @@ export function showUndeleteDialog(tenant, branch) {
     : "This restores the branch with its data and its tokens.";
   return showDialog({
     title: ["Undelete ", createName(branch.name)],
-    content: [createParagraph(explanation), createField("Name", name, "It must not be in use.")],
+    content: [
+      createParagraph(explanation),
+      createParagraph(`The data is as of ${formatTime(deleted_at)}, at LSN ${branch.head_lsn}.`),
+      createField("Name", name, "It must not be in use."),
+    ],
     submitLabel: "Undelete",
     createRequest: () => ({
       path: formatBranchPath(tenant, branch.name, "undelete"),
       method: "POST",
+      precondition: { tenant_id: branch.tenant_id },
       body: {
         timeline_id: branch.timeline_id,
         new_name: name.value.trim() === branch.name ? undefined : name.value.trim(),

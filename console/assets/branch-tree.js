@@ -72,10 +72,18 @@ export class BranchTree {
     return branches;
   }
 
-  expandAncestors(/** @type {string} */ name) {
+  /** Returns the parent first. */
+  listAncestorNames(/** @type {string} */ name) {
+    const names = [];
     for (let node = this.getNode(name)?.parent; node; node = node.parent) {
-      this.collapsedNames.delete(node.branch.name);
+      names.push(node.branch.name);
     }
+    return names;
+  }
+
+  expandAncestors(/** @type {string} */ name) {
+    for (const ancestorName of this.listAncestorNames(name))
+      this.collapsedNames.delete(ancestorName);
   }
 
   /** An unvisited node is in or below a cycle. The oldest of them becomes a root. */

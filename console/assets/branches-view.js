@@ -1,7 +1,9 @@
 // A tenant's branch tree, beside the selected branch's details.
 //
-// Invariant: a dialog describes the branch as the server had it when the dialog opened, not as the
-// list had it.
+// Invariants:
+// - The details and actions are those of the selected row, and there are none while a search hides it.
+// - A dialog describes that branch as the server had it when the dialog opened, and never a successor
+//   with the same name.
 
 import { fetchPages, findBranch, formatBranchPath } from "./api.js";
 import { createBranchDetails } from "./branch-details.js";
@@ -10,6 +12,7 @@ import {
   showForkDialog,
   showProtectionDialog,
   showResetDialog,
+  showTtlDialog,
 } from "./branch-dialogs.js";
 import { BranchTree } from "./branch-tree.js";
 import {
@@ -37,8 +40,8 @@ const DETAILS_DELAY_MILLIS = 200;
 
 /** @type {Record<string, Action[]>} */
 const ACTIONS_BY_ACCESS = {
-  tenant: ["fork", "reset", "protect", "delete"],
-  fork: ["fork", "delete"],
+  tenant: ["fork", "reset", "protect", "expire", "delete"],
+  fork: ["fork", "expire", "delete"],
   write: [],
   read: [],
 };
@@ -47,6 +50,7 @@ const DIALOGS = {
   fork: { showDialog: showForkDialog, resultText: "Created " },
   reset: { showDialog: showResetDialog, resultText: "Reset " },
   protect: { showDialog: showProtectionDialog, resultText: "Changed the protection of " },
+  expire: { showDialog: showTtlDialog, resultText: "Changed the TTL of " },
   delete: { showDialog: showDeleteDialog, resultText: "Deleted " },
 };
 
@@ -93,6 +97,7 @@ export class BranchesView {
         annotateRow: (branch, row) => this.#annotateRow(branch, row),
         orderEntries: (branches) => this.#tree.setBranches(branches.values()),
         hideEntries: () => this.#listVisibleBranches(),
+        onRowsChange: () => this.#showDetails(),
         onSelect: (branch) => this.#handleSelection(branch.name),
         onClick: (branch, { target }) => {
           if (target instanceof Element && target.matches(".toggle")) this.#toggleBranch(branch);
@@ -124,7 +129,6 @@ export class BranchesView {
 
   #listVisibleBranches() {
     this.#tree.expandAncestors(this.#panel.selectedKey ?? "");
-    this.#showDetails();
     return this.#tree.listVisibleBranches();
   }
 
@@ -216,9 +220,10 @@ export class BranchesView {
   }
 
   #showDetails() {
-    const entry = this.#panel.entries.get(this.#panel.selectedKey ?? "");
+    const entry = this.#panel.getSelectedRow();
     const branch = entry && !this.#missingBranches.has(entry) && entry;
-    const branchJson = String(JSON.stringify(branch));
+    const ancestorNames = branch ? this.#tree.listAncestorNames(branch.name) : [];
+    const branchJson = JSON.stringify([branch, ancestorNames]);
     if (branchJson === this.#shownBranchJson) return;
     this.#shownBranchJson = branchJson;
     const emptyState = entry
@@ -229,8 +234,9 @@ export class BranchesView {
       ? createBranchDetails(
           branch,
           this.#actions,
-          (action) => this.#runAction(action, branch.name),
+          (action) => this.#runAction(action, branch),
           () => this.#selectParent(branch),
+          ancestorNames,
         )
       : [emptyState];
     setChildren(this.#details, ...content);
@@ -243,19 +249,21 @@ export class BranchesView {
     else showNotification(createName(parent ?? ""), " is not above this branch in the tree.");
   }
 
-  /** @param {Action} action @param {string} name */
-  async #runAction(action, name) {
+  /** @param {Action} action @param {Branch} shownBranch */
+  async #runAction(action, { name, id, tenant_id }) {
     if (this.#isActionRunning) return;
     this.#isActionRunning = true;
     try {
       const branch = await this.#refreshBranch(name);
       if (!branch) return this.#panel.focusRows();
-      const result = await DIALOGS[action].showDialog(this.#tenant, branch);
+      if (branch.id !== id || branch.tenant_id !== tenant_id) {
+        return showNotification(createName(name), " is now another branch. Check its details.");
+      }
+      const result = await DIALOGS[action].showDialog(this.#tenant, branch, this.#signal);
       if (result === undefined) return;
       const changedName = result?.name ?? name;
       this.#panel.updateEntry(changedName, result ?? undefined);
       if (result) this.#panel.revealEntry(changedName);
-      this.#showDetails();
       this.#panel.focusRows();
       showNotification(DIALOGS[action].resultText, createName(changedName));
     } catch (error) {

@@ -25,6 +25,7 @@ import { formatCount } from "./format.js";
  * @typedef {object} Partition
  * @property {number} id
  * @property {number[]} replicas
+ * @property {number | null} ready_replica_count
  * @property {number | null} segment_count
  * @property {number | null} degraded_segment_count
  *
@@ -103,8 +104,12 @@ function createNodeRow(node) {
 }
 
 /** @param {Partition} partition */
-function createPartitionRow({ id, replicas, segment_count, degraded_segment_count }) {
+function createPartitionRow(partition) {
+  const { id, replicas, ready_replica_count, segment_count, degraded_segment_count } = partition;
   let badge = createBadge("healthy", "good");
+  if (ready_replica_count !== replicas.length) {
+    badge = createBadge(`${ready_replica_count} of ${replicas.length} ready`, "warning");
+  }
   if (degraded_segment_count === null) badge = createBadge("no response", "danger");
   if (degraded_segment_count) badge = createBadge(`${degraded_segment_count} degraded`, "warning");
   const segmentCount = segment_count === null ? "unknown" : formatCount(segment_count);

@@ -13,6 +13,8 @@ import { formatPercent, formatRelativeTime, formatTime } from "./format.js";
 
 const NOTIFICATION_MILLIS = 5000;
 const POLL_INTERVAL_MILLIS = 2000;
+/** The poll interval, and the longest that a query node waits for the other nodes. */
+const MAX_CONTENT_AGE_MILLIS = POLL_INTERVAL_MILLIS + 5000;
 
 /**
  * @template {keyof HTMLElementTagNameMap} Tag
@@ -131,8 +133,8 @@ export function showNotification(...children) {
 }
 
 /**
- * Calls `loadContent` repeatedly while the tab is visible, until `signal` aborts. After an error,
- * the last content stays and is marked as outdated.
+ * Calls `loadContent` repeatedly while the tab is visible, until `signal` aborts. After an error, or
+ * without a recent response, the last content is removed.
  * @param {AbortSignal} signal
  * @param {() => Promise<Child[]>} loadContent
  */
@@ -140,22 +142,35 @@ export function createPolledView(signal, loadContent) {
   const errorSlot = createElement("div", "error-slot");
   const content = createElement("div", "sections", createLoadingState());
   let hasContent = false;
+  let expiryTimer = 0;
+  const showError = (/** @type {unknown} */ error) => {
+    const note = hasContent ? "The last figures are outdated. Retrying…" : "Retrying…";
+    const message = createErrorMessage(error, createElement("span", "", note));
+    if (message.textContent !== errorSlot.textContent) errorSlot.replaceChildren(message);
+    content.replaceChildren();
+  };
+  const restartExpiryTimer = () => {
+    window.clearTimeout(expiryTimer);
+    expiryTimer = window.setTimeout(() => {
+      if (document.hidden) content.replaceChildren(createLoadingState());
+      else showError("The query node has not responded.");
+    }, MAX_CONTENT_AGE_MILLIS);
+  };
   const updateContent = async () => {
     try {
       const update = createElement("div", "", ...(await loadContent()));
+      restartExpiryTimer();
       errorSlot.replaceChildren();
       hasContent = true;
-      // Replacing equal nodes would clear the user's text selection.
-      if (update.textContent === content.textContent) return;
+      // Replacing nodes would clear the user's text selection, or cancel a click in progress.
+      if (update.textContent === content.textContent || content.querySelector("a:active")) return;
       const focusedUrl = content.querySelector(":focus")?.getAttribute("href");
       content.replaceChildren(...update.childNodes);
       const links = focusedUrl ? [...content.querySelectorAll("a")] : [];
       links.find((link) => link.getAttribute("href") === focusedUrl)?.focus();
     } catch (error) {
-      const note = hasContent ? "The figures below are outdated. Retrying…" : "Retrying…";
-      const message = createErrorMessage(error, createElement("span", "", note));
-      if (message.textContent !== errorSlot.textContent) errorSlot.replaceChildren(message);
-      if (!hasContent) content.replaceChildren();
+      window.clearTimeout(expiryTimer);
+      showError(error);
     }
   };
   const pollContent = async () => {
@@ -163,6 +178,7 @@ export function createPolledView(signal, loadContent) {
     if (!document.hidden) await updateContent();
     window.setTimeout(pollContent, POLL_INTERVAL_MILLIS);
   };
+  restartExpiryTimer();
   pollContent();
   return createElement("div", "polled", errorSlot, content);
 }

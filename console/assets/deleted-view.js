@@ -33,6 +33,8 @@ export function createDeletedView(tenant, signal) {
       columns: [
         { title: "Branch" },
         { title: "Cause" },
+        { title: "Parent", className: "optional" },
+        { title: "Head LSN", className: "number optional" },
         { title: "Size", className: "number optional" },
         { title: "Deleted", className: "number optional" },
         { title: "Expires", className: "number optional" },
@@ -42,9 +44,11 @@ export function createDeletedView(tenant, signal) {
       fetchPages: (loadSignal) =>
         fetchPages(formatBranchPath(tenant), "branches", loadSignal, { deleted: "true" }),
       getKey: (branch) => String(branch.timeline_id),
-      createCells: ({ name, logical_bytes, deletion }) => [
+      createCells: ({ name, parent, head_lsn, logical_bytes, deletion }) => [
         createName(name),
         deletion.replaced ? createBadge("reset", "warning") : createBadge("deleted"),
+        parent && createName(parent),
+        String(head_lsn),
         formatBytes(logical_bytes),
         createTime(deletion.deleted_at),
         createTime(deletion.restorable_until),

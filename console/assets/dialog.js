@@ -13,7 +13,7 @@ import { createButton, createElement, createErrorMessage, showNotification } fro
  * @property {Child[]} content
  * @property {string} submitLabel
  * @property {boolean} [isDestructive] The focus then starts on Cancel.
- * @property {() => {path: string, method: string, body?: object}} createRequest
+ * @property {() => {path: string} & import("./api.js").RequestOptions} createRequest
  */
 
 /** `crypto.randomUUID` is absent without TLS. */

@@ -35,6 +35,12 @@ export function formatPercent(fraction) {
   return fraction > 0 && fraction < 0.01 ? "<1%" : `${formatCount(fraction * 100)}%`;
 }
 
+/** @param {number} seconds */
+export function formatDuration(seconds) {
+  const [unit, unitSeconds] = TIME_UNITS.find((entry) => seconds % entry[1] === 0) ?? ["second", 1];
+  return `${formatCount(seconds / unitSeconds)} ${unit}${seconds === unitSeconds ? "" : "s"}`;
+}
+
 /** @param {string} time RFC 3339 */
 export function formatTime(time) {
   return timeFormat.format(new Date(time));

@@ -28,6 +28,7 @@ import { VirtualList } from "./virtual-list.js";
  * @property {(entry: Entry, row: HTMLElement) => void} [annotateRow]
  * @property {(entries: Map<string, Entry>) => Entry[]} [orderEntries] Called when they change.
  * @property {(entries: Entry[]) => Entry[]} [hideEntries] Not called during a search.
+ * @property {() => void} [onRowsChange]
  * @property {(entry: Entry) => void} [onSelect]
  * @property {(entry: Entry, event: MouseEvent) => void} onClick
  * @property {(entry: Entry) => void} onEnter
@@ -49,6 +50,8 @@ export class ListPanel {
   #rows = [];
   /** @type {AbortController | undefined} */
   #activeLoad;
+  /** Enter was pressed in the search field before its best match was known. */
+  #isEnterPending = false;
   #options;
   #signal;
   #list;
@@ -97,6 +100,9 @@ export class ListPanel {
       spellcheck: false,
       oninput: () => this.#handleSearch(),
       onkeydown: (event) => this.#handleSearchKey(event),
+      onblur: () => {
+        this.#isEnterPending = false;
+      },
     });
     const refreshButton = createButton("Refresh", () => this.loadEntries());
     const titles = createCells(columns.map((column) => column.title));
@@ -157,14 +163,22 @@ export class ListPanel {
     const entries = this.#orderedEntries;
     if (query) {
       const matches = entries.filter((entry) => entry.name.toLowerCase().includes(query));
+      const text = this.#search.value.trim();
       /** @param {Entry} entry */
-      const getRank = (entry) => (entry.name.length === query.length ? 0 : 1);
+      const getRank = ({ name }) => (name === text ? 0 : name.length === query.length ? 1 : 2);
       this.#rows = matches.sort((first, second) => getRank(first) - getRank(second));
     } else {
       this.#rows = this.#options.hideEntries?.(entries) ?? entries;
     }
     this.#list.setRows(this.#rows, this.#findSelectedIndex());
     this.#updateStatus(this.entries.size);
+    this.#options.onRowsChange?.();
+    if (this.#isEnterPending) this.#openBestMatch();
+  }
+
+  /** Returns undefined while a search hides the selected entry. */
+  getSelectedRow() {
+    return /** @type {Entry | undefined} */ (this.#rows[this.#findSelectedIndex()]);
   }
 
   /** Selects an entry and scrolls to it, and ends a search that hides it. */
@@ -221,16 +235,32 @@ export class ListPanel {
   }
 
   #handleSearch() {
+    this.#isEnterPending = false;
     if (!this.getQuery() && this.selectedKey) return this.revealEntry(this.selectedKey);
     this.updateRows();
     this.#list.element.scrollTop = 0;
   }
 
   #handleSearchKey(/** @type {KeyboardEvent} */ event) {
-    if (!["ArrowDown", "Enter"].includes(event.key) || this.#rows.length === 0) return;
+    if (!["ArrowDown", "Enter"].includes(event.key)) return;
     event.preventDefault();
+    if (event.key === "Enter") this.#openBestMatch();
+    else this.#selectFirstRow();
+  }
+
+  #selectFirstRow() {
+    if (this.#rows.length === 0) return;
     this.focusRows();
     this.#list.selectRow(0);
-    if (event.key === "Enter") this.#options.onEnter(this.#rows[0]);
+  }
+
+  /** Waits while a page that has not loaded could hold a better match. */
+  #openBestMatch() {
+    const [entry] = this.#rows;
+    const isListFinal = this.isComplete && this.#activeLoad === undefined;
+    this.#isEnterPending = !isListFinal && entry?.name !== this.#search.value.trim();
+    if (this.#isEnterPending || !entry) return;
+    this.#selectFirstRow();
+    this.#options.onEnter(entry);
   }
 }

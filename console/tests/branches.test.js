@@ -189,3 +189,81 @@ declareBrowserTest("list each branch once despite a cycle and a reused name", as
     .evaluateAll((rows) => rows.map((row) => row.ariaLevel));
   assert.deepEqual(levels, ["1", "2", "1", "1", "2"]);
 });
+
+/** @param {import("playwright-core").Page} page @param {RegExp} expectedMessage */
+async function assertSubmissionRefused(page, expectedMessage) {
+  await page.locator("dialog [type=submit]").click();
+  assert.match(await page.getByRole("alert").innerText(), expectedMessage);
+  await page.getByRole("button", { name: "Cancel" }).click();
+}
+
+declareBrowserTest("offer no action on a branch that the search hides", async (page) => {
+  const token = await createTenant("hidden");
+  await createBranch("hidden", "dev");
+  await signIn(page, token);
+  await waitForSelection(page, "main");
+  await page.getByRole("searchbox").fill("dev");
+  await page.getByText("No branch selected").waitFor();
+  assert.equal(await page.locator(".details button").count(), 0);
+  await page.keyboard.press("Enter");
+  await waitForSelection(page, "dev");
+});
+
+declareBrowserTest("change only the branch that a dialog describes", async (page) => {
+  const token = await createTenant("reuse");
+  const replaceBranch = async () => {
+    await callApi("DELETE", "/v1/tenants/reuse/branches/dev");
+    return createBranch("reuse", "dev");
+  };
+  await createBranch("reuse", "dev");
+  await signIn(page, token);
+  const detailsResponse = page.waitForResponse("**/branches/dev");
+  await selectBranch(page, "dev");
+  await detailsResponse;
+  for (const label of ["Delete", "Reset", "Protect", "Expiry", "Fork"]) {
+    await openDialog(page, label);
+    const successor = await replaceBranch();
+    await assertSubmissionRefused(page, /created again/);
+    assert.deepEqual(await getBranch("reuse", "dev"), successor);
+    await page.locator(".details").getByRole("button", { name: label }).click();
+    await page.getByText("is now another branch").waitFor();
+    await page.locator("#notification").evaluate((region) => region.replaceChildren());
+  }
+
+  await openDialog(page, "Delete");
+  assert.match(await page.getByRole("dialog").innerText(), /stays restorable .* 3 days/);
+  await callApi("PATCH", "/v1/tenants/reuse/branches/dev", { ttl_seconds: 3600 });
+  await assertSubmissionRefused(page, /it has a TTL/);
+  await openDialog(page, "Expiry");
+  await submitDialog(page);
+  assert.equal((await getBranch("reuse", "dev")).expires_at, null);
+  await callApi("PATCH", "/v1/tenants/reuse", { retention_seconds: 0 });
+  await openDialog(page, "Delete");
+  assert.match(await page.getByRole("dialog").innerText(), /cannot be restored/);
+  await submitDialog(page);
+});
+
+declareBrowserTest("reset to the branch's own past, and never to a namesake", async (page) => {
+  const token = await createTenant("sources");
+  await createBranch("sources", "base");
+  await createBranch("sources", "dev", { parent: "base" });
+  await executeSql("sources", "dev", "CREATE TABLE t AS SELECT 'old' AS a");
+  const { head_lsn: oldLsn } = await getBranch("sources", "dev");
+  await executeSql("sources", "dev", "UPDATE t SET a = 'new'");
+  await signIn(page, token);
+  await selectBranch(page, "dev");
+  await page.locator(".properties").getByText("base ← main").waitFor();
+  await openDialog(page, "Reset");
+  assert.equal(await page.getByLabel("Source").inputValue(), "base");
+  await page.getByLabel("Position").selectOption("time");
+  assert.equal(await page.getByLabel("Source").inputValue(), "dev");
+  await page.getByLabel("Position").selectOption("lsn");
+  await page.getByLabel("LSN", { exact: true }).fill(String(oldLsn));
+  await callApi("DELETE", "/v1/tenants/sources/branches/base");
+  await createBranch("sources", "base");
+  await executeSql("sources", "base", "CREATE TABLE unrelated (a)");
+  await submitDialog(page);
+  assert.equal(await executeSql("sources", "dev", "SELECT a FROM t"), "old");
+  await openDialog(page, "Reset");
+  assert.equal(await page.getByLabel("Source").inputValue(), "");
+});

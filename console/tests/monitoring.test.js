@@ -47,6 +47,16 @@ declareBrowserTest("show failed nodes first, and mark outdated figures", async (
   assert.equal(await page.getByRole("alert").count(), 0);
 });
 
+declareBrowserTest("claim no health while the query node hangs", async (page) => {
+  await page.clock.install();
+  await signIn(page, adminToken, "#/cluster");
+  await page.getByText("The cluster is healthy").waitFor();
+  await new Promise((resolve) => page.route("**/v1/cluster", resolve));
+  await page.clock.fastForward(7000);
+  assert.match(await page.getByRole("alert").innerText(), /has not responded/);
+  assert.equal(await page.getByText("healthy").count(), 0);
+});
+
 declareBrowserTest("fit every view in a narrow window", async (page) => {
   const tenant = "n".repeat(128);
   await createTenant(tenant);

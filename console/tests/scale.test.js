@@ -98,3 +98,15 @@ declareBrowserTest("search tenants beyond the first page", async (page) => {
   await page.keyboard.press("Enter");
   await page.getByRole("heading", { name: "customer-99" }).waitFor();
 });
+
+declareBrowserTest("wait for the exact match after Enter during loading", async (page) => {
+  /** @type {Promise<import("playwright-core").Route>} */
+  const secondPageRoute = new Promise((resolve) => page.route(/limit=5000/, resolve, { times: 1 }));
+  await createTenant("a-customer-99");
+  await signIn(page, adminToken);
+  await waitForStatus(page, "200 tenants so far");
+  await page.getByRole("searchbox").fill("customer-99");
+  await page.keyboard.press("Enter");
+  await (await secondPageRoute).continue();
+  await page.getByRole("heading", { name: "customer-99", exact: true }).waitFor();
+});
