@@ -20,6 +20,7 @@ const USAGE_UPDATE_BYTES: usize = 48;
 const TRIM_POINT_BYTES: usize = 24;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly every command is a record")]
 pub enum Command {
     Record(RecordCommand),
     /// Does nothing. Its entry advances the time, so that deadlines pass in an idle partition.
