@@ -43,6 +43,10 @@ pub struct DatabaseImport {
 }
 
 impl SqliteEngine {
+    /// Returns no row on a branch that accepts an import. `sqlite_sequence` cannot be dropped.
+    pub const USER_OBJECT_QUERY: &str =
+        "SELECT 1 FROM sqlite_schema WHERE substr(name, 1, 7) <> 'sqlite_' LIMIT 1";
+
     pub async fn begin_import(&self, branch: &BranchAddress) -> Result<DatabaseImport> {
         let (base, lock) = self.0.client.lock_branch(branch, LOCK_TIMEOUT).await?;
         check_engine(&base)?;
@@ -57,12 +61,10 @@ impl SqliteEngine {
         Ok(DatabaseImport { engine: self.clone(), principal: branch.principal, base, lock })
     }
 
-    /// `sqlite_sequence` cannot be dropped.
     async fn has_only_internal_tables(&self, branch: &BranchAddress) -> Result<bool> {
         let mut session = self.open_session(branch.clone(), Position::Head);
         let query = async move {
-            let sql = "SELECT 1 FROM sqlite_schema WHERE substr(name, 1, 7) <> 'sqlite_' LIMIT 1";
-            let mut rows = Vec::new();
+            let (sql, mut rows) = (Self::USER_OBJECT_QUERY, Vec::new());
             session.execute(sql, Arguments::default(), &mut rows).await.map(|_| rows.is_empty())
         };
         let quota = self.get_tenant_quota(branch.tenant_id);

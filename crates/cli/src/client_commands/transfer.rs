@@ -113,8 +113,7 @@ impl ImportCommand {
 
         // The server refuses this too, but only after the source has been read, which can take long.
         if logical_bytes > 0 {
-            let result =
-                client.execute_sql(&tenant, &branch, "SELECT name FROM sqlite_schema LIMIT 1");
+            let result = client.execute_sql(&tenant, &branch, SqliteEngine::USER_OBJECT_QUERY);
             ensure!(
                 result.await?.rows.is_empty(),
                 "branch {branch:?} is not empty; import into a new tenant, or drop all tables and views first"

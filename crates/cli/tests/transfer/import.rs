@@ -3,7 +3,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use pagefork_sdk::{CreateBranchRequest, Method};
+use pagefork_sdk::CreateBranchRequest;
 use pagefork_test_support::{assert_contains, capture_output};
 
 use crate::fixture::*;
@@ -243,9 +243,6 @@ async fn import_into_a_branch_that_has_only_internal_tables() {
     let script = "CREATE TABLE u(id INTEGER PRIMARY KEY AUTOINCREMENT); ANALYZE; DROP TABLE u";
     fixture.cluster.client.execute_script("acme", "main", script).await.unwrap();
     let local = fixture.create_database("app.db", "", 10);
-    let path = "/v1/tenants/acme/branches/main/database";
-    let body = fs::read(fixture.get_path("app.db")).unwrap();
-    let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body).await;
-    response.unwrap().check_status().unwrap();
+    fixture.run_pagefork(&["import", "acme", "main", "app.db"]).await.unwrap();
     assert_eq!(fixture.summarize_branch("acme", "main").await, summarize_database(&local));
 }
