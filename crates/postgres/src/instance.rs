@@ -34,7 +34,8 @@ const CLEAN_STOP_LINE: &str = "LOG:  database system is shut down";
 const SOCKET_NAME: &str = ".s.PGSQL.5432";
 /// Recovery replays at most about `max_wal_size`.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
-/// A new session waits for the stop. Killing the instance instead only costs it a recovery.
+/// A new session waits for the stop. Killing the instance instead only costs it a recovery, unless it
+/// has unlogged data.
 const STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Within a tenant, an unprotected branch gets a third of the CPU weight of a protected one.
 const UNPROTECTED_NICE_INCREMENT: i32 = 5;
@@ -109,7 +110,7 @@ async fn try_run_instance(
             never = run_checkpoints(&server) => match never {},
             () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
         }
-        Ok(stop_server(&sandbox, &mut log).await)
+        Ok(stop_server(&sandbox, &volume, &mut log).await)
     };
     let pace = async { Some(pace_processes(service, tenant, paced_processes?, priority).await) };
     let result = tokio::select! {
@@ -143,10 +144,12 @@ fn create_program(
 }
 
 /// Performs a fast shutdown, and returns whether it completed.
-async fn stop_server(sandbox: &Sandbox, log: &mut ServerLog) -> bool {
+async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) -> bool {
     sandbox.send_signal(Signal::INT);
-    time::timeout(STOP_TIMEOUT, log.discard_lines()).await.is_ok()
-        && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
+    let has_exited = time::timeout(STOP_TIMEOUT, log.discard_lines()).await.is_ok()
+        || (volume.has_unlogged_data().await == Ok(true)
+            && time::timeout(START_TIMEOUT, log.discard_lines()).await.is_ok());
+    has_exited && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
 }
 
 /// The server's output. A tenant can write to it, so only its last lines are kept, for error messages

@@ -125,7 +125,8 @@ impl Volume {
         detachment.get_or_init(detach).await;
     }
 
-    async fn has_unlogged_data(&self) -> Result<bool> {
+    /// Returns whether a recovery would lose data.
+    pub async fn has_unlogged_data(&self) -> Result<bool> {
         let search = self.0.branch.run_transaction(|files| files.has_unlogged_data());
         search.await?.map_err(convert_file_error)
     }

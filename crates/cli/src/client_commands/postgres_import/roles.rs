@@ -48,6 +48,8 @@ pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Resu
             run_with_prerequisites(client, sql, tokens).await?;
             RESTORE_SESSION_ROLE
         }
+        // A result type such as `aclitem` has no binary format. `prepare` refuses a second statement.
+        ["select", ..] => client.prepare(sql).await.map(|_| sql).map_err(convert_error)?,
         _ => return execute_statement(client, sql).await.map_err(convert_error),
     };
     client.batch_execute(final_sql).await.map_err(convert_error)
@@ -93,8 +95,11 @@ async fn try_statement(client: &Client, sql: &str) -> Result<Option<DbError>> {
 }
 
 async fn run_as_session_user(client: &Client, sql: &str) -> Result<()> {
-    let role: String = client.query_one_scalar("SELECT current_setting('role')", &[]).await?;
-    let sql = format!("SET ROLE NONE; {sql}; SET ROLE {}", quote_identifier(&role));
+    let sql = format!(
+        "SELECT pg_catalog.set_config('pagefork.role', pg_catalog.current_setting('role'), true);
+        SET ROLE NONE; {sql};
+        SELECT pg_catalog.set_config('role', pg_catalog.current_setting('pagefork.role'), false)"
+    );
     client.batch_execute(&sql).await.map_err(convert_error)
 }
 

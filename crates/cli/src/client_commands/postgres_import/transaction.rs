@@ -13,7 +13,8 @@ use crate::client_commands::{
 };
 
 const BEGIN_BLOCK: &str = "SAVEPOINT pagefork_block";
-const COMMIT_BLOCK: &str = "RELEASE pagefork_block";
+const COMMIT_BLOCK: &str =
+    concat!(include_str!("check_constraints.sql"), "; RELEASE pagefork_block");
 const ROLL_BACK_BLOCK: &str = "ROLLBACK TO pagefork_block; RELEASE pagefork_block";
 
 pub struct ImportTransaction<'a> {
