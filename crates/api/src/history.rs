@@ -12,7 +12,7 @@ pub struct PageOptions {
     pub cursor: Option<String>,
 }
 
-/// A `schema_change` is a commit that changed a SQLite database's schema.
+/// A `schema_change` is a commit that changed the schema.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum HistoryEvent {
