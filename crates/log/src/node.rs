@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::{NodeLoad, NodeState};
+use pagefork_protocol::cluster::NodeLoad;
 use pagefork_replication::{ReplicationConfig, ReplicationHost};
 use pagefork_rpc::Router;
 use pagefork_types::{PartitionId, Result, error};
@@ -86,14 +86,14 @@ impl LogNode {
 /// A handle to a running log node. Dropping it does not stop the node.
 pub struct LogNodeHandle {
     node: Arc<LogNode>,
-    is_stopping: watch::Sender<bool>,
+    host: ReplicationHost<PartitionMachine>,
 }
 
 impl LogNodeHandle {
     /// Hands the partitions that the node leads to other replicas, which saves them an election when
-    /// the process exits. The process must exit soon, or the new leaders hand them back.
+    /// the process exits.
     pub async fn transfer_leadership(self) {
-        self.is_stopping.send_replace(true);
+        self.host.begin_shutdown();
         let wait_for_transfers = async {
             while !self.node.list_led_request_counts().is_empty() {
                 time::sleep(TRANSFER_POLL_INTERVAL).await;
@@ -127,23 +127,20 @@ pub async fn start_log_node(
         request_counts: measured_node.list_led_request_counts(),
     });
 
-    let (is_stopping, mut stop_receiver) = watch::channel(false);
-    let handle = LogNodeHandle { node: node.clone(), is_stopping };
+    let handle = LogNodeHandle { node: node.clone(), host: host.clone() };
     let mut request_receiver = host.subscribe_to_requested_groups();
     let mut opener = PartitionOpener { node, config, host, member_senders: FxHashMap::default() };
-    opener.apply_map(false).await?;
+    opener.apply_map().await?;
     tokio::spawn(async move {
         loop {
             tokio::select! {
                 biased;
                 Ok(()) = map_receiver.changed() => {}
-                Ok(()) = stop_receiver.changed() => {}
                 Ok(()) = request_receiver.changed() => {}
                 // The groups follow their member lists for as long as the process runs.
                 else => std::future::pending().await,
             }
-            let is_stopping = *stop_receiver.borrow();
-            while let Err(error) = opener.apply_map(is_stopping).await {
+            while let Err(error) = opener.apply_map().await {
                 tracing::error!(%error, "cannot open a partition");
                 time::sleep(OPEN_RETRY_DELAY).await;
             }
@@ -160,7 +157,7 @@ struct PartitionOpener {
 }
 
 impl PartitionOpener {
-    async fn apply_map(&mut self, is_stopping: bool) -> Result<()> {
+    async fn apply_map(&mut self) -> Result<()> {
         let context = &self.node.context;
         let map = context.cluster.get_map();
         let node_id = map.find_node(&context.address).map(|node| node.id);
@@ -175,14 +172,7 @@ impl PartitionOpener {
             {
                 continue;
             }
-            let mut addresses = map.list_replica_addresses(partition_id);
-            if is_stopping {
-                // The group's leader transfers leadership to the first member.
-                addresses.sort_by_key(|address| {
-                    *address == context.address
-                        || map.find_node(address).is_none_or(|it| it.state != NodeState::Healthy)
-                });
-            }
+            let addresses = map.list_replica_addresses(partition_id);
             if let Some(sender) = self.member_senders.get(&partition_id) {
                 if *sender.borrow() != addresses {
                     sender.send_replace(addresses);

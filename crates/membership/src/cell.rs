@@ -2,14 +2,21 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping};
+use futures_util::future::join_all;
+use pagefork_protocol::{
+    cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping},
+    define_request,
+};
+use pagefork_rpc::Router;
 use pagefork_types::{NodeId, TenantId, mix_bits};
+use serde::{Deserialize, Serialize};
 use tokio::time;
 
 use crate::Cluster;
 
 /// Some networks forget a pair of peers after 30 s of silence, and then delay its next packet.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
+pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const MIN_QUERY_NODE_COUNT: usize = 2;
 /// A tenant gets one more query node for this much load on its partition.
 const REQUESTS_PER_QUERY_NODE: u32 = 4000;
@@ -65,14 +72,35 @@ fn list_peers(map: &ClusterMap, address: &str) -> BTreeSet<NodeId> {
     storage_nodes.map(|peer| peer.id).chain(log_node_ids).collect()
 }
 
+/// Pings the healthy peers of the node at `address`, and returns those that do not respond.
+async fn list_unreachable_peers(cluster: &Cluster, address: &str) -> Vec<NodeId> {
+    let map = cluster.get_map();
+    let peers = (list_peers(&map, address).into_iter().filter_map(|id| map.get_node(id)))
+        .filter(|peer| peer.state == NodeState::Healthy && peer.descriptor.address != address);
+    let pings = peers.map(async |peer| {
+        let result = cluster.get_rpc_client().call(&peer.descriptor.address, &Ping, PEER_TIMEOUT);
+        result.await.is_err().then_some(peer.id)
+    });
+    join_all(pings.collect::<Vec<_>>()).await.into_iter().flatten().collect()
+}
+
 pub(crate) async fn keep_peers_alive(cluster: Cluster, address: String) {
     loop {
         time::sleep(KEEPALIVE_INTERVAL).await;
-        let map = cluster.get_map();
-        for peer in list_peers(&map, &address).into_iter().filter_map(|id| map.get_node(id)) {
-            if peer.state == NodeState::Healthy && peer.descriptor.address != address {
-                drop(cluster.send_to_node(peer.id, &Ping));
-            }
-        }
+        list_unreachable_peers(&cluster, &address).await;
     }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUnreachablePeers;
+define_request!(191, ListUnreachablePeers => Vec<NodeId>);
+
+/// Lets the cluster's status ask the node at `address` which of its peers it cannot reach.
+pub fn add_reachability_route(router: &mut Router, cluster: Cluster, address: String) {
+    router.add_route(
+        (cluster, address),
+        async |(cluster, address): (Cluster, String), ListUnreachablePeers| {
+            Ok(list_unreachable_peers(&cluster, &address).await)
+        },
+    );
 }

@@ -23,10 +23,12 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
 pub struct Cluster(pub(crate) Arc<ClusterState>);
 
 pub(crate) struct ClusterState {
-    rpc: RpcClient,
+    pub rpc: RpcClient,
+    /// Has its own connections, so that a busy link is not taken for a cut one.
+    pub probe_rpc: RpcClient,
     join_addresses: Vec<String>,
     map: watch::Receiver<Arc<ClusterMap>>,
-    controller_route: LeaderRoute,
+    controller_route: Arc<LeaderRoute>,
     partition_routes: RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>,
     pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
     /// The node's address and heartbeat task, once it has joined.
@@ -41,10 +43,11 @@ impl Cluster {
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
         Self(Arc::new(ClusterState {
+            probe_rpc: rpc.create_separate_client(),
             rpc,
             join_addresses,
             map,
-            controller_route: LeaderRoute::default(),
+            controller_route: Arc::default(),
             partition_routes: RwLock::default(),
             load_source: OnceLock::new(),
             heartbeat: OnceLock::new(),
@@ -126,7 +129,7 @@ impl Cluster {
             addresses
         };
         let response =
-            self.0.controller_route.call_leader(&self.0.rpc, list_addresses, request, policy);
+            self.0.controller_route.call_leader(&self.0, list_addresses, request, policy);
         response
             .await
             .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
@@ -179,7 +182,7 @@ impl Cluster {
             self.0.partition_routes.write().entry(partition_id).or_default().clone()
         });
         let response =
-            route.call_leader(&self.0.rpc, list_addresses, request, RetryPolicy::new(timeout));
+            route.call_leader(&self.0, list_addresses, request, RetryPolicy::new(timeout));
         response.await.map_err(|error| {
             name_unreachable_group(error, format_args!("log partition {partition_id}"))
         })

@@ -2,7 +2,11 @@
 //!
 //! Invariant: a leader that does not respond makes every node that it may depend on count as required.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::{
@@ -15,11 +19,14 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, PartitionId, Result};
 use tokio::time;
 
-use crate::Cluster;
+use crate::{
+    Cluster,
+    cell::{ListUnreachablePeers, PEER_TIMEOUT},
+};
 
 /// The status must be available while a group has no leader.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_CONCURRENT_PARTITIONS: usize = 128;
+const MAX_CONCURRENT_REQUESTS: usize = 128;
 
 pub struct ClusterHealth {
     pub map: Arc<ClusterMap>,
@@ -32,6 +39,8 @@ pub struct ClusterHealth {
 pub struct PartitionHealth {
     pub group: GroupStatus,
     pub segments: SegmentCounts,
+    /// Pairs of a query node, and a log or storage node of the partition that it cannot reach.
+    pub cut_links: Vec<(NodeId, NodeId)>,
 }
 
 #[derive(Debug, Default)]
@@ -48,6 +57,18 @@ async fn wait_for_leader<T>(response: impl Future<Output = Result<T>>) -> Option
     time::timeout(LEADER_TIMEOUT, response).await.ok()?.ok()
 }
 
+/// Returns pairs of a query node and a peer that does not respond to it.
+async fn list_cut_links(cluster: &Cluster, map: &ClusterMap) -> Vec<(NodeId, NodeId)> {
+    let ask_node = async |node_id| {
+        let response = cluster.send_to_node(node_id, &ListUnreachablePeers);
+        let peer_ids = time::timeout(PEER_TIMEOUT * 2, response).await.ok().and_then(Result::ok);
+        peer_ids.into_iter().flatten().map(|peer_id| (node_id, peer_id)).collect::<Vec<_>>()
+    };
+    let nodes = map.list_nodes(NodeRole::Query).filter(|node| node.state == NodeState::Healthy);
+    let node_ids: Vec<_> = nodes.map(|node| node.id).collect();
+    stream::iter(node_ids).map(ask_node).buffer_unordered(MAX_CONCURRENT_REQUESTS).concat().await
+}
+
 impl ClusterHealth {
     pub async fn collect(cluster: &Cluster) -> Self {
         let map = cluster.get_map();
@@ -58,16 +79,25 @@ impl ClusterHealth {
                 wait_for_leader(cluster.query_partition(partition_id, &requests.0)),
                 wait_for_leader(cluster.query_partition(partition_id, &requests.1)),
             );
-            Some((partition_id, PartitionHealth { group: group?, segments: segments? }))
+            Some((partition_id, group?, segments?))
         };
         let partition_ids: Vec<_> = map.partitions.iter().map(|partition| partition.id).collect();
         let responses = stream::iter(partition_ids).map(ask_partition);
-        let (controller, partitions) = tokio::join!(
+        let (controller, partitions, cut_links) = tokio::join!(
             biased;
             wait_for_leader(cluster.query_controller(&GetControllerStatus)),
-            responses.buffer_unordered(MAX_CONCURRENT_PARTITIONS).collect::<Vec<_>>(),
+            responses.buffer_unordered(MAX_CONCURRENT_REQUESTS).collect::<Vec<_>>(),
+            list_cut_links(cluster, &map),
         );
-        Self { map, controller, partitions: partitions.into_iter().flatten().collect() }
+        let partitions = partitions.into_iter().flatten().map(|(id, group, segments)| {
+            let is_replica = |node_id| {
+                segments.nodes.contains_key(node_id)
+                    || map.get_partition(id).is_some_and(|it| it.replicas.contains(node_id))
+            };
+            let cut_links = cut_links.iter().filter(|link| is_replica(&link.1)).copied().collect();
+            (id, PartitionHealth { group, segments, cut_links })
+        });
+        Self { partitions: partitions.collect(), map, controller }
     }
 
     /// Lists what is failing or short of replicas. A healthy cluster has no problem.
@@ -90,6 +120,11 @@ impl ClusterHealth {
             if let Some(count @ 1..) = health.map(|health| health.segments.degraded_count) {
                 problems.push(format!("{count} segments of {name} lack a replica"));
             }
+        }
+        let cut_links: BTreeSet<_> =
+            self.partitions.values().flat_map(|it| &it.cut_links).collect();
+        for (query_node_id, peer_id) in cut_links {
+            problems.push(format!("query node {query_node_id} cannot reach node {peer_id}"));
         }
         problems
     }

@@ -13,7 +13,7 @@ use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, Result};
 use tokio::sync::watch;
 
-use crate::{Cluster, cell::keep_peers_alive};
+use crate::{Cluster, cell::keep_peers_alive, relay::RelayNetwork};
 
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 1 };
 const MAP_FILE_NAME: &str = "cluster-map";
@@ -36,8 +36,8 @@ pub async fn join_cluster(
         .unwrap_or_default()
         .unwrap_or_default();
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
-    let cluster =
-        Cluster::new(RpcClient::new(environment.network.clone()), join_addresses, map_receiver);
+    let rpc = RpcClient::new(Arc::new(RelayNetwork(environment.network.clone())));
+    let cluster = Cluster::new(rpc, join_addresses, map_receiver);
     let heartbeat = Heartbeat {
         environment: environment.clone(),
         cluster: cluster.clone(),

@@ -1,14 +1,21 @@
-//! Finds the leader of a replicated group by trying its members.
+//! Finds the leader of a replicated group by trying its members, and reaches it through one of them if
+//! the direct link is cut.
 
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use pagefork_protocol::Request;
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, Result, error};
 use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
+use crate::{
+    cluster::ClusterState,
+    relay::{find_relayed_address, is_reachable, split_relayed_address},
+};
+
+const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 
@@ -28,7 +35,7 @@ impl RetryPolicy {
     }
 }
 
-/// Remembers the member that last answered as leader.
+/// Remembers the address, direct or relayed, that last answered as leader.
 #[derive(Default)]
 pub(crate) struct LeaderRoute {
     leader_address: RwLock<Option<Arc<str>>>,
@@ -37,8 +44,8 @@ pub(crate) struct LeaderRoute {
 impl LeaderRoute {
     /// Returns the first definite response. `request` may reach several members, several times.
     pub async fn call_leader<R: Request>(
-        &self,
-        rpc: &RpcClient,
+        self: &Arc<Self>,
+        ClusterState { rpc, probe_rpc, .. }: &ClusterState,
         list_addresses: impl Fn() -> Vec<String>,
         request: &R,
         RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
@@ -47,7 +54,8 @@ impl LeaderRoute {
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
         let mut attempts = FuturesUnordered::new();
-        let mut pending_addresses = Vec::new();
+        let (mut pending_addresses, mut failed_addresses) = (Vec::new(), Vec::new());
+        let mut relay_probe = None;
         let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
         let mut may_be_applied = false;
         let mut last_error = None;
@@ -55,8 +63,11 @@ impl LeaderRoute {
         while Instant::now() < deadline {
             let address = next_address.take().or_else(|| {
                 let addresses = list_addresses();
-                member_index += 1;
-                Some(addresses.get((member_index - 1) % addresses.len().max(1))?.as_str().into())
+                let mut candidates = addresses.iter().map(|_| {
+                    member_index += 1;
+                    Arc::from(addresses[(member_index - 1) % addresses.len()].as_str())
+                });
+                candidates.find(|address| !pending_addresses.contains(address))
             });
             if let Some(address) = address.filter(|address| !pending_addresses.contains(address)) {
                 pending_addresses.push(address.clone());
@@ -69,6 +80,14 @@ impl LeaderRoute {
                 let (address, result) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
+                    Some(relayed_address) = OptionFuture::from(relay_probe.as_mut()) => {
+                        relay_probe = None;
+                        match relayed_address {
+                            Some(address) => next_address = Some(address),
+                            None => continue,
+                        }
+                        break;
+                    }
                     () = time::sleep_until(wake_time) => break,
                 };
                 let is_outcome_open = may_be_applied || !attempts.is_empty();
@@ -79,7 +98,19 @@ impl LeaderRoute {
                         if let ErrorCode::NotLeader { leader_address: Some(leader_address) } =
                             &error.code
                         {
-                            next_address = Some(leader_address.as_str().into());
+                            let leader = Arc::<str>::from(leader_address.as_str());
+                            if (pending_addresses.contains(&leader)
+                                || failed_addresses.contains(&leader))
+                                && relay_probe.is_none()
+                                && split_relayed_address(&address).is_none()
+                            {
+                                let probe =
+                                    find_relayed_address(probe_rpc, leader.clone(), address);
+                                relay_probe = Some(Box::pin(probe));
+                            }
+                            next_address = Some(leader);
+                        } else if !failed_addresses.contains(&address) {
+                            failed_addresses.push(address);
                         }
                         if !next_address
                             .as_ref()
@@ -108,7 +139,7 @@ impl LeaderRoute {
                     }
                     result => {
                         if known_leader.as_ref() != Some(&address) {
-                            *self.leader_address.write() = Some(address);
+                            self.set_leader_address(rpc, address);
                         }
                         return result;
                     }
@@ -122,6 +153,30 @@ impl LeaderRoute {
             Err(error!(OutcomeUnknown, "no leader responded within {timeout:?}: {cause}"))
         } else {
             Err(error!(Unavailable, "no leader accepted the request within {timeout:?}: {cause}"))
+        }
+    }
+
+    /// A relayed address is replaced with the direct one once that responds.
+    fn set_leader_address(self: &Arc<Self>, rpc: &RpcClient, address: Arc<str>) {
+        let previous_address = self.leader_address.write().replace(address.clone());
+        if previous_address.as_ref() != Some(&address)
+            && let Some((direct_address, _)) = split_relayed_address(&address)
+        {
+            tracing::warn!(%address, "the leader responds only through another member");
+            let (direct_address, route, rpc) =
+                (Arc::from(direct_address), self.clone(), rpc.clone());
+            tokio::spawn(async move {
+                while route.leader_address.read().as_ref() == Some(&address) {
+                    time::sleep(DIRECT_LINK_PROBE_INTERVAL).await;
+                    if is_reachable(&rpc, &direct_address).await {
+                        let mut current_address = route.leader_address.write();
+                        if current_address.as_ref() == Some(&address) {
+                            *current_address = Some(direct_address);
+                        }
+                        break;
+                    }
+                }
+            });
         }
     }
 }

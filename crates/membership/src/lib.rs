@@ -7,16 +7,18 @@ mod cluster;
 mod health;
 mod heartbeat;
 mod leader_route;
+mod relay;
 mod segment_statuses;
 
 use std::path::PathBuf;
 
-pub use cell::{list_cell_partitions, list_preferred_query_nodes};
+pub use cell::{add_reachability_route, list_cell_partitions, list_preferred_query_nodes};
 pub use cluster::Cluster;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;
 use pagefork_scheduler::Isolation;
+pub use relay::RelayListener;
 pub use segment_statuses::fetch_segment_statuses;
 
 /// What a log, storage or query node starts from.

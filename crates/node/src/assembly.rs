@@ -6,9 +6,14 @@ use std::{
 };
 
 use pagefork_controller::{ControllerConfig, start_controller};
-use pagefork_membership::{Cluster, NodeContext, join_cluster};
+use pagefork_membership::{
+    Cluster, NodeContext, RelayListener, add_reachability_route, join_cluster,
+};
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::{cluster::NodeDescriptor, keys::GetCachedTokenKeys};
+use pagefork_protocol::{
+    cluster::{NodeDescriptor, NodeRole},
+    keys::GetCachedTokenKeys,
+};
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
@@ -45,6 +50,10 @@ pub async fn start_node<T>(
         ..
     } = config;
     let address = descriptor.address.clone();
+    let listener = match descriptor.role {
+        NodeRole::Log => Box::new(RelayListener::new(listener, environment.network.clone())),
+        _ => listener,
+    };
     let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
     // Only now, so that a mistyped option of a node that never joined can be corrected.
     identity_file.write_if_missing(&environment).await?;
@@ -54,6 +63,7 @@ pub async fn start_node<T>(
     router.add_route(cluster.clone(), async |cluster: Cluster, _: GetCachedTokenKeys| {
         Ok(cluster.get_map().token_keys.clone())
     });
+    add_reachability_route(&mut router, cluster.clone(), address.clone());
     let context = NodeContext {
         environment,
         cluster,
@@ -88,7 +98,7 @@ pub async fn start_controller_node(
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
     start_controller(environment.clone(), controller_config, &mut router).await?;
-    tokio::spawn(router.serve(listener));
+    tokio::spawn(router.serve(Box::new(RelayListener::new(listener, environment.network.clone()))));
     let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
 }

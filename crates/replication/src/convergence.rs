@@ -7,6 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    sync::atomic::Ordering,
     time::Duration,
 };
 
@@ -25,6 +26,9 @@ const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(5);
 /// Leadership moves to the preferred member once it has kept up for this many steps.
 const MIN_HEALTHY_STEP_COUNT: u32 = 3;
+/// It must also have responded as a voter for this long. After a partition, its connections to clients and
+/// storage nodes wait for a retransmission, or until the RPC client replaces them within 9 s.
+const MIN_RESPONSIVE_DURATION: Duration = Duration::from_secs(10);
 
 impl GroupState {
     /// Returns a membership that was committed, and the group's latest, at a time during the call.
@@ -51,6 +55,8 @@ struct Convergence<'a> {
     /// The last entry that was committed at the previous step.
     previous_committed: Option<LogId>,
     preferred_healthy_step_count: u32,
+    /// Since when each voter has responded without a gap.
+    responsive_since: BTreeMap<ReplicaId, time::Instant>,
 }
 
 /// The leader's view at one step.
@@ -117,6 +123,7 @@ pub(crate) async fn converge_on_members(
             raft,
             previous_committed: None,
             preferred_healthy_step_count: 0,
+            responsive_since: BTreeMap::new(),
         };
         while leadership.borrow().is_some() {
             if let Err(error) = convergence.perform_step().await {
@@ -134,14 +141,19 @@ impl Convergence<'_> {
         self.previous_committed = metrics.local_committed;
         let timeout = self.group.node.config.max_election_timeout;
         let heartbeats = metrics.heartbeat.unwrap_or_default();
-        let has_responded =
-            |id| heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < timeout);
+        let has_responded = |id: &ReplicaId| {
+            heartbeats.get(id).copied().flatten().is_some_and(|time| time.elapsed() < timeout)
+        };
         let current_ids = (metrics.replication.iter().flatten())
             .filter(|(id, matched)| **matched >= required_log_id && has_responded(id))
             .map(|(id, _)| *id)
             .chain([self.replica.id])
             .collect();
         let membership = metrics.membership_config.membership().clone();
+        self.responsive_since.retain(|id, _| has_responded(id));
+        for replica_id in membership.voter_ids().filter(has_responded) {
+            self.responsive_since.entry(replica_id).or_insert_with(time::Instant::now);
+        }
         View { members: self.group.list_members(), membership, current_ids }
     }
 
@@ -157,7 +169,10 @@ impl Convergence<'_> {
         if !is_voter || self.group.node.wal.check_writable().is_err() {
             return self.transfer_to_any_voter(&view).await.map(drop);
         }
-        if self.group.node.is_space_low() && self.transfer_to_any_voter(&view).await? {
+        let is_stopping = self.group.node.is_stopping.load(Ordering::Relaxed);
+        if (is_stopping || self.group.node.is_space_low())
+            && self.transfer_to_any_voter(&view).await?
+        {
             return Ok(());
         }
         if view.members.is_empty() {
@@ -243,7 +258,15 @@ impl Convergence<'_> {
         if *address == self.group.node.config.address {
             return Ok(());
         }
-        let Some(replica_id) = self.find_successor(view, address).await else {
+        let is_stable = |(id, time): (&ReplicaId, &time::Instant)| {
+            get_address(&view.membership, *id) == Some(address)
+                && time.elapsed() >= MIN_RESPONSIVE_DURATION
+        };
+        let successor_id = match self.responsive_since.iter().any(is_stable) {
+            true => self.find_successor(view, address).await,
+            false => None,
+        };
+        let Some(replica_id) = successor_id else {
             self.preferred_healthy_step_count = 0;
             return Ok(());
         };

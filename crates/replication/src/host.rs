@@ -3,7 +3,10 @@
 use std::{
     collections::{BTreeMap, BTreeSet, btree_map},
     marker::PhantomData,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -61,6 +64,7 @@ pub(crate) struct Node {
     pub snapshot_build_lock: tokio::sync::Mutex<()>,
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
+    pub is_stopping: AtomicBool,
     start_time: Instant,
 }
 
@@ -99,7 +103,7 @@ impl OpenGroups {
 
 type StoredGroups = BTreeMap<u32, (Identity, LogContent)>;
 
-/// Runs a node's groups. It has no shutdown: its tasks end with the runtime.
+/// Runs a node's groups. Its tasks end with the runtime.
 pub struct ReplicationHost<S> {
     node: Arc<Node>,
     open_groups: Arc<OpenGroups>,
@@ -160,6 +164,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             snapshot_rpc: create_rpc_client(),
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
+            is_stopping: AtomicBool::new(false),
             start_time: Instant::now(),
             environment,
             config,
@@ -179,6 +184,11 @@ impl<S: StateMachine> ReplicationHost<S> {
             recovered_group_ids,
             state_machine_type: PhantomData,
         })
+    }
+
+    /// Makes this node hand over the groups that it leads, and accept no handover.
+    pub fn begin_shutdown(&self) {
+        self.node.is_stopping.store(true, Ordering::Relaxed);
     }
 
     /// Returns the groups that the directory knows and that are not open. Each of them must be opened,

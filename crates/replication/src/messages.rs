@@ -135,7 +135,7 @@ pub(crate) struct ReplicaStatus {
     /// The last membership in the log, committed or not.
     pub membership: Option<Membership>,
     pub is_leader: bool,
-    /// Raft is running, the WAL is writable, and the disk is not low on space.
+    /// Raft is running, the WAL is writable, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,
     pub is_override_pending: bool,
 }

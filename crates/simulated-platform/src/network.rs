@@ -1,7 +1,7 @@
 //! Byte streams between simulated hosts, with TCP's guarantees.
 //!
 //! Invariants: a stream delivers a prefix of what was written, in order. A blocked link holds its
-//! segments until it is unblocked, as retransmission would. A crashed process sends nothing more,
+//! segments until the first retransmission after it is unblocked. A crashed process sends nothing more,
 //! and its peers see a reset.
 
 use std::{
@@ -29,6 +29,9 @@ use tokio::{
 use crate::{SeededRandom, host::Process};
 
 const FIRST_EPHEMERAL_PORT: u16 = 32_768;
+/// Linux's first retransmission timeouts, which double with each attempt.
+const DATA_RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+const CONNECT_RETRANSMISSION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(crate) type SharedNetwork = Arc<Mutex<NetworkState>>;
 
@@ -152,6 +155,25 @@ impl NetworkState {
         }
     }
 
+    pub fn unblock_links(&mut self) {
+        let blocked_links = std::mem::take(&mut self.blocked_links);
+        for endpoint in self.endpoints.values_mut() {
+            let link = (endpoint.peer_host_name.clone(), endpoint.host_name.clone());
+            if let Some((arrival_time, segment)) = endpoint.incoming_segments.front_mut()
+                && blocked_links.contains(&link)
+            {
+                let mut timeout = match segment {
+                    Segment::Connect(_) | Segment::Accept => CONNECT_RETRANSMISSION_TIMEOUT,
+                    _ => DATA_RETRANSMISSION_TIMEOUT,
+                };
+                while *arrival_time < self.time {
+                    *arrival_time += timeout;
+                    timeout *= 2;
+                }
+            }
+        }
+    }
+
     /// Returns the arrival time of the endpoint's next segment, unless its link is blocked.
     fn get_arrival_time(&self, endpoint_id: u64) -> Option<Duration> {
         let endpoint = self.endpoints.get(&endpoint_id)?;
@@ -170,7 +192,8 @@ impl NetworkState {
         let mut accepted_sockets = Vec::new();
         for endpoint_id in state.endpoints_with_segments.clone() {
             while let Some(arrival_time) = state.get_arrival_time(endpoint_id) {
-                is_active = true;
+                // A retransmission is too far ahead to need short steps.
+                is_active |= arrival_time <= time + *state.delay_range.end();
                 if arrival_time > time {
                     break;
                 }

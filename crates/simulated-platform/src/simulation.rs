@@ -191,8 +191,9 @@ impl Simulation {
         }
     }
 
+    /// Each stream that holds a segment resumes at its next retransmission.
     pub fn heal_network(&self) {
-        self.network.lock().blocked_links.clear();
+        self.network.lock().unblock_links();
     }
 
     pub fn reset_connections(&self, host: &Host) {

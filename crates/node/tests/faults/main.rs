@@ -5,6 +5,7 @@ mod bulk_load;
 mod cluster;
 mod controllers;
 mod disks;
+mod partitions;
 mod quotas;
 mod tenant;
 mod writers;

@@ -41,6 +41,8 @@ pub enum Fault {
     Isolation,
     Partition,
     OneWayPartition,
+    /// Cuts one client from one server.
+    LinkCut,
     ConnectionReset,
     SlowNetwork,
     SlowDisk,
@@ -56,7 +58,7 @@ pub enum Fault {
     StaleLeader,
 }
 
-pub const FAULT_WEIGHTS: [(Fault, u32); 21] = [
+pub const FAULT_WEIGHTS: [(Fault, u32); 22] = [
     (Fault::Crash, 4),
     (Fault::PowerLoss, 4),
     (Fault::PowerLossDuringWrite, 8),
@@ -67,6 +69,7 @@ pub const FAULT_WEIGHTS: [(Fault, u32); 21] = [
     (Fault::Isolation, 4),
     (Fault::Partition, 2),
     (Fault::OneWayPartition, 3),
+    (Fault::LinkCut, 3),
     (Fault::ConnectionReset, 6),
     (Fault::SlowNetwork, 1),
     (Fault::SlowDisk, 3),
@@ -143,7 +146,7 @@ impl<'a> FaultInjector<'a> {
             let node = self.choose_role_node(role, random);
             let host = &node.host;
             let fault = choose_value(
-                &[Fault::Crash, Fault::Pause, Fault::Isolation, Fault::ClockJump],
+                &[Fault::Crash, Fault::Pause, Fault::Isolation, Fault::LinkCut, Fault::ClockJump],
                 random,
             );
             tracing::info!(?fault, host = host.get_name(), "injecting a lasting fault");
@@ -154,6 +157,7 @@ impl<'a> FaultInjector<'a> {
                 }
                 Fault::Pause => host.pause_process(),
                 Fault::ClockJump => self.move_clock(node, Duration::MAX, random),
+                Fault::LinkCut => self.cut_link_to_client(host, random),
                 _ => self.workload.simulation.partition_network(slice::from_ref(host), &hosts),
             }
         }
@@ -208,6 +212,12 @@ impl<'a> FaultInjector<'a> {
         if node.role == NodeRole::Log && offset_micros < 0 {
             self.workload.faults.add_slow_clock(self.get_interval_from_now(duration));
         }
+    }
+
+    fn cut_link_to_client(&self, host: &Host, random: &mut SeededRandom) {
+        let client = &self.choose_role_node(NodeRole::Query, random).host;
+        tracing::info!(client = client.get_name(), host = host.get_name());
+        self.workload.simulation.partition_network(slice::from_ref(host), slice::from_ref(client));
     }
 
     fn get_interval_from_now(&self, duration: Duration) -> Interval {
@@ -289,6 +299,11 @@ impl<'a> FaultInjector<'a> {
                 }
                 sleep(duration).await;
                 tracing::info!("healing the network");
+                simulation.heal_network();
+            }
+            Fault::LinkCut => {
+                self.cut_link_to_client(host, random);
+                sleep(duration).await;
                 simulation.heal_network();
             }
             Fault::ConnectionReset => {

@@ -1,0 +1,127 @@
+//! Reaches a leader through another member of its group, when the direct link is cut.
+//!
+//! The member copies the bytes of a whole connection, so every request can be relayed, and keeps its
+//! order and its errors. A relayed connection starts with `>`, the target's address and a newline.
+
+use std::{io, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use pagefork_platform::{Listener, Network, Stream};
+use pagefork_protocol::cluster::Ping;
+use pagefork_rpc::RpcClient;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    sync::Mutex,
+    time,
+};
+
+const ADDRESS_SEPARATOR: &str = " via ";
+const HEADER_PREFIX: &str = ">";
+const MAX_HEADER_BYTES: u64 = 512;
+const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
+const PING_TIMEOUT: Duration = Duration::from_millis(200);
+const COPY_BUFFER_BYTES: usize = 64 * 1024;
+
+/// Returns the target and the relay of a relayed address.
+pub(crate) fn split_relayed_address(address: &str) -> Option<(&str, &str)> {
+    address.split_once(ADDRESS_SEPARATOR)
+}
+
+pub(crate) async fn is_reachable(rpc: &RpcClient, address: &str) -> bool {
+    rpc.call(address, &Ping, PING_TIMEOUT).await.is_ok()
+}
+
+/// Returns the address of `target` through `relay`, if it responds there and not directly.
+pub(crate) async fn find_relayed_address(
+    rpc: &RpcClient,
+    target: Arc<str>,
+    relay: Arc<str>,
+) -> Option<Arc<str>> {
+    let address = format!("{target}{ADDRESS_SEPARATOR}{relay}");
+    (!is_reachable(rpc, &target).await && is_reachable(rpc, &address).await).then(|| address.into())
+}
+
+/// Also connects to relayed addresses.
+pub(crate) struct RelayNetwork(pub Arc<dyn Network>);
+
+#[async_trait]
+impl Network for RelayNetwork {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let Some((target, relay)) = split_relayed_address(address) else {
+            return self.0.connect(address).await;
+        };
+        let mut stream = self.0.connect(relay).await?;
+        stream.write_all(format!("{HEADER_PREFIX}{target}\n").as_bytes()).await?;
+        Ok(stream)
+    }
+
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        self.0.listen(address).await
+    }
+}
+
+type PendingStream = BoxFuture<'static, io::Result<Option<Box<dyn Stream>>>>;
+
+/// Relays the connections that ask for it, and returns the others.
+pub struct RelayListener {
+    listener: Box<dyn Listener>,
+    network: Arc<dyn Network>,
+    pending_streams: Mutex<FuturesUnordered<PendingStream>>,
+}
+
+impl RelayListener {
+    pub fn new(listener: Box<dyn Listener>, network: Arc<dyn Network>) -> Self {
+        Self { listener, network, pending_streams: Mutex::default() }
+    }
+}
+
+#[async_trait]
+impl Listener for RelayListener {
+    async fn accept(&self) -> io::Result<Box<dyn Stream>> {
+        let mut pending_streams = self.pending_streams.lock().await;
+        loop {
+            tokio::select! {
+                biased;
+                Some(result) = pending_streams.next() => match result {
+                    Ok(Some(stream)) => return Ok(stream),
+                    Ok(None) => {}
+                    Err(error) => tracing::info!(%error, "refused a connection"),
+                },
+                stream = self.listener.accept() => {
+                    let dispatch = dispatch_stream(stream?, self.network.clone());
+                    let dispatch = time::timeout(SETUP_TIMEOUT, dispatch);
+                    pending_streams.push(Box::pin(async { dispatch.await? }));
+                }
+            }
+        }
+    }
+
+    fn get_address(&self) -> io::Result<String> {
+        self.listener.get_address()
+    }
+}
+
+/// Returns `stream` unread, or starts to relay it.
+async fn dispatch_stream(
+    stream: Box<dyn Stream>,
+    network: Arc<dyn Network>,
+) -> io::Result<Option<Box<dyn Stream>>> {
+    // Every read bypasses an empty buffer of this size.
+    let mut stream = BufReader::with_capacity(HEADER_PREFIX.len(), stream);
+    if stream.fill_buf().await? != HEADER_PREFIX.as_bytes() {
+        return Ok(Some(Box::new(stream)));
+    }
+    let mut header = String::new();
+    (&mut stream).take(MAX_HEADER_BYTES).read_line(&mut header).await?;
+    let address = header[HEADER_PREFIX.len()..].strip_suffix('\n');
+    let address = address.ok_or_else(|| io::Error::other("the relay header is incomplete"))?;
+    let mut target = network.connect(address).await?;
+    tokio::spawn(async move {
+        let size = COPY_BUFFER_BYTES;
+        let result = tokio::io::copy_bidirectional_with_sizes(&mut stream, &mut target, size, size);
+        let result = result.await;
+        tracing::debug!(?result, "closed a relayed connection");
+    });
+    Ok(None)
+}

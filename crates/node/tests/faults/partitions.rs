@@ -1,0 +1,124 @@
+//! Cut links, their repair, and the replacement of a log node, under a stream of commits.
+
+use std::{slice, time::Duration};
+
+use pagefork_membership::ClusterHealth;
+use pagefork_protocol::cluster::GetPartitionStatus;
+use pagefork_simulated_platform::{Host, run_simulation};
+use pagefork_types::PartitionId;
+use tokio::time::{self, Instant};
+
+use crate::{
+    cluster::{TestCluster, TestNode},
+    tenant::TestTenant,
+};
+
+/// Commits and reads for `duration`, and asserts that no such pair takes longer than `max_latency`.
+async fn check_latency(tenant: &mut TestTenant, duration: Duration, max_latency: Duration) {
+    let end_time = Instant::now() + duration;
+    while Instant::now() < end_time {
+        let start_time = Instant::now();
+        tenant.write_pages(0..1, 1).await.unwrap();
+        tenant.verify_pages().await;
+        let latency = start_time.elapsed();
+        assert!(latency <= max_latency, "latency={latency:?}, expected at most {max_latency:?}");
+        time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+fn get_partition_id(tenant: &TestTenant) -> PartitionId {
+    tenant.get_main_address().tenant_id.get_partition_id()
+}
+
+fn find_preferred_leader<'a>(cluster: &'a TestCluster, tenant: &TestTenant) -> &'a TestNode {
+    let address = &cluster.cluster.get_map().list_replica_addresses(get_partition_id(tenant))[0];
+    cluster.log_nodes.iter().find(|node| node.config.descriptor.address == *address).unwrap()
+}
+
+async fn is_leader(cluster: &TestCluster, tenant: &TestTenant, node: &TestNode) -> bool {
+    let request = GetPartitionStatus { partition_id: get_partition_id(tenant) };
+    let address = &node.config.descriptor.address;
+    cluster.cluster.get_rpc_client().send_request(address, &request).await.is_ok()
+}
+
+fn list_hosts(cluster: &TestCluster) -> Vec<Host> {
+    let nodes = [&cluster.controllers, &cluster.log_nodes, &cluster.storage_nodes];
+    let hosts = nodes.into_iter().flatten().map(|node| node.host.clone());
+    hosts.chain([cluster.query_host.clone()]).collect()
+}
+
+#[test]
+fn serve_through_a_follower_and_report_the_cut_link() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let leader = find_preferred_leader(&cluster, &tenant);
+        assert!(is_leader(&cluster, &tenant, leader).await);
+        let query_hosts = slice::from_ref(&cluster.query_host);
+        simulation.partition_network(query_hosts, slice::from_ref(&leader.host));
+        check_latency(&mut tenant, Duration::from_secs(1), Duration::from_millis(600)).await;
+        check_latency(&mut tenant, Duration::from_secs(12), Duration::from_millis(50)).await;
+        // Large records use other connections.
+        tenant.write_pages(16..600, 2).await.unwrap();
+        tenant.verify_pages().await;
+
+        let map = cluster.cluster.get_map();
+        let [query_id, leader_id] = ["Query0:1", &leader.config.descriptor.address]
+            .map(|address| map.find_node(address).unwrap().id);
+        assert_eq!(
+            ClusterHealth::collect(&cluster.cluster).await.list_problems(),
+            [format!("query node {query_id} cannot reach node {leader_id}")]
+        );
+
+        // Only a route that has returned to the direct link is unaffected by a cut from the followers.
+        simulation.heal_network();
+        time::sleep(Duration::from_secs(8)).await;
+        assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
+        for node in
+            cluster.log_nodes.iter().filter(|it| it.host.get_name() != leader.host.get_name())
+        {
+            simulation.partition_network(query_hosts, slice::from_ref(&node.host));
+        }
+        let start_time = Instant::now();
+        tenant.write_pages(0..1, 3).await.unwrap();
+        assert!(start_time.elapsed() < Duration::from_millis(50));
+    });
+}
+
+#[test]
+fn reach_the_controller_through_any_one_member() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        for index in 0..3 {
+            let mut hosts: Vec<_> = cluster.controllers.iter().map(|it| it.host.clone()).collect();
+            hosts.remove(index);
+            simulation.heal_network();
+            simulation.partition_network(slice::from_ref(&cluster.query_host), &hosts);
+            TestTenant::create(&cluster, index as u128).await;
+        }
+    });
+}
+
+#[test]
+fn keep_committing_while_the_preferred_leader_returns() {
+    for (seed, (is_replaced, outage_seconds)) in
+        (0..).zip([(false, 4), (false, 7), (false, 14), (true, 4), (true, 7)])
+    {
+        run_simulation(seed, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..1, 1).await.unwrap();
+            let node = find_preferred_leader(&cluster, &tenant);
+            simulation.partition_network(slice::from_ref(&node.host), &list_hosts(&cluster));
+            let outage = Duration::from_secs(outage_seconds);
+            check_latency(&mut tenant, outage, Duration::from_millis(1500)).await;
+            if is_replaced {
+                node.erase_and_restart();
+            }
+            simulation.heal_network();
+            check_latency(&mut tenant, Duration::from_secs(20), Duration::from_millis(150)).await;
+            assert!(is_leader(&cluster, &tenant, node).await);
+        });
+    }
+}
