@@ -125,3 +125,48 @@ async fn dispatch_stream(
     });
     Ok(None)
 }
+
+#[cfg(test)]
+mod tests {
+    use pagefork_platform::TcpNetwork;
+    use pagefork_protocol::define_request;
+    use pagefork_rpc::{JoinSecret, Router, TlsNetwork};
+    use pagefork_types::ErrorCode;
+    use serde::{Deserialize, Serialize};
+
+    use super::*;
+
+    #[derive(Serialize, Deserialize)]
+    struct AppendName(String);
+    define_request!(1, AppendName => String);
+
+    async fn start_server(network: &Arc<dyn Network>, name: &'static str) -> String {
+        let listener = network.listen("127.0.0.1:0").await.unwrap();
+        let listener = RelayListener::new(listener, network.clone());
+        let (address, mut router) = (listener.get_address().unwrap(), Router::default());
+        router.add_route(name, async |name: &'static str, AppendName(text)| Ok(text + name));
+        tokio::spawn(router.serve(Box::new(listener)));
+        address
+    }
+
+    #[tokio::test]
+    async fn relay_small_and_large_requests_over_tls() {
+        let secret = JoinSecret::parse(&"ab".repeat(32)).unwrap();
+        let network: Arc<dyn Network> =
+            Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &secret).unwrap());
+        let relay = start_server(&network, "relay").await;
+        let target = start_server(&network, "target").await;
+        let _silent_stream = TcpNetwork.connect(&relay).await.unwrap();
+        let rpc = RpcClient::new(Arc::new(RelayNetwork(network)));
+        for length in [0, 3 << 20] {
+            let request = AppendName("x".repeat(length));
+            for (address, name) in [(&relay, "relay"), (&format!("{target} via {relay}"), "target")]
+            {
+                let response = rpc.send_request(address, &request).await.unwrap();
+                assert_eq!(response[length..], *name);
+            }
+        }
+        let error = rpc.send_request(&format!("no-port via {relay}"), &Ping).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+    }
+}

@@ -1,6 +1,9 @@
 //! The operator override, on a log and a controller that are older than the storage nodes.
 
-use std::{path::Path, process::Command};
+use std::{
+    path::Path,
+    process::{Command, Stdio},
+};
 
 use pagefork_sdk::{ApiClient, CreateTenantRequest, Value};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, retry_until_success};
@@ -67,4 +70,30 @@ async fn hide_lost_commits_and_tenants_that_storage_still_holds() {
     cluster.restart_node(cluster.list_node_ids(NodeRole::Query)[0]).await.unwrap();
     assert_eq!(read_markers(client, "old").await, "kept,new".into());
     assert_eq!(read_markers(client, "new").await, "own".into());
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn continue_on_the_two_listed_survivors_of_five_log_nodes() {
+    let cluster = TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |config| {
+        config.log.node_count = Some(5);
+    })
+    .await;
+    let client = &cluster.client;
+    create_tenant(client, "acme", "kept").await;
+    let node_ids = cluster.list_node_ids(NodeRole::Log);
+    let survivors = [3, 4].map(|index| cluster.get_node(node_ids[index]));
+    // Every later commit needs both survivors.
+    cluster.kill_nodes(&node_ids[..2]).await;
+    client.execute_sql("acme", "main", "INSERT INTO a VALUES ('last')").await.unwrap();
+    cluster.kill_nodes(&node_ids[2..]).await;
+
+    let option = format!("--force-recovery={},{}", survivors[0].address, survivors[1].address);
+    let _processes = survivors.map(|node| {
+        let mut command = tokio::process::Command::new(&node.command[0]);
+        command.args(&node.command[1..]).arg(&option).stderr(Stdio::null());
+        command.stdin(Stdio::piped()).kill_on_drop(true).spawn().unwrap()
+    });
+    assert_eq!(read_markers(client, "acme").await, "kept,last".into());
+    client.execute_sql("acme", "main", "INSERT INTO a VALUES ('new')").await.unwrap();
+    assert_eq!(read_markers(client, "acme").await, "kept,last,new".into());
 }
