@@ -157,3 +157,15 @@ async fn reject_oversized_and_invalid_http() {
     let response = exchange_bytes(&fixture, request.as_bytes()).await;
     assert!(response.contains(&fixture.tenant.tenant.url), "{response}");
 }
+
+#[tokio::test]
+async fn announce_the_end_of_the_connection_after_an_oversized_body() {
+    let fixture = Fixture::start().await;
+    let body = " ".repeat(64 * 1024 + 1);
+    let response = fixture.admins[0]
+        .send_raw("POST".parse().unwrap(), "/v1/tenants", &[], body)
+        .await
+        .unwrap();
+    assert_eq!(response.status, 413);
+    assert_eq!(response.headers["connection"], "close");
+}

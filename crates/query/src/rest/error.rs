@@ -47,6 +47,8 @@ impl IntoResponse for RestError {
             StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE => {
                 (header::RETRY_AFTER, "1")
             }
+            // The rest of the request's body may be unread, which ends the connection.
+            StatusCode::PAYLOAD_TOO_LARGE => (header::CONNECTION, "close"),
             _ => return response,
         };
         response.headers_mut().insert(name, HeaderValue::from_static(value));
