@@ -19,7 +19,7 @@ and in a WAL. A snapshot normally needs 128 MiB of WAL. The script instead lower
 shrinks the window to one 16 MiB segment. A stage, a lease and a backup's pin are open when the snapshot is taken.
 
 The archive has one log node and one controller, so the script causes none of the controller's commands `MarkLost`, `SetReplicas` and
-`RemoveReplacedController`, and does not force a `ChangeLoad`. Its TTLs and deleted branches end in January 2037, because the catalog accepts
+`RemoveReplacedController`, and does not force a `ChangeLoad`; a unit test holds their bytes. Its TTLs and deleted branches end in January 2037, because the catalog accepts
 no longer duration.
 
 ## Newer formats

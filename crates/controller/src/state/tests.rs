@@ -360,3 +360,23 @@ fn give_every_cell_each_failure_domain_when_they_join_one_after_another() {
         assert_eq!(domains, ["0", "1", "2"]);
     }
 }
+
+/// The archive in tests/releases holds every other command.
+#[test]
+fn keep_the_encoding_of_commands_that_need_a_larger_cluster() {
+    let (node_id, partition_id) = (NodeId(7), PartitionId(8));
+    let commands = [
+        Command::MarkLost(vec![node_id]),
+        Command::RemoveReplacedController,
+        Command::SetReplicas { partition_id, version: 9, replicas: vec![node_id] },
+        Command::ChangeLoad(LoadChange::Partition { partition_id, requests_per_second: 9 }),
+        Command::ChangeLoad(LoadChange::StorageNode {
+            node_id,
+            is_disk_full: true,
+            offloaded_percent: 10,
+        }),
+    ];
+    let expected_encodings: [&[u8]; 5] =
+        [&[4, 1, 7], &[5], &[8, 8, 9, 1, 7], &[9, 0, 8, 9], &[9, 1, 7, 1, 10]];
+    assert_eq!(commands.map(|command| codec::encode(&command)), expected_encodings);
+}
