@@ -4,7 +4,11 @@
 // Authorization header.
 
 /**
- * @typedef {{tenant: string | null, access: "tenant" | "read" | "write" | "fork" | null}} Identity
+ * @typedef {object} Identity
+ * @property {string | null} tenant
+ * @property {"tenant" | "read" | "write" | "fork" | null} access
+ * @property {number} [branch_id]
+ *
  * @typedef {{name: string, engine: "sqlite" | "postgres", created_at: string}} Tenant
  * @typedef {{replaced: boolean, deleted_at: string, restorable_until: string}} Deletion
  *

@@ -1,11 +1,14 @@
-// The pane with the selected branch's properties, URL and actions.
+// The pane with the selected branch's properties, URL, actions and history.
 
+import { formatBranchPath, sendRequest } from "./api.js";
 import {
   createBadge,
   createButton,
   createDefinitionList,
   createElement,
+  createErrorMessage,
   createName,
+  createTable,
   showNotification,
 } from "./components.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
@@ -15,7 +18,15 @@ import { formatBytes, formatCount, formatTime } from "./format.js";
  * @typedef {"fork" | "reset" | "protect" | "expire" | "delete"} Action
  */
 
+/** @typedef {{event: string, lsn: number, previous_lsn: number | null, time: string | null}} HistoryEntry */
+
 const MAX_SHOWN_ANCESTORS = 8;
+const MAX_HISTORY_ENTRIES = 50;
+const HISTORY_COLUMNS = [
+  { title: "Event" },
+  { title: "LSN", className: "number" },
+  { title: "Previous LSN", className: "number" },
+];
 
 /** @param {string[]} names The parent first. */
 function createAncestry(names) {
@@ -88,4 +99,31 @@ export function createBranchDetails(branch, actions, runAction, selectParent, an
       "properties",
     ),
   ];
+}
+
+/** @param {HistoryEntry} entry */
+function createHistoryRow({ event, lsn, previous_lsn, time }) {
+  const timeText = time && createElement("small", "", createElement("br", ""), formatTime(time));
+  const description = createElement("span", "", event.replace("_", " "), timeText);
+  return [description, String(lsn), String(previous_lsn ?? "")];
+}
+
+/**
+ * Returns a section that loads the newest entries of the branch's history each time it is opened.
+ * @param {string} tenant @param {Branch} branch @param {AbortSignal} signal
+ */
+export function createHistory(tenant, { name, tenant_id }, signal) {
+  const summary = createElement("summary", "", "History");
+  const section = createElement("details", "", summary);
+  const path = `${formatBranchPath(tenant, name, "history")}?limit=${MAX_HISTORY_ENTRIES}`;
+  section.ontoggle = async () => {
+    if (!section.open) return;
+    const content = await sendRequest(path, { signal, precondition: { tenant_id } }).then(
+      ({ entries }) => createTable("History", HISTORY_COLUMNS, entries.map(createHistoryRow)),
+      createErrorMessage,
+    );
+    while (summary.nextSibling) summary.nextSibling.remove();
+    section.append(content);
+  };
+  return section;
 }

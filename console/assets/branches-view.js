@@ -6,7 +6,7 @@
 //   with the same name.
 
 import { fetchPages, findBranch, formatBranchPath } from "./api.js";
-import { createBranchDetails } from "./branch-details.js";
+import { createBranchDetails, createHistory } from "./branch-details.js";
 import {
   showDeleteDialog,
   showForkDialog,
@@ -46,6 +46,15 @@ const ACTIONS_BY_ACCESS = {
   read: [],
 };
 
+/** @param {import("./api.js").Identity} identity @param {Branch} branch @returns {Action[]} */
+function listPermittedActions({ access, branch_id }, branch) {
+  // Such a token sees only the parent that it may fork, and the forks that it created.
+  if (access === "fork" && branch_id !== undefined) {
+    return branch.id === branch_id ? ["fork"] : ["expire", "delete"];
+  }
+  return ACTIONS_BY_ACCESS[access ?? "tenant"];
+}
+
 const DIALOGS = {
   fork: { showDialog: showForkDialog, resultText: "Created " },
   reset: { showDialog: showResetDialog, resultText: "Reset " },
@@ -64,7 +73,7 @@ export class BranchesView {
   #detailsTimer = 0;
   #isActionRunning = false;
   #tenant;
-  #actions;
+  #identity;
   #signal;
   /** @type {ListPanel<Branch>} */
   #panel;
@@ -77,7 +86,7 @@ export class BranchesView {
    */
   constructor(tenant, selectedName, identity, signal) {
     this.#tenant = tenant;
-    this.#actions = ACTIONS_BY_ACCESS[identity.access ?? "tenant"];
+    this.#identity = identity;
     this.#signal = signal;
     this.#panel = new ListPanel(
       {
@@ -233,13 +242,17 @@ export class BranchesView {
     const content = branch
       ? createBranchDetails(
           branch,
-          this.#actions,
+          listPermittedActions(this.#identity, branch),
           (action) => this.#runAction(action, branch),
           () => this.#selectParent(branch),
           ancestorNames,
         )
       : [emptyState];
-    setChildren(this.#details, ...content);
+    setChildren(
+      this.#details,
+      ...content,
+      branch && createHistory(this.#tenant, branch, this.#signal),
+    );
     if (hadFocus) this.#details.querySelector("button")?.focus();
   }
 

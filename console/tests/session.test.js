@@ -7,7 +7,9 @@ import {
   createBranch,
   createTenant,
   listRowNames,
+  openDialog,
   signIn,
+  submitDialog,
   submitToken,
   waitForSelection,
   waitForStatus,
@@ -51,6 +53,19 @@ declareBrowserTest("offer a read token its branch and no action", async (page) =
   await page.keyboard.press("ArrowDown");
   await waitForSelection(page, "visible");
   assert.deepEqual(await page.locator(".details button").allTextContents(), ["Copy URL", "main"]);
+});
+
+declareBrowserTest("offer a fork token only the actions that it may take", async (page) => {
+  await createTenant("runner");
+  const request = { access: "fork", branch: "main" };
+  await signIn(page, (await callApi("POST", "/v1/tenants/runner/tokens", request)).token);
+  await waitForSelection(page, "main");
+  assert.deepEqual(await page.locator(".actions button").allTextContents(), ["Fork"]);
+  await openDialog(page, "Fork");
+  await page.getByLabel("Name").fill("job");
+  await submitDialog(page);
+  await waitForSelection(page, "job");
+  assert.deepEqual(await page.locator(".actions button").allTextContents(), ["Expiry", "Delete"]);
 });
 
 declareBrowserTest("keep the token during an outage", async (page) => {

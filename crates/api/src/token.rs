@@ -44,4 +44,7 @@ pub struct TokenDescription {
     pub tenant: Option<String>,
     /// `null` for the admin token.
     pub access: Option<TokenAccess>,
+    /// The `id` of the one branch that the token may read, write or fork. Absent for every branch.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub branch_id: Option<u64>,
 }

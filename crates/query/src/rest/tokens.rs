@@ -35,7 +35,7 @@ pub(super) async fn describe_token(
 ) -> RestResult<Json<TokenDescription>> {
     let token = get_bearer_token(&context.headers).expect("RestRequest requires a token");
     let Some(grant) = context.state.authenticator.get_signer().read_tenant_grant(token)? else {
-        return Ok(Json(TokenDescription { tenant: None, access: None }));
+        return Ok(Json(TokenDescription { tenant: None, access: None, branch_id: None }));
     };
     // Only the catalog knows of revocation, and it checks that before it looks up the branch.
     let fetch_main = |access| context.fetch_branch(access, MAIN_BRANCH);
@@ -43,13 +43,14 @@ pub(super) async fn describe_token(
         Err(error) if error.code != ErrorCode::BranchNotFound => return Err(error.into()),
         _ => {}
     }
-    let access = match grant.scope {
-        TokenScope::Tenant => TokenAccess::Tenant,
-        TokenScope::Read(_) => TokenAccess::Read,
-        TokenScope::Write(_) => TokenAccess::Write,
-        TokenScope::Fork(_) => TokenAccess::Fork,
+    let (access, branch_id) = match grant.scope {
+        TokenScope::Tenant => (TokenAccess::Tenant, None),
+        TokenScope::Read(branch_id) => (TokenAccess::Read, branch_id),
+        TokenScope::Write(branch_id) => (TokenAccess::Write, branch_id),
+        TokenScope::Fork(branch_id) => (TokenAccess::Fork, branch_id),
     };
-    Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access: Some(access) }))
+    let branch_id = branch_id.map(|id| id.0);
+    Ok(Json(TokenDescription { tenant: Some(grant.tenant_name), access: Some(access), branch_id }))
 }
 
 /// Create a token
