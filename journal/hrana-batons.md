@@ -74,9 +74,11 @@ waiting for its reader and buffers the rest, up to the response limit.
   sent as `/db/t/feature/ABC/v2/pipeline`, and without the trailing slash as `/db/t/feature/v2/pipeline`, which is another
   branch. Double encoding survives but collides with names that contain `%2F`. A branch's URL now writes `/` as `~`,
   which Git forbids in names. A URL written with `%2F` works, but without its trailing slash it still cannot be told from
-  a request for the shorter name: the bytes are the same. Git's rule that no name is a directory prefix of another would
-  close this case, but it refuses `feature/x` beside `feature` for every user and client, to protect one hand-written URL
-  in one client. Both names stay valid, and docs/clients.md has the warning.
+  a request for the shorter name: the bytes are the same. Both names first stayed valid, with a warning in the manual,
+  and a write for `main/b` then landed on `main`. The catalog now applies Git's rule that no name is a directory of
+  another, and counts restorable branches. Remembering purged names too would grow without bound under generated names.
+  Refusing the request instead would refuse the documented URL of `main`. A tenant that already has both names keeps
+  them, and the records of an older WAL replay without the rule.
 - **That the stream limit could be checked when a stream is pinned.** By then `BEGIN` has already succeeded. A stream
   now takes its permit before its first statement, so pinning cannot fail.
 - **That U+FFFD would do for text that is not UTF-8.** It loses bytes silently. Unpaired surrogate escapes would keep

@@ -15,6 +15,7 @@ use crate::{
     Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
     deadlines::Deadline,
+    nested_names::NameRule,
     tenant::{ApplyContext, validate_duration},
     timelines::{Branch, BranchState, ForkPoint, MAX_REMOVALS_PER_STEP},
 };
@@ -59,6 +60,7 @@ impl Tenant {
         &mut self,
         principal: Principal,
         fork: Fork,
+        name_rule: NameRule,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
@@ -68,12 +70,15 @@ impl Tenant {
         )?;
         let (parent_timeline, parent) =
             self.find_branch(principal, &fork.parent, Permission::Fork)?;
-        let name: ArcStr =
-            fork.name.as_deref().map_or_else(|| self.generate_branch_name().into(), ArcStr::from);
+        let name: ArcStr = fork
+            .name
+            .as_deref()
+            .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
         if let Some(&timeline_id) = self.live_branches.get(&name) {
             return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
         }
 
+        self.check_nesting(&name, name_rule)?;
         let fork_point = self.resolve_position(parent_timeline, fork.position, context.now)?;
         let parent_name = Some(parent.name.clone());
         let timeline_id = self.create_timeline(fork_point, context);
@@ -91,10 +96,12 @@ impl Tenant {
         Ok(self.create_branch_outcome(timeline_id, true))
     }
 
-    fn generate_branch_name(&self) -> String {
+    fn generate_branch_name(&self, name_rule: NameRule) -> String {
         let mut name = format!("branch-{}", self.last_lsn.0 + 1);
         for suffix in 2.. {
-            if !self.live_branches.contains_key(name.as_str()) {
+            if !self.live_branches.contains_key(name.as_str())
+                && self.check_nesting(&name, name_rule).is_ok()
+            {
                 break;
             }
             name = format!("branch-{}-{suffix}", self.last_lsn.0 + 1);
@@ -301,6 +308,7 @@ impl Tenant {
         name: &str,
         timeline_id: Option<TimelineId>,
         new_name: Option<String>,
+        name_rule: NameRule,
     ) -> Result<RecordOutcome> {
         require_tenant_scope(principal)?;
         let new_name = new_name.as_deref().unwrap_or(name);
@@ -314,6 +322,7 @@ impl Tenant {
             AlreadyExists,
             "branch {new_name:?} already exists; restore it under another name"
         );
+        self.check_nesting(new_name, name_rule)?;
 
         let lsn = self.allocate_lsn();
         let mut branch = self.detach_branch(timeline_id);

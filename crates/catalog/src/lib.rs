@@ -16,6 +16,7 @@ mod commits;
 mod deadlines;
 mod history;
 mod lookups;
+mod nested_names;
 mod ownership;
 mod pins;
 mod placement;

@@ -95,13 +95,13 @@ impl Tenant {
     /// Fails if `record` would add a live branch, a timeline or a revocation beyond its limit.
     pub(crate) fn check_catalog_limits(&self, principal: Principal, record: &Record) -> Result<()> {
         let (adds_branch, adds_timeline) = match record {
-            Record::Fork(fork) => {
+            Record::Fork(fork) | Record::LegacyFork(fork) => {
                 let is_new =
                     fork.name.as_deref().is_none_or(|name| !self.live_branches.contains_key(name));
                 (is_new, is_new)
             }
             Record::ResetBranch { .. } => (false, true),
-            Record::RestoreBranch { .. } => (true, false),
+            Record::RestoreBranch { .. } | Record::LegacyRestoreBranch { .. } => (true, false),
             Record::RevokeToken { .. } if principal != Principal::Admin => {
                 ensure!(
                     self.revoked_tokens.len() < MAX_REVOKED_TOKEN_COUNT,

@@ -18,6 +18,7 @@ use crate::{
     Effects, PartitionSettings, RecordCommand,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
+    nested_names::NameRule,
     pins::Pin,
     quotas::StorageAccount,
     retention::RetentionState,
@@ -216,6 +217,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         self.check_catalog_limits(principal, &record)?;
+        let name_rule = NameRule::select(self.engine, &record);
         match record {
             Record::CreateTenant { .. } => Ok(RecordOutcome::Tenant(self.get_info().into())),
             Record::UpdateTenant(update) => self.update_settings(principal, update, context.now),
@@ -225,7 +227,9 @@ impl Tenant {
             Record::RestoreTenant { directory_version } => {
                 Ok(self.restore_tenant(directory_version))
             }
-            Record::Fork(fork) => self.fork_branch(principal, fork, context),
+            Record::Fork(fork) | Record::LegacyFork(fork) => {
+                self.fork_branch(principal, fork, name_rule, context)
+            }
             Record::UpdateBranch { name, ttl_seconds, protected } => {
                 self.update_branch(principal, &name, ttl_seconds, protected, context.now)
             }
@@ -238,8 +242,9 @@ impl Tenant {
             Record::PurgeBranch { name, timeline_id } => {
                 self.purge_by_name(principal, &name, timeline_id, context)
             }
-            Record::RestoreBranch { name, timeline_id, new_name } => {
-                self.restore_branch(principal, &name, timeline_id, new_name)
+            Record::RestoreBranch { name, timeline_id, new_name }
+            | Record::LegacyRestoreBranch { name, timeline_id, new_name } => {
+                self.restore_branch(principal, &name, timeline_id, new_name, name_rule)
             }
             Record::Commit(commit) => self.apply_commit(principal, commit, context),
             Record::BeginStage { timeline_id, may_use_storage_reserve } => {

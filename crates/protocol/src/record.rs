@@ -74,8 +74,8 @@ pub enum Record {
     /// Idempotent like `DeleteTenant`. Outcome: `Tenant`.
     RestoreTenant { directory_version: u64 },
 
-    /// Outcome: `Branch`.
-    Fork(Fork),
+    /// A `Fork` from before nested names were refused. Only the replay of an older WAL applies it.
+    LegacyFork(Fork),
     /// `ttl_seconds`: `Some(None)` removes the TTL, `Some(Some(n))` expires it `n` seconds from now.
     /// Outcome: `Branch`.
     UpdateBranch { name: String, ttl_seconds: Option<Option<u64>>, protected: Option<bool> },
@@ -86,9 +86,8 @@ pub enum Record {
     /// Permanently deletes the restorable timeline `timeline_id`, or else the live branch `name`, or
     /// else the last deleted one. Outcome: `BranchDeleted`.
     PurgeBranch { name: String, timeline_id: Option<TimelineId> },
-    /// Restores the deleted or replaced timeline `timeline_id`, or else the last one called `name`,
-    /// as a branch called `new_name` or else `name`. Outcome: `Branch`.
-    RestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
+    /// A `RestoreBranch` of the same age as `LegacyFork`.
+    LegacyRestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
 
     /// Outcome: `Committed`.
     Commit(Commit),
@@ -123,6 +122,11 @@ pub enum Record {
     /// Applies a `Fork`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
     /// precondition holds, and is otherwise rejected with `PreconditionFailed`.
     Conditional(Box<(BranchPrecondition, Record)>),
+    /// Outcome: `Branch`.
+    Fork(Fork),
+    /// Restores the deleted or replaced timeline `timeline_id`, or else the last one called `name`,
+    /// as a branch called `new_name` or else `name`. Outcome: `Branch`.
+    RestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
 }
 
 /// What a client saw of the branches that its record names.

@@ -191,3 +191,24 @@ fn confine_fork_token_to_its_own_forks() {
         ErrorCode::Unauthenticated
     );
 }
+
+#[test]
+fn refuse_a_name_that_is_a_directory_of_another() {
+    let mut fixture = Fixture::new();
+    for name in ["a/b/c", "a-b", "a/bc", "mainline/b"] {
+        fixture.fork_branch(name, "main").unwrap();
+    }
+    for name in ["main/b", "main/at/5", "a", "a/b", "a/b/c/d"] {
+        assert_eq!(get_error_code(fixture.fork_branch(name, "main")), ErrorCode::AlreadyExists);
+    }
+
+    fixture.delete_branch("a/b/c", false).unwrap();
+    assert_eq!(get_error_code(fixture.fork_branch("a/b", "main")), ErrorCode::AlreadyExists);
+    let result = fixture.append_record(restore_branch("a/b/c", Some("main/c")));
+    assert_eq!(get_error_code(result), ErrorCode::AlreadyExists);
+    fixture.append_record(Record::PurgeBranch { name: "a/b/c".into(), timeline_id: None }).unwrap();
+    fixture.fork_branch("a/b", "main").unwrap();
+
+    fixture.append_record(Record::LegacyFork(create_fork("main/b", "main"))).unwrap();
+    fixture.write_branch("main/b", 1).unwrap();
+}

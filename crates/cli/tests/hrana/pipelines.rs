@@ -152,7 +152,7 @@ async fn read_at_the_lsn_of_a_response() {
 async fn route_each_name_to_its_own_branch() {
     let fixture = Fixture::start().await;
     let client = &fixture.clients[1];
-    let names = ["v2", "at", "pipeline", "x", "x/at/1", "x/v2", "renovate/@types/größe", "a%2Fb"];
+    let names = ["v2", "at", "pipeline", "x/at/1", "x/v2", "renovate/@types/größe", "a%2Fb"];
     for name in names {
         let mut stream = HttpStream::new(&fixture.create_branch(name).await);
         stream.query_rows(client, &format!("INSERT INTO items VALUES (1, '{name}')")).await;
@@ -163,6 +163,9 @@ async fn route_each_name_to_its_own_branch() {
         let rows = HttpStream::new(&path).query_rows(client, "SELECT name FROM items").await;
         assert_eq!(rows, json!([[name]]));
     }
+    // `@libsql/client` sends the requests for `/db/acme/x/v2` to this branch.
+    let response = post_body(client, "/v1/tenants/acme/branches", json!({"name": "x"})).await;
+    assert_error(&response, 409, "already_exists", "directory of another");
     for path in ["/db/acme/", "/db/acme/x/at/"] {
         let response = HttpStream::new(path).post_pipeline(client, &[]).await;
         assert_error(&response, 400, "invalid_argument", "trailing slash");
