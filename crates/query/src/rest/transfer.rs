@@ -32,8 +32,8 @@ const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Import a SQLite database file into an empty branch
 ///
-/// The file becomes one commit after its last byte has arrived. It must not have a `-wal` or
-/// `-journal` file.
+/// The file becomes one commit after its last byte has arrived. It must not be in WAL mode, or have
+/// a `-journal` file.
 #[utoipa::path(put, path = "/v1/tenants/{tenant}/branches/{branch}/database",
     params(("tenant" = String, Path), ("branch" = String, Path), ImportOptions),
     request_body(content_type = "application/vnd.sqlite3"),
