@@ -42,6 +42,12 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     script.arg(engine).arg(data_directory).env("PAGEFORK_BINARY", BINARY_PATH);
     let result = capture_output(&mut script).await;
     cluster.stop().await;
+    let first_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 1 };
+    for node in &description.nodes {
+        let result = first_format
+            .read_file::<()>(&pagefork_platform::OsFileSystem, &node.data_dir.join("identity"));
+        assert_contains(&result.unwrap_err().message, "a newer release");
+    }
 
     let output = match result {
         Err(output)

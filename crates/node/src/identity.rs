@@ -1,6 +1,8 @@
 //! The file that binds a data directory to one role, address and cluster.
 //!
-//! Format: a metadata file named `identity` that holds [`Identity`].
+//! Format: a metadata file named `identity` that holds [`Identity`]. A node reads it first, and its
+//! version stands for the whole directory: a release that can store anything that its predecessor cannot
+//! read raises it, so that the predecessor refuses the directory instead of repairing it.
 
 use std::path::PathBuf;
 
@@ -11,7 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeConfig, get_role_name};
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 1 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 2 };
+/// Has the same layout. A node replaces such a file before its role writes anything.
+const PREVIOUS_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -22,7 +26,7 @@ struct Identity {
 
 pub(crate) struct IdentityFile {
     path: PathBuf,
-    /// `None` if the file exists.
+    /// `None` if the file exists and has the current version.
     unwritten_identity: Option<Identity>,
 }
 
@@ -36,7 +40,11 @@ impl IdentityFile {
                 Identity { cluster_id, role: descriptor.role, address: descriptor.address };
             file_system.create_directory(&data_directory)?;
             let path = data_directory.join("identity");
-            let stored_identity = match FORMAT.read_file::<Identity>(&*file_system, &path) {
+            let previous_identity =
+                PREVIOUS_FORMAT.read_file::<Identity>(&*file_system, &path).ok().flatten();
+            let is_outdated = previous_identity.is_some();
+            let stored_identity = match FORMAT.read_file(&*file_system, &path) {
+                _ if is_outdated => previous_identity,
                 Err(error) if error.code == ErrorCode::Corrupt => {
                     tracing::warn!(%error, "replacing the identity file");
                     None
@@ -51,7 +59,10 @@ impl IdentityFile {
                     ))
                 })?;
             }
-            Ok(Self { path, unwritten_identity: stored_identity.is_none().then_some(identity) })
+            Ok(Self {
+                path,
+                unwritten_identity: (is_outdated || stored_identity.is_none()).then_some(identity),
+            })
         };
         environment.run_blocking(open).await
     }
