@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{BufRead, BufReader, Read},
+    os::unix::fs::FileExt,
     path::Path,
     process::Stdio,
     time::{Duration, Instant},
@@ -12,7 +12,11 @@ use std::{
 use anyhow::{Result, ensure};
 use pagefork_launcher::ResourceUsage;
 use pagefork_sdk::{ApiClient, CreateTenantRequest, Value};
-use pagefork_types::MAIN_BRANCH;
+use pagefork_types::{
+    MAIN_BRANCH,
+    sqlite_free_space::FreeSpace,
+    sqlite_header::{HEADER_BYTES, SqliteHeader},
+};
 use rand::{Rng, RngExt, SeedableRng, rngs::SmallRng};
 use serde::Serialize;
 use tokio::{process::Command, task::block_in_place, time};
@@ -157,20 +161,21 @@ async fn measure_command(
     Ok(figures)
 }
 
+/// The import zeros the free space of the pages. The source has no freelist and no overflow pages.
 fn compare_files(source: &Path, copy: &Path) -> Result<()> {
-    ensure!(source.metadata()?.len() == copy.metadata()?.len(), "the export has another size");
-    let (mut source, mut copy) =
-        (BufReader::with_capacity(1 << 20, File::open(source)?), File::open(copy)?);
-    let (mut buffer, mut offset) = (Vec::new(), 0);
-    loop {
-        let expected_bytes = source.fill_buf()?;
-        if expected_bytes.is_empty() {
-            return Ok(());
-        }
-        buffer.resize(expected_bytes.len(), 0);
-        copy.read_exact(&mut buffer)?;
-        ensure!(buffer == expected_bytes, "the export differs in the megabyte at offset={offset}");
-        source.consume(buffer.len());
-        offset += buffer.len();
+    const CHUNK_BYTES: u64 = 1 << 20;
+    let size_bytes = source.metadata()?.len();
+    ensure!(size_bytes == copy.metadata()?.len(), "the export has another size");
+    let (source, copy, mut header) = (File::open(source)?, File::open(copy)?, [0; HEADER_BYTES]);
+    source.read_exact_at(&mut header, 0)?;
+    let free_space = FreeSpace::new(&SqliteHeader::parse(&header)?, size_bytes);
+    for offset in (0..size_bytes).step_by(CHUNK_BYTES as usize) {
+        let mut expected = vec![0; CHUNK_BYTES.min(size_bytes - offset) as usize];
+        let mut actual = expected.clone();
+        source.read_exact_at(&mut expected, offset)?;
+        copy.read_exact_at(&mut actual, offset)?;
+        free_space.erase_pages(offset, &mut expected);
+        ensure!(actual == expected, "the export differs in the megabyte at offset={offset}");
     }
+    Ok(())
 }

@@ -81,13 +81,16 @@ async fn run_branch_jobs_at_url_and_remove_tenants() {
 async fn run_every_noisy_neighbor_phase_at_url_and_remove_tenants() {
     let cluster = TestCluster::start(BINARY_PATH).await;
     let description = cluster.get_description();
-    let report = run_page_benchmark(&format!(
+    let (mut command, directory) = create_command(&format!(
         "bench noisy-neighbor --quiet-tenants 4 --quiet-rows 4 --quiet-read-rate 100 \
          --quiet-sql-rate 20 --load-megabytes 8 --scan-megabytes 1 --connections 1 \
-         --calibration-seconds 0.5 --phase-seconds 0.5 --url {} --token {}",
-        description.url, description.admin_token
-    ))
-    .await;
+         --calibration-seconds 0.5 --phase-seconds 0.5 --url {}",
+        description.url
+    ));
+    let output = capture_output(command.env("PAGEFORK_TOKEN", description.admin_token)).await;
+    let report: Value = serde_json::from_str(&output.unwrap()).unwrap();
+    assert_eq!(count_entries(&directory), 0, "temporary files remain");
+    assert!(report["verified_pages"].as_u64() > Some(0), "{report}");
     assert_eq!(report["phases"].as_array().unwrap().len(), 9, "{report}");
     assert_eq!(cluster.client.list_all_tenants(false).await.unwrap(), []);
 }
