@@ -3,7 +3,7 @@
 #
 # Usage: scripts/build-release.sh [OUTPUT_DIRECTORY]      (default: target/dist)
 # PAGEFORK_BINARY and PAGEFORK_EXTENSION name a binary and a SQLite extension to package instead of
-# building them.
+# building them. See scripts/build-optimized.sh for what building the binary needs.
 set -euo pipefail
 
 repository=$(realpath "$(dirname "$0")/..")
@@ -11,10 +11,11 @@ output_directory=$(realpath --canonicalize-missing "${1:-$repository/target/dist
 binary=${PAGEFORK_BINARY:-}
 extension=${PAGEFORK_EXTENSION:-$repository/target/release/libpagefork.so}
 if [[ -z $binary ]]; then
+  binary=$("$repository/scripts/build-optimized.sh")
+fi
+if [[ -z ${PAGEFORK_EXTENSION:-} ]]; then
   # Cargo finds .cargo/config.toml through the working directory, not through --manifest-path.
-  (cd "$repository" &&
-    cargo build --release --locked --package pagefork --package pagefork-extension --target-dir target)
-  binary=$repository/target/release/pagefork
+  (cd "$repository" && cargo build --release --locked --package pagefork-extension --target-dir target)
 fi
 
 version=$("$binary" --version)

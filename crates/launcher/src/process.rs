@@ -1,6 +1,7 @@
 //! One child process, which the kernel kills when the launcher's process ends.
 
 use std::{
+    env,
     fs::OpenOptions,
     io,
     os::unix::process::CommandExt,
@@ -8,13 +9,16 @@ use std::{
     process::{Command, ExitStatus, Stdio},
     sync::mpsc,
     thread::{self, JoinHandle},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
 use procfs::WithCurrentSystemInfo;
 use rustix::process::{self, Pid, Signal};
 use tokio::sync::watch;
+
+const PROFILE_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const SIGTERM_INTERVAL: Duration = Duration::from_millis(50);
 
 /// What one process has used since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -108,6 +112,15 @@ impl ChildProcess {
 
 impl Drop for ChildProcess {
     fn drop(&mut self) {
+        // An instrumented node writes its execution profile only if it exits by itself. A repeated
+        // SIGTERM skips its graceful shutdown. See scripts/build-optimized.sh.
+        if env::var_os("LLVM_PROFILE_FILE").is_some() {
+            let deadline = Instant::now() + PROFILE_WRITE_TIMEOUT;
+            while self.exit_status.borrow().is_none() && Instant::now() < deadline {
+                self.send_signal(Signal::TERM);
+                thread::sleep(SIGTERM_INTERVAL);
+            }
+        }
         self.send_signal(Signal::KILL);
         let _ = self.parent_thread.take().map(JoinHandle::join);
     }
