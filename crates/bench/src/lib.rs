@@ -10,6 +10,7 @@ mod demo;
 mod harness;
 mod latency;
 mod noisy_neighbor;
+mod operation_counts;
 mod page_level;
 mod postgres;
 mod process_tree;

@@ -12,7 +12,7 @@ use crate::{
 };
 
 const PRINTED_LOG_LINE_COUNT: usize = 5;
-const ROLES: [(NodeRole, &str); 4] = [
+pub const ROLES: [(NodeRole, &str); 4] = [
     (NodeRole::Controller, "controller"),
     (NodeRole::Log, "log"),
     (NodeRole::Storage, "storage"),

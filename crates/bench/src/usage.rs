@@ -6,6 +6,8 @@ use anyhow::{Context, Result};
 use pagefork_launcher::ResourceUsage;
 use serde::Serialize;
 
+use crate::operation_counts::OperationCounts;
+
 const PAGE_READ_BUCKET_PREFIX: &str = "pagefork_storage_read_seconds_bucket{";
 
 #[derive(Clone, Default)]
@@ -32,6 +34,7 @@ pub struct RoleUsage {
     pub disk_written_bytes: u64,
     /// The space that the files occupy.
     pub disk_bytes: u64,
+    pub operations: Option<OperationCounts>,
 }
 
 impl RoleUsage {

@@ -2,6 +2,7 @@
 
 mod client_commands;
 mod cluster_command;
+mod counting_allocator;
 mod help;
 mod memory;
 mod node_command;

@@ -101,6 +101,13 @@ async fn run_peak_profile() {
     assert_jobs_are_verified(&report);
     let scaled_data_set = Value::from("the data set is smaller than the standard one");
     assert!(report["unmet_conditions"].as_array().unwrap().contains(&scaled_data_set));
+    for role in ["log", "storage", "query"] {
+        let per_job = &report["roles"][role]["per_job"];
+        for name in ["messages", "context_switches", "allocations"] {
+            assert!(per_job[name].as_f64() > Some(1.0), "{role}: {per_job}");
+        }
+        assert!(per_job["system_calls"].as_f64().is_none_or(|count| count > 1.0), "{per_job}");
+    }
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! The messages that nodes exchange. This crate performs no I/O.
 //!
-//! Method numbers: 100 to 199 controller, 200 to 299 log, 300 to 399 storage, 400 to 499 query,
-//! 500 to 599 replication. A message that only one crate uses is defined in that crate.
+//! Method numbers: below 100 the RPC layer, 100 to 199 controller, 200 to 299 log, 300 to 399 storage,
+//! 400 to 499 query, 500 to 599 replication. A message that only one crate uses is defined there.
 
 pub mod audit;
 pub mod backup;

@@ -4,6 +4,8 @@
 //! `length: u32, request_id: u64, method: u16, payload`, where `length` counts the bytes after it.
 //! A response repeats its request's ID and method, and its payload is a `Result<Response>`.
 
+use std::sync::atomic::Ordering;
+
 use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
 use pagefork_platform::Stream;
@@ -16,6 +18,8 @@ use tokio::{
     sync::Notify,
 };
 use tokio_util::codec::{Decoder, FramedRead};
+
+use crate::counters::SENT_FRAME_COUNT;
 
 /// The largest request or response.
 pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
@@ -155,10 +159,20 @@ impl FrameQueue {
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;
             writer.flush().await?;
+            SENT_FRAME_COUNT.fetch_add(count_encoded_frames(&frames), Ordering::Relaxed);
             frames.clear();
             frames.shrink_to(MAX_IDLE_WRITE_BUFFER_BYTES);
         }
     }
+}
+
+fn count_encoded_frames(mut frames: &[u8]) -> u64 {
+    let mut frame_count = 0;
+    while let Some((length, rest)) = frames.split_first_chunk() {
+        frames = &rest[u32::from_le_bytes(*length) as usize..];
+        frame_count += 1;
+    }
+    frame_count
 }
 
 #[cfg(test)]
@@ -185,6 +199,7 @@ mod tests {
         for payload in ["", "a", "a longer payload"] {
             queue.push_frame(7, 1, &payload).unwrap();
         }
+        assert_eq!(count_encoded_frames(&queue.buffer.lock()), 3);
         let valid_bytes =
             [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &queue.buffer.lock()].concat();
         run_cases("frames", 20_000, |random| {

@@ -4,11 +4,13 @@
 //! one request per operation and need no batching of their own.
 
 mod client;
+mod counters;
 mod frame;
 mod server;
 mod tls;
 
 pub use client::RpcClient;
+pub use counters::{ALLOCATION_COUNT, GetProcessCounters, ProcessCounters};
 pub use frame::MAX_FRAME_BYTES;
 pub use server::Router;
 pub use tls::{JoinSecret, TlsNetwork};

@@ -8,7 +8,10 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::{sync::Semaphore, time};
 
-use crate::frame::{Frame, FrameQueue, FrameReader, PING_METHOD, perform_handshake};
+use crate::{
+    counters::{GetProcessCounters, read_process_counters},
+    frame::{Frame, FrameQueue, FrameReader, PING_METHOD, perform_handshake},
+};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -70,7 +73,8 @@ impl Router {
     }
 
     /// Serves connections until the returned future is dropped.
-    pub async fn serve(self, listener: Box<dyn Listener>) {
+    pub async fn serve(mut self, listener: Box<dyn Listener>) {
+        self.add_route((), async |(), GetProcessCounters| read_process_counters());
         let router = Arc::new(self);
         let mut connections = tokio::task::JoinSet::new();
         loop {

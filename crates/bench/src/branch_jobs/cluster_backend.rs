@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
 use pagefork_sdk::{
     ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, Engine, StreamRequest,
     StreamResponse,
@@ -19,7 +19,12 @@ use super::{
     postgres_backend::PostgresBackend,
 };
 use crate::postgres;
-use crate::{data_error::is_data_error, temporary_cluster::TemporaryCluster, usage::UsageSample};
+use crate::{
+    data_error::is_data_error,
+    operation_counts::OperationCounter,
+    temporary_cluster::{ROLES, TemporaryCluster},
+    usage::UsageSample,
+};
 
 /// The PostgreSQL instances in a [`UsageSample`].
 pub const INSTANCE_ROLE: &str = "postgres";
@@ -34,6 +39,8 @@ pub struct ClusterBackend {
     postgres_version: Option<u8>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
+    /// By the name of the role.
+    operation_counters: Vec<(&'static str, OperationCounter)>,
 }
 
 impl ClusterBackend {
@@ -52,11 +59,20 @@ impl ClusterBackend {
             engine: Engine::Sqlite,
             postgres_version: None,
             cluster,
+            operation_counters: Vec::new(),
         })
     }
 
     pub fn with_engine(self, engine: Engine, postgres_version: Option<u8>) -> Self {
         Self { engine, postgres_version, ..self }
+    }
+
+    /// Adds [`crate::usage::RoleUsage::operations`] to the samples of a temporary cluster.
+    pub fn with_operation_counters(self) -> Self {
+        let Some(cluster) = &self.cluster else { return self };
+        let counters =
+            ROLES.map(|(role, name)| (name, OperationCounter::new(&cluster.nodes, role)));
+        Self { operation_counters: counters.into(), ..self }
     }
 
     /// Returns the backend that speaks the engine's protocol.
@@ -163,7 +179,15 @@ impl Backend for ClusterBackend {
     async fn sample_usage(&self) -> anyhow::Result<UsageSample> {
         let mut sample = UsageSample::default();
         if let Some(cluster) = &self.cluster {
-            sample.roles = cluster.sample_roles().await?;
+            // Measuring the directories is slow, so the operations are read at the same time.
+            let read_operations =
+                self.operation_counters.iter().map(|(_, it)| it.read_counts(&cluster.nodes));
+            let (roles, operations) =
+                tokio::join!(cluster.sample_roles(), try_join_all(read_operations));
+            sample.roles = roles?;
+            for ((role, _), counts) in self.operation_counters.iter().zip(operations?) {
+                sample.roles.entry(role).or_default().operations = Some(counts);
+            }
             if self.engine == Engine::Postgres {
                 sample.roles.insert(INSTANCE_ROLE, cluster.sample_instances().await?);
             }

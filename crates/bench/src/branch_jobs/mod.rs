@@ -69,7 +69,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
         let backend = ClusterBackend::new(urls, token, options.retention_seconds, cluster)?;
         let backend =
             backend.with_engine(options.data_set.engine, options.postgres.postgres_version);
-        anyhow::Ok(Arc::new(backend))
+        anyhow::Ok(Arc::new(backend.with_operation_counters()))
     };
     let warn_of_remaining_tenants = |deletion: Result<()>| {
         if let Err(error) = deletion {

@@ -10,7 +10,7 @@ use super::{
     options::LatencyLimits,
     statistics::{Statistics, Step},
 };
-use crate::{latency::LatencySummary, usage::MaintenanceCounts};
+use crate::{latency::LatencySummary, operation_counts::OperationCounts, usage::MaintenanceCounts};
 
 const MAX_FAILURE_RATIO: f64 = 0.001;
 const MAX_MEMORY_BYTES: u64 = 16 << 30;
@@ -98,6 +98,8 @@ pub struct RoleReport {
     pub disk_bytes: u64,
     pub disk_read_bytes: u64,
     pub disk_written_bytes: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub per_job: Option<OperationCounts>,
 }
 
 #[derive(Debug, Serialize)]
@@ -129,6 +131,8 @@ impl Measurement {
                 disk_bytes: end.disk_bytes,
                 disk_read_bytes: end.disk_read_bytes - start.disk_read_bytes,
                 disk_written_bytes: end.disk_written_bytes - start.disk_written_bytes,
+                per_job: (end.operations.zip(start.operations))
+                    .map(|(end, start)| end.compute_per_job(start, jobs_per_second * seconds)),
             };
             roles.insert(*role, report);
         }
