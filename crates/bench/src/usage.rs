@@ -15,6 +15,8 @@ pub struct UsageSample {
     /// Empty if the server's processes are not visible.
     pub roles: BTreeMap<&'static str, RoleUsage>,
     pub page_reads: PageReadHistogram,
+    /// `page_reads` lacks the recent reads of a query node.
+    pub has_unreachable_node: bool,
     pub maintenance: Option<MaintenanceCounts>,
 }
 
@@ -95,8 +97,9 @@ impl MaintenanceCounts {
 pub struct PageReadHistogram(BTreeMap<u64, u64>);
 
 impl PageReadHistogram {
-    /// Adds the buckets in one node's `/metrics` text.
-    pub fn add_metrics(&mut self, metrics: &str) -> Result<()> {
+    /// Parses one node's `/metrics` text.
+    pub fn parse_metrics(metrics: &str) -> Result<Self> {
+        let mut histogram = Self::default();
         let mut buckets = metrics
             .lines()
             .filter_map(|line| line.strip_prefix(PAGE_READ_BUCKET_PREFIX))
@@ -112,18 +115,16 @@ impl PageReadHistogram {
             };
             let (bound, count) =
                 parse_bucket().with_context(|| format!("invalid bucket {bucket:?}"))?;
-            *self.0.entry(bound).or_default() += count;
+            *histogram.0.entry(bound).or_default() += count;
         }
-        Ok(())
+        Ok(histogram)
     }
 
     pub fn subtract_histogram(&self, earlier: &Self) -> Self {
-        let pairs = self.0.iter().zip(earlier.0.values());
-        Self(
-            pairs
-                .map(|((&bound, count), earlier)| (bound, count.saturating_sub(*earlier)))
-                .collect(),
-        )
+        let subtract_bucket = |(&bound, count): (&u64, &u64)| {
+            (bound, count.saturating_sub(earlier.0.get(&bound).copied().unwrap_or(0)))
+        };
+        Self(self.0.iter().map(subtract_bucket).collect())
     }
 
     pub fn get_count(&self) -> u64 {
@@ -137,6 +138,29 @@ impl PageReadHistogram {
     }
 }
 
+/// Sums the reads of each query node since its first sample, although nodes restart and miss samples.
+#[derive(Default)]
+pub struct PageReadTotals {
+    /// By the index of the node.
+    last_samples: BTreeMap<usize, PageReadHistogram>,
+    total: PageReadHistogram,
+}
+
+impl PageReadTotals {
+    pub fn record_node(&mut self, node_index: usize, sample: PageReadHistogram) {
+        let Some(previous) = self.last_samples.insert(node_index, sample.clone()) else { return };
+        let has_restarted = sample.get_count() < previous.get_count();
+        let added_reads = if has_restarted { sample } else { sample.subtract_histogram(&previous) };
+        for (bound, count) in added_reads.0 {
+            *self.total.0.entry(bound).or_default() += count;
+        }
+    }
+
+    pub fn get_total(&self) -> PageReadHistogram {
+        self.total.clone()
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -146,9 +170,16 @@ mod tests {
         let metrics: String = lines
             .map(|(bound, count)| format!("{PAGE_READ_BUCKET_PREFIX}le=\"{bound}\"}} {count}\n"))
             .collect();
-        let mut histogram = PageReadHistogram::default();
-        histogram.add_metrics(&metrics).unwrap();
-        histogram
+        PageReadHistogram::parse_metrics(&metrics).unwrap()
+    }
+
+    #[test]
+    fn sum_reads_of_nodes_that_restart_or_miss_a_sample() {
+        let mut totals = PageReadTotals::default();
+        for (node_index, count) in [(0, 100), (0, 110), (1, 500), (0, 3), (1, 520)] {
+            totals.record_node(node_index, create_histogram([count; 3]));
+        }
+        assert_eq!(totals.get_total().get_count(), 10 + 3 + 20);
     }
 
     #[test]
@@ -159,6 +190,6 @@ mod tests {
         assert_eq!(difference.get_quantile_bound(0.5), Some(0.001));
         assert_eq!(difference.get_quantile_bound(0.99), Some(0.02));
         assert_eq!(earlier.subtract_histogram(&earlier).get_quantile_bound(0.99), None);
-        assert!(PageReadHistogram::default().add_metrics("other 1\n").is_err());
+        assert!(PageReadHistogram::parse_metrics("other 1\n").is_err());
     }
 }

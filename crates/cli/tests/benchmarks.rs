@@ -2,12 +2,16 @@
 
 use std::process::{Output, Stdio};
 
+use pagefork_launcher::NodeRole;
 use pagefork_test_support::capture_output;
 use pagefork_test_support::{TEST_TIMEOUT, TestCluster, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use tempfile::TempDir;
-use tokio::process::Command;
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    process::Command,
+};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 /// The TTL is 6 s, which leaves a loaded machine time to finish a job.
@@ -78,6 +82,31 @@ async fn run_branch_jobs_at_url_and_remove_tenants() {
 }
 
 #[tokio::test]
+async fn continue_branch_jobs_after_query_node_exits() {
+    let cluster =
+        TestCluster::start_with_config(BINARY_PATH, |config| config.query.node_count = Some(2))
+            .await;
+    let description = cluster.get_description();
+    let urls = description.query_urls.join(",");
+    let (mut command, _directory) =
+        create_command(&format!("{TINY_BRANCH_JOBS} --rate 20 --url {urls} --follow-urls"));
+    command.env("PAGEFORK_TOKEN", description.admin_token);
+    let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(child.stderr.take().unwrap()).lines();
+    while !lines.next_line().await.unwrap().unwrap().contains("jobs/s") {}
+    cluster.kill_node(cluster.list_node_ids(NodeRole::Query)[0]).await;
+    while lines.next_line().await.unwrap().is_some() {}
+
+    let report: Value =
+        serde_json::from_slice(&child.wait_with_output().await.unwrap().stdout).unwrap();
+    assert_eq!(report["wrong_answers"], 0, "{report}");
+    assert!(report["failed_jobs"].as_u64() > Some(0), "{report}");
+    assert!(report["unmet_conditions"].to_string().contains("unreachable"), "{report}");
+    let client = cluster.create_client(1, &cluster.get_description().admin_token);
+    assert_eq!(client.list_all_tenants(false).await.unwrap(), []);
+}
+
+#[tokio::test]
 async fn run_every_noisy_neighbor_phase_at_url_and_remove_tenants() {
     let cluster = TestCluster::start(BINARY_PATH).await;
     let description = cluster.get_description();
@@ -97,7 +126,10 @@ async fn run_every_noisy_neighbor_phase_at_url_and_remove_tenants() {
 
 #[tokio::test]
 async fn run_peak_profile() {
-    let report = run_benchmark(&format!("{TINY_BRANCH_JOBS} --rate 20 --profile peak")).await;
+    let report = run_benchmark(&format!(
+        "{TINY_BRANCH_JOBS} --rate 20 --profile peak --query-nodes 4 --follow-urls"
+    ))
+    .await;
     assert_jobs_are_verified(&report);
     let scaled_data_set = Value::from("the data set is smaller than the standard one");
     assert!(report["unmet_conditions"].as_array().unwrap().contains(&scaled_data_set));

@@ -48,6 +48,13 @@ impl Answer {
     }
 }
 
+pub struct ForkAnswer {
+    /// The parent's position that the fork contains.
+    pub position: Position,
+    /// The [`BranchRef::node_index`] for the fork's requests.
+    pub node_index: usize,
+}
+
 /// Keeps a connection, and so a transaction, open between requests.
 #[derive(Default)]
 pub struct Session {
@@ -113,13 +120,13 @@ pub trait Backend: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
 
-    /// Creates `branch` at the head of `parent`, and returns the parent's position that it contains.
+    /// Creates `branch` at the head of `parent`.
     async fn fork_branch(
         &self,
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<Position, JobError>;
+    ) -> Result<ForkAnswer, JobError>;
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError>;
 

@@ -5,17 +5,21 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Context;
 use async_trait::async_trait;
 use bytes::Bytes;
-use futures_util::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    future::{join_all, select_ok, try_join_all},
+    stream,
+};
 use pagefork_sdk::{
     ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, Engine, StreamRequest,
     StreamResponse,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio_postgres::error::SqlState;
 
 use super::{
-    backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement},
+    backend::{Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement},
     postgres_backend::PostgresBackend,
 };
 use crate::postgres;
@@ -23,11 +27,13 @@ use crate::{
     data_error::is_data_error,
     operation_counts::OperationCounter,
     temporary_cluster::{ROLES, TemporaryCluster},
-    usage::UsageSample,
+    usage::{PageReadHistogram, PageReadTotals, UsageSample},
 };
 
 /// The PostgreSQL instances in a [`UsageSample`].
 pub const INSTANCE_ROLE: &str = "postgres";
+/// A paused query node must not delay the next window for long.
+const METRICS_TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
 
 pub struct ClusterBackend {
@@ -37,6 +43,8 @@ pub struct ClusterBackend {
     retention_seconds: u64,
     engine: Engine,
     postgres_version: Option<u8>,
+    follows_urls: bool,
+    page_reads: Mutex<PageReadTotals>,
     /// `None` for a cluster that the benchmark did not start.
     cluster: Option<Arc<TemporaryCluster>>,
     /// By the name of the role.
@@ -58,6 +66,8 @@ impl ClusterBackend {
             retention_seconds,
             engine: Engine::Sqlite,
             postgres_version: None,
+            follows_urls: false,
+            page_reads: Mutex::default(),
             cluster,
             operation_counters: Vec::new(),
         })
@@ -65,6 +75,10 @@ impl ClusterBackend {
 
     pub fn with_engine(self, engine: Engine, postgres_version: Option<u8>) -> Self {
         Self { engine, postgres_version, ..self }
+    }
+
+    pub fn with_url_routing(self, follows_urls: bool) -> Self {
+        Self { follows_urls, ..self }
     }
 
     /// Adds [`crate::usage::RoleUsage::operations`] to the samples of a temporary cluster.
@@ -86,12 +100,56 @@ impl ClusterBackend {
     /// Purges the tenants that this backend created.
     pub async fn delete_tenants(&self) -> anyhow::Result<()> {
         let names: Vec<_> = self.tenant_clients.read().keys().cloned().collect();
+        let check_health = |client| {
+            Box::pin(async move { ApiClient::check_health(client).await.map(|()| client) })
+        };
+        let (client, _) = select_ok(self.admin_clients.iter().map(check_health)).await?;
         let delete_tenant = |name: String| async move {
-            let result = self.admin_clients[0].delete_tenant(&name, true).await;
+            let result = client.delete_tenant(&name, true).await;
             result.with_context(|| format!("cannot delete tenant {name}"))
         };
         let deletions = stream::iter(names).map(delete_tenant);
         deletions.buffer_unordered(MAX_CONCURRENT_DELETION_COUNT).try_collect().await
+    }
+
+    /// Returns the index of the query node that `url`, which is the URL of `branch`, names.
+    fn find_node_index(&self, branch: BranchRef, url: &str) -> Result<usize, JobError> {
+        let is_named = |client: &ApiClient| match self.engine {
+            Engine::Sqlite => {
+                url.strip_prefix(client.get_url()).is_some_and(|path| path.starts_with("/db/"))
+            }
+            Engine::Postgres => url == client.format_postgres_url(branch.tenant, branch.name),
+        };
+        self.admin_clients.iter().position(is_named).ok_or_else(|| {
+            JobError::Failure(format!("--follow-urls needs the query node of url={url} in --url"))
+        })
+    }
+
+    /// A query node that does not respond is left out, unless the benchmark has started it.
+    async fn sample_page_reads(&self, sample: &mut UsageSample) -> anyhow::Result<()> {
+        let get_metrics = async |client: &ApiClient| match self.cluster {
+            Some(_) => client.get_metrics().await,
+            None => client.with_timeout(METRICS_TIMEOUT).get_metrics().await,
+        };
+        let responses = join_all(self.admin_clients.iter().map(get_metrics)).await;
+        let mut totals = self.page_reads.lock();
+        for (node_index, response) in responses.into_iter().enumerate() {
+            match response {
+                Ok(metrics) => {
+                    totals.record_node(node_index, PageReadHistogram::parse_metrics(&metrics)?)
+                }
+                Err(error) if self.cluster.is_none() => {
+                    eprintln!(
+                        "Cannot read the metrics of {}: {error}",
+                        self.admin_clients[node_index].get_url()
+                    );
+                    sample.has_unreachable_node = true;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+        sample.page_reads = totals.get_total();
+        Ok(())
     }
 
     fn get_client(&self, branch: BranchRef) -> ApiClient {
@@ -124,14 +182,19 @@ impl Backend for ClusterBackend {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<Position, JobError> {
+    ) -> Result<ForkAnswer, JobError> {
         let request = CreateBranchRequest {
             name: Some(branch.name.to_owned()),
             parent: Some(parent.to_owned()),
             ttl_seconds: ttl.map(|ttl| ttl.as_secs()),
             ..CreateBranchRequest::default()
         };
-        Ok(self.get_client(branch).create_branch(branch.tenant, &request).await?.fork_lsn.into())
+        let fork = self.get_client(branch).create_branch(branch.tenant, &request).await?;
+        let node_index = match self.follows_urls {
+            true => self.find_node_index(branch, &fork.url)?,
+            false => branch.node_index,
+        };
+        Ok(ForkAnswer { position: fork.fork_lsn.into(), node_index })
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
@@ -193,9 +256,7 @@ impl Backend for ClusterBackend {
             }
             sample.maintenance = Some(cluster.count_maintenance().await?);
         }
-        for client in &self.admin_clients {
-            sample.page_reads.add_metrics(&client.get_metrics().await?)?;
-        }
+        self.sample_page_reads(&mut sample).await?;
         Ok(sample)
     }
 }
@@ -211,8 +272,8 @@ impl postgres::PostgresServer for ClusterBackend {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<(), JobError> {
-        Backend::fork_branch(self, branch, parent, ttl).await.map(drop)
+    ) -> Result<usize, JobError> {
+        Backend::fork_branch(self, branch, parent, ttl).await.map(|fork| fork.node_index)
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {

@@ -22,7 +22,8 @@ use rustc_hash::FxHashMap;
 use tempfile::TempDir;
 
 use super::backend::{
-    Answer, Backend, BranchRef, JobError, Position, Session, Statement, StatementResult, Value,
+    Answer, Backend, BranchRef, ForkAnswer, JobError, Position, Session, Statement,
+    StatementResult, Value,
 };
 use crate::usage::{UsageSample, measure_directory_bytes, read_own_usage};
 
@@ -199,11 +200,12 @@ impl Backend for CopyBackend {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<Position, JobError> {
+    ) -> Result<ForkAnswer, JobError> {
         let parent_path = self.get_path(branch.tenant, parent);
         let path = self.get_path(branch.tenant, branch.name);
         let runtime = tokio::runtime::Handle::current();
         let weak_state = Arc::downgrade(&self.0);
+        let node_index = branch.node_index;
         // The expiry is scheduled here, so that it happens even if the caller has timed out.
         self.run_blocking(move |state| {
             let position = state.copy_branch(&parent_path, path.clone())?;
@@ -215,7 +217,7 @@ impl Backend for CopyBackend {
                     });
                 });
             }
-            Ok(position)
+            Ok(ForkAnswer { position, node_index })
         })
         .await
     }

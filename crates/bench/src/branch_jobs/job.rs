@@ -3,7 +3,10 @@
 //! Invariant: every answer is compared with the model. An error ends the job, and leaves its fork
 //! to the TTL.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use rand::{RngExt, seq::IndexedRandom};
 use rand_distr::{Distribution, LogNormal};
@@ -15,7 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use super::{
     backend::{
-        Answer, Backend, BranchRef, JOB_FORK_PREFIX, JobError, Position, Session, apply_timeout,
+        Answer, Backend, BranchRef, ForkAnswer, JOB_FORK_PREFIX, JobError, Position, Session,
+        apply_timeout,
     },
     data_set::{BACKFILL_ROW_COUNT, DataSetOptions, RowKey, Version},
     model::{BranchModel, FIRST_JOB_VERSION, Parent, Tenant},
@@ -58,8 +62,10 @@ pub struct Job<'a> {
     parent: &'a Parent,
     number: u64,
     name: String,
-    /// The query node of the fork's requests. The parent's requests and the last read use others.
+    /// The query node that creates the fork. It also determines that of the parent's requests.
     node_index: usize,
+    /// The query node of the fork's later requests, except the last read.
+    fork_node_index: OnceLock<usize>,
     statistics: &'a SharedStatistics,
 }
 
@@ -84,6 +90,7 @@ impl<'a> Job<'a> {
             number,
             name: format!("{JOB_FORK_PREFIX}{number}"),
             node_index,
+            fork_node_index: OnceLock::new(),
             statistics,
         }
     }
@@ -175,7 +182,9 @@ impl<'a> Job<'a> {
         self.statistics.lock().record_latency(Step::Dispatch, start - arrival);
         let request =
             self.context.backend.fork_branch(self.get_branch(), &self.parent.name, Some(ttl));
-        let position = self.measure_request(Step::Fork, request, |_| None).await?;
+        let ForkAnswer { position, node_index } =
+            self.measure_request(Step::Fork, request, |_| None).await?;
+        self.fork_node_index.set(node_index).expect("a job forks once");
         let queries = [Query::Point(key)];
         let answer = self.send_queries(self.get_branch(), Step::Read, &queries, None).await?;
         self.statistics.lock().record_latency(Step::FirstRow, arrival.elapsed());
@@ -315,7 +324,8 @@ impl<'a> Job<'a> {
         queries.extend(fork.model.own_writes.iter().map(|&(key, _)| Query::Point(key)));
         queries.extend(fork.migration.map(Query::ReadMigration));
         queries.push(Query::Commit);
-        let branch = BranchRef { node_index: self.node_index + 1, ..self.get_branch() };
+        let mut branch = self.get_branch();
+        branch.node_index += 1;
         self.context.backend.close_connections(branch);
         let answer = self.send_queries(branch, Step::FinalRead, &queries, None).await?;
         self.context.backend.close_connections(branch);
@@ -396,7 +406,8 @@ impl<'a> Job<'a> {
     }
 
     fn get_branch(&self) -> BranchRef<'_> {
-        BranchRef { tenant: &self.tenant.name, name: &self.name, node_index: self.node_index }
+        let node_index = *self.fork_node_index.get().unwrap_or(&self.node_index);
+        BranchRef { tenant: &self.tenant.name, name: &self.name, node_index }
     }
 
     fn get_version(&self, write_index: usize) -> Version {

@@ -22,7 +22,7 @@ mod tests;
 
 use std::{sync::Arc, time::Duration};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use tokio::{sync::Semaphore, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -69,15 +69,17 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
         let backend = ClusterBackend::new(urls, token, options.retention_seconds, cluster)?;
         let backend =
             backend.with_engine(options.data_set.engine, options.postgres.postgres_version);
-        anyhow::Ok(Arc::new(backend.with_operation_counters()))
+        anyhow::Ok(Arc::new(
+            backend.with_url_routing(options.follow_urls).with_operation_counters(),
+        ))
     };
     let warn_of_remaining_tenants = |deletion: Result<()>| {
         if let Err(error) = deletion {
             eprintln!("The benchmark's tenants may remain: {error:#}");
         }
     };
-    match (options.backend, &options.token) {
-        (BackendKind::Copy, _) => {
+    match options.backend {
+        BackendKind::Copy => {
             let max_copied_bytes = u64::from(options.max_copied_megabytes) * 1_000_000;
             measure(Arc::new(CopyBackend::new(
                 options.cluster.create_directory()?,
@@ -85,7 +87,7 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
             )))
             .await
         }
-        (BackendKind::Template, _) => {
+        BackendKind::Template => {
             let server = LocalServer::start(
                 &options.postgres.find_installation()?,
                 options.cluster.create_directory()?,
@@ -95,19 +97,21 @@ pub async fn run_branch_jobs(options: BranchJobsOptions, interrupt: Interrupt) -
             .await?;
             measure(Arc::new(PostgresBackend::new(Arc::new(server)))).await
         }
-        (BackendKind::Neon, _) => {
+        BackendKind::Neon => {
             let server = Arc::new(NeonServer::new(&options.postgres)?);
             let result = measure(Arc::new(PostgresBackend::new(server.clone()))).await;
             warn_of_remaining_tenants(server.delete_tenants().await);
             result
         }
-        (BackendKind::Pagefork, Some(token)) if !options.url.is_empty() => {
+        BackendKind::Pagefork if !options.url.is_empty() => {
+            let token =
+                options.token.as_ref().context("--url needs the admin token in PAGEFORK_TOKEN")?;
             let backend = create_cluster_backend(&options.url, token, None)?;
             let result = measure(backend.clone().select_protocol()).await;
             warn_of_remaining_tenants(backend.delete_tenants().await);
             result
         }
-        (BackendKind::Pagefork, _) => {
+        BackendKind::Pagefork => {
             let cluster_options = options.get_cluster_options();
             let cluster =
                 Arc::new(interrupt.run_until_set(TemporaryCluster::start(&cluster_options)).await?);
@@ -177,6 +181,13 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         Profile::Peak => measurement.apply_limits_to_each_window(&windows, options.get_limits()),
     }
     unmet_conditions.extend(measurement.list_unmet_conditions());
+    if windows
+        .iter()
+        .any(|it| it.usage_at_start.has_unreachable_node || it.usage_at_end.has_unreachable_node)
+    {
+        unmet_conditions
+            .push("a query node was unreachable, so some page reads are not counted".into());
+    }
     let thread_count = options.generator.get_thread_count()?;
     if options.backend == BackendKind::Pagefork
         && measurement.generator_cores > thread_count as f64 * MAX_GENERATOR_UTILIZATION

@@ -62,9 +62,14 @@ pub struct BranchJobsOptions {
     pub profile: Profile,
     #[arg(long, value_enum, default_value_t = BackendKind::Pagefork)]
     pub backend: BackendKind,
-    /// Use the cluster with these query nodes instead of a temporary one.
+    /// Use the cluster with these query nodes instead of a temporary one. PAGEFORK_TOKEN holds its admin token.
     #[arg(long, value_delimiter = ',', conflicts_with = "backend")]
     pub url: Vec<String>,
+    /// Send a fork's requests to the query node in its `url`, instead of the one that created it.
+    // Off by default, so that results compare with earlier ones. It saves storage reads when there
+    // are more query nodes than a tenant's share. See journal/load-generator.md.
+    #[arg(long, conflicts_with = "backend")]
+    pub follow_urls: bool,
     /// The admin token for --url.
     #[arg(skip = std::env::var("PAGEFORK_TOKEN").ok())]
     pub token: Option<String>,

@@ -18,7 +18,9 @@ use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 use tokio_postgres::Client;
 
-use super::backend::{Answer, Backend, BranchRef, JobError, Position, Session, Statement};
+use super::backend::{
+    Answer, Backend, BranchRef, ForkAnswer, JobError, Position, Session, Statement,
+};
 use crate::{
     postgres::{PostgresServer, statements::execute_statement},
     usage::UsageSample,
@@ -97,8 +99,10 @@ impl Backend for PostgresBackend {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<Position, JobError> {
-        Ok(self.measure_position(self.server.fork_branch(branch, parent, ttl)).await?.1)
+    ) -> Result<ForkAnswer, JobError> {
+        let (node_index, position) =
+            self.measure_position(self.server.fork_branch(branch, parent, ttl)).await?;
+        Ok(ForkAnswer { position, node_index })
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {

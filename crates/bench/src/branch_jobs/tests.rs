@@ -11,7 +11,7 @@ use clap::Parser;
 use super::{
     BranchJobsOptions, Report,
     backend::{
-        Answer, Backend, BranchRef, JobError, Position, Session, Statement, StatementResult,
+        Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement, StatementResult,
     },
     copy_backend::CopyBackend,
     measure_backend,
@@ -42,8 +42,8 @@ struct FaultyBackend {
     is_loaded: AtomicBool,
     /// The parent and the name of each job's fork.
     forks: parking_lot::Mutex<Vec<(String, String)>>,
-    /// The position of the copy `stale`.
-    stale_position: tokio::sync::OnceCell<Position>,
+    /// The copy `stale`.
+    stale_fork: tokio::sync::OnceCell<ForkAnswer>,
 }
 
 #[async_trait]
@@ -57,7 +57,7 @@ impl Backend for FaultyBackend {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<Position, JobError> {
+    ) -> Result<ForkAnswer, JobError> {
         let get_head = async || {
             let parent = BranchRef { name: parent, ..branch };
             self.inner.execute_statements(parent, Vec::new(), None).await?.get_position()
@@ -66,17 +66,19 @@ impl Backend for FaultyBackend {
             Fault::StaleData | Fault::StalePosition => {
                 let stale = BranchRef { name: "stale", ..branch };
                 let fork_stale = || self.inner.fork_branch(stale, parent, None);
-                let stale_position = *self.stale_position.get_or_try_init(fork_stale).await?;
-                self.inner.fork_branch(branch, stale.name, ttl).await?;
-                if self.fault == Fault::StaleData { get_head().await } else { Ok(stale_position) }
+                let stale_position = self.stale_fork.get_or_try_init(fork_stale).await?.position;
+                let fork = self.inner.fork_branch(branch, stale.name, ttl).await?;
+                let position =
+                    if self.fault == Fault::StaleData { get_head().await? } else { stale_position };
+                Ok(ForkAnswer { position, ..fork })
             }
             Fault::MissingLevel if branch.name == "level-2" => {
                 self.inner.fork_branch(branch, "main", ttl).await
             }
             _ => {
-                let position = self.inner.fork_branch(branch, parent, ttl).await?;
+                let fork = self.inner.fork_branch(branch, parent, ttl).await?;
                 self.forks.lock().push((parent.to_owned(), branch.name.to_owned()));
-                Ok(position)
+                Ok(fork)
             }
         }
     }
@@ -137,7 +139,7 @@ async fn run_with_fault(fault: Fault, depth: u16) -> Report {
         fault,
         is_loaded: AtomicBool::new(false),
         forks: Default::default(),
-        stale_position: Default::default(),
+        stale_fork: Default::default(),
     };
     measure_backend(&options, Arc::new(backend)).await.unwrap()
 }

@@ -147,7 +147,7 @@ impl PostgresServer for LocalServer {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<(), JobError> {
+    ) -> Result<usize, JobError> {
         if let Some(ttl) = ttl {
             let (base_url, sql) = (self.base_url.clone(), format_drop_statement(branch));
             tokio::spawn(async move {
@@ -161,8 +161,11 @@ impl PostgresServer for LocalServer {
             TemplateStrategy::FileCopy => "FILE_COPY",
             TemplateStrategy::WalLog => "WAL_LOG",
         };
-        self.run_admin_sql(&format!("CREATE DATABASE {name} TEMPLATE {parent} STRATEGY {strategy}"))
-            .await
+        self.run_admin_sql(&format!(
+            "CREATE DATABASE {name} TEMPLATE {parent} STRATEGY {strategy}"
+        ))
+        .await?;
+        Ok(branch.node_index)
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {

@@ -54,13 +54,13 @@ pub trait PostgresServer: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
 
-    /// Creates `branch` at the head of `parent`.
+    /// Creates `branch` at the head of `parent`, and returns the `node_index` for its requests.
     async fn fork_branch(
         &self,
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<(), JobError>;
+    ) -> Result<usize, JobError>;
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError>;
 

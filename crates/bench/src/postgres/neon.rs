@@ -115,7 +115,7 @@ impl PostgresServer for NeonServer {
         branch: BranchRef<'_>,
         parent: &str,
         ttl: Option<Duration>,
-    ) -> Result<(), JobError> {
+    ) -> Result<usize, JobError> {
         let BranchIds { id, project_id } = self.get_branch(branch.tenant, parent)?.branch;
         let expires_at = ttl.map(|ttl| jiff::Timestamp::now() + ttl);
         let body = json!({
@@ -123,7 +123,8 @@ impl PostgresServer for NeonServer {
             "endpoints": [{"type": "read_write"}],
         });
         let path = format!("/projects/{project_id}/branches");
-        self.create_branch([branch.tenant, branch.name], &path, body).await
+        self.create_branch([branch.tenant, branch.name], &path, body).await?;
+        Ok(branch.node_index)
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
