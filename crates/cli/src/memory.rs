@@ -5,10 +5,11 @@ use std::{ffi::c_long, thread, time::Duration};
 use mimalloc::sys::mi_option_purge_delay;
 use pagefork_launcher::ResourceUsage;
 
-use crate::counting_allocator::CountingAllocator;
+use crate::{counting_allocator::CountingAllocator, thread_cache::ThreadCachingAllocator};
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: CountingAllocator<ThreadCachingAllocator> =
+    CountingAllocator(ThreadCachingAllocator);
 
 const PURGE_DELAY_MILLIS: c_long = 10_000;
 /// What a busy log or storage process needs whatever its budget: code, threads, and RPC and I/O buffers.

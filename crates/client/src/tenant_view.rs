@@ -1,16 +1,24 @@
 //! What this node knows about each tenant: segment placement and recent changes.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicUsize, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
 };
 
 use pagefork_protocol::lookup::{SegmentInfo, TenantUpdate, TimelineEvent, WrittenPages};
 use pagefork_types::{Lsn, SegmentIndex, TenantId};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use tokio::time::Instant;
 
 use crate::{change_index::ChangeIndex, page_cache::PageCache};
+
+/// A view without a snapshot or an update for this long is dropped before the map of views grows. Its
+/// tenant may have been purged.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 pub(crate) type SharedTenantView = Arc<RwLock<TenantView>>;
 
@@ -20,6 +28,7 @@ pub(crate) struct TenantView {
     pub known_lsn: Lsn,
     pub segments: FxHashMap<SegmentIndex, SegmentInfo>,
     pub changes: ChangeIndex,
+    update_time: Option<Instant>,
     /// Held while written pages are requested, so that concurrent misses send one request.
     pub written_pages_lock: Arc<tokio::sync::Mutex<()>>,
 }
@@ -43,7 +52,24 @@ impl TenantViews {
 
     pub fn get_view(&self, tenant_id: TenantId) -> SharedTenantView {
         let view = self.views.read().get(&tenant_id).cloned();
-        view.unwrap_or_else(|| self.views.write().entry(tenant_id).or_default().clone())
+        view.unwrap_or_else(|| {
+            let mut views = self.views.write();
+            if views.len() == views.capacity() {
+                views.retain(|_, view| !self.release_if_idle(view));
+                let view_count = views.len();
+                views.reserve(view_count);
+            }
+            views.entry(tenant_id).or_default().clone()
+        })
+    }
+
+    fn release_if_idle(&self, view: &SharedTenantView) -> bool {
+        let is_idle = Arc::strong_count(view) == 1
+            && view.read().update_time.is_none_or(|time| time.elapsed() >= IDLE_TIMEOUT);
+        if is_idle {
+            self.modify_view(view, std::mem::take);
+        }
+        is_idle
     }
 
     /// `update` must answer a request that carried a `known_lsn` of this `view`.
@@ -75,7 +101,7 @@ impl TenantViews {
                     view.changes.apply_event(event, |position| evicted_pages.push(position));
                 }
             }
-            view.known_lsn = update.last_lsn;
+            (view.known_lsn, view.update_time) = (update.last_lsn, Some(Instant::now()));
         });
         for position in evicted_pages {
             cache.remove(&(tenant_id, position));
@@ -116,5 +142,37 @@ impl TenantViews {
         {
             self.modify_view(&view, |view| std::mem::take(&mut view.changes));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_protocol::retention::TimelineLink;
+    use pagefork_types::TimelineId;
+
+    use super::*;
+    use crate::page_cache::create_page_cache;
+
+    #[tokio::test(start_paused = true)]
+    async fn drop_only_idle_views() {
+        let (views, cache) = (TenantViews::new(usize::MAX), create_page_cache(1 << 20));
+        let update_view = |tenant_id| {
+            let view = views.get_view(TenantId(tenant_id));
+            let link = TimelineLink { id: TimelineId(1), parent_id: None, fork_lsn: Lsn::ZERO };
+            let events = vec![TimelineEvent::Created(link)];
+            let update = TenantUpdate { last_lsn: Lsn(1), events, ..TenantUpdate::default() };
+            views.apply_update(TenantId(tenant_id), &view, update, &cache);
+            view
+        };
+        let view_in_use = update_view(0);
+        let view_bytes = views.index_bytes.load(Ordering::Relaxed);
+        for tenant_id in 1..10_000 {
+            tokio::time::advance(IDLE_TIMEOUT / 10).await;
+            update_view(tenant_id);
+        }
+        let view_count = views.views.read().len();
+        assert!((11..100).contains(&view_count), "view_count={view_count}");
+        assert_eq!(views.index_bytes.load(Ordering::Relaxed), view_count * view_bytes);
+        assert!(Arc::ptr_eq(&view_in_use, &views.get_view(TenantId(0))));
     }
 }

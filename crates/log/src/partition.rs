@@ -76,7 +76,7 @@ impl StateMachine for PartitionMachine {
     fn may_use_disk_reserve(command: &Command) -> bool {
         let Command::Record(RecordCommand { record, .. }) = command else { return true };
         !matches!(
-            record,
+            record.strip_precondition(),
             Record::Commit(_)
                 | Record::BeginStage { .. }
                 | Record::AddStageChunk { .. }

@@ -20,6 +20,10 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that is silent for this long after a request is pinged, and closed if it stays
 /// silent for as long again.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// An unused connection is closed after one to two times this. Its peer may have left the cluster.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// A paced connection delays its writes from this many outstanding requests on.
+const MIN_PACED_REQUEST_COUNT: usize = 4;
 /// Belongs to no request, so that the response to a ping is discarded.
 const PING_REQUEST_ID: u64 = 0;
 
@@ -29,6 +33,7 @@ const PING_REQUEST_ID: u64 = 0;
 pub struct RpcClient {
     network: Arc<dyn Network>,
     connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
+    is_paced: bool,
 }
 
 #[derive(Default)]
@@ -62,12 +67,22 @@ impl Drop for PendingRequest {
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, connections: Arc::default() }
+        Self { network, connections: Arc::default(), is_paced: false }
     }
 
     /// Returns a client of the same network that opens connections of its own.
     pub fn create_separate_client(&self) -> Self {
         Self::new(self.network.clone())
+    }
+
+    /// Like [`Self::create_separate_client`], for many small requests. While several are outstanding on a
+    /// connection, its next ones wait for up to a millisecond, and then leave in one write.
+    pub fn create_paced_client(&self) -> Self {
+        Self { is_paced: true, ..self.create_separate_client() }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connections.read().len()
     }
 
     /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
@@ -141,12 +156,17 @@ impl RpcClient {
             }
             Ok(Err(cause)) => error!(Unavailable, "cannot connect to node {address}: {cause}"),
             Ok(Ok((reader, writer))) => {
-                let result = tokio::try_join!(
+                let is_paced = || {
+                    self.is_paced
+                        && connection.requests.lock().senders.len() >= MIN_PACED_REQUEST_COUNT
+                };
+                let result = tokio::select! {
                     biased;
-                    connection.frames.write_frames(writer),
-                    connection.read_responses(reader),
-                    connection.detect_silence(),
-                );
+                    result = connection.frames.write_frames(writer, is_paced) => result,
+                    result = connection.read_responses(reader) => result,
+                    result = connection.detect_silence() => result,
+                    () = self.remove_when_idle(&address, &connection) => return,
+                };
                 let cause = result.expect_err("the loops end only with an error");
                 error!(OutcomeUnknown, "lost the connection to node {address}: {cause}")
             }
@@ -157,6 +177,21 @@ impl RpcClient {
         requests.is_closed = true;
         for (_, sender) in requests.senders.drain() {
             let _ = sender.send(Err(error.clone()));
+        }
+    }
+
+    async fn remove_when_idle(&self, address: &str, connection: &Arc<Connection>) {
+        loop {
+            let previous_request_id = connection.requests.lock().last_request_id;
+            time::sleep(IDLE_TIMEOUT).await;
+            let mut connections = self.connections.write();
+            // Beside the map and the connection's task, each request holds a reference.
+            if Arc::strong_count(connection) == 2
+                && connection.requests.lock().last_request_id == previous_request_id
+            {
+                connections.remove(address);
+                return;
+            }
         }
     }
 }

@@ -97,3 +97,27 @@ async fn survive_malformed_frames() {
     }
     assert_server_responds(&address).await;
 }
+
+#[tokio::test]
+async fn close_only_an_idle_connection() {
+    let listener = TcpNetwork.listen("127.0.0.1:0").await.unwrap();
+    let (address, client) = (listener.get_address().unwrap(), RpcClient::new(Arc::new(TcpNetwork)));
+    let mut router = Router::default();
+    router.add_route((), async |(), Echo(text)| Ok(text));
+    tokio::spawn(router.serve(listener));
+    let send_echo = async || client.send_request(&address, &Echo("x".into())).await.unwrap();
+    let advance_time = async |seconds| {
+        tokio::time::pause();
+        tokio::time::advance(Duration::from_secs(seconds)).await;
+        tokio::time::resume();
+        tokio::task::yield_now().await;
+    };
+    for _ in 0..3 {
+        send_echo().await;
+        advance_time(400).await;
+        assert_eq!(client.count_connections(), 1);
+    }
+    advance_time(400).await;
+    assert_eq!(client.count_connections(), 0);
+    assert_eq!(send_echo().await, "x");
+}

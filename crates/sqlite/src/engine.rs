@@ -89,8 +89,7 @@ impl SqliteEngine {
     }
 
     /// Runs `task`, which uses sessions of the tenant, within the tenant's share of the CPU and its
-    /// `quota`. The returned future must be polled whenever it is woken, because it may hold a turn
-    /// for which other tenants wait.
+    /// `quota`. It starts at the first poll of the returned future, and stops when that is dropped.
     pub fn run_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         tenant_id: TenantId,

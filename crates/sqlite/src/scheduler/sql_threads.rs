@@ -23,10 +23,7 @@ use tokio::{
     time,
 };
 
-use super::{
-    MAX_WAITER_COUNT,
-    time_slice::{SliceResult, run_slice},
-};
+use super::time_slice::{SliceResult, run_slice};
 
 const THREAD_SLICE: Duration = Duration::from_millis(4);
 const OVERRUN_TIMEOUT: Duration = Duration::from_millis(20);
@@ -37,6 +34,8 @@ const MAX_LIGHT_COST_MICROS: u64 = 2_000;
 /// A runtime's thread has about nine times the weight of a thread with this value.
 const NICE_INCREMENT: i32 = 10;
 const MAX_THREAD_COUNT: usize = 2048;
+/// Requests are charged to their tenant's memory, which bounds the waiters well below this.
+const MAX_WAITER_COUNT: usize = 1 << 24;
 
 /// Only its pool of blocking threads is used.
 static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
