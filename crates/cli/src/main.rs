@@ -8,6 +8,7 @@ mod node_command;
 mod node_operations;
 mod node_options;
 mod process;
+mod thread_cache;
 mod tls_options;
 mod up_command;
 

@@ -5,8 +5,10 @@ use std::{ffi::c_long, thread, time::Duration};
 use mimalloc::sys::mi_option_purge_delay;
 use pagefork_launcher::ResourceUsage;
 
+use crate::thread_cache::ThreadCachingAllocator;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: ThreadCachingAllocator<mimalloc::MiMalloc> = ThreadCachingAllocator(mimalloc::MiMalloc);
 
 const PURGE_DELAY_MILLIS: c_long = 10_000;
 /// What a busy log or storage process needs whatever its budget: code, threads, and RPC and I/O buffers.
@@ -18,6 +20,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps freed memory for a while. Flushes and snapshots free large buffers and soon need them again,
 /// and the kernel zeroes every page that it hands back.
 pub fn delay_memory_release() {
+    crate::thread_cache::DEPTH.store(pagefork_types::experiment("TCACHE", 32) as usize, std::sync::atomic::Ordering::Relaxed);
     mimalloc::option_set(mi_option_purge_delay, PURGE_DELAY_MILLIS);
 }
 

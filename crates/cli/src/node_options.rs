@@ -185,7 +185,7 @@ impl NodeOptions {
         let mut config = ControllerConfig {
             log_replica_count: self.controller.log_replicas,
             storage_replica_count: self.controller.storage_replicas,
-            partition_count: self.controller.partitions,
+            partition_count: self.controller.partitions.or(Some(pagefork_types::experiment("PARTS", 1) as u32)),
             replacement_timeout: Duration::from_secs(self.controller.replacement_timeout_seconds),
             ..ControllerConfig::default()
         };

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     BranchLock, Snapshot,
+    head_lookups::HeadLookups,
     metrics::ClientMetrics,
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
@@ -53,6 +54,7 @@ pub(crate) struct ClientState {
     pub views: TenantViews,
     pub storage_reader: StorageReader,
     pub recent_heads: RecentHeads,
+    pub head_lookups: HeadLookups,
     pub renewals: Arc<Renewals>,
     quotas: Quotas,
     request_ids: Mutex<FxHashMap<PartitionId, Arc<RequestIds>>>,
@@ -70,7 +72,12 @@ impl Client {
         tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
+        let mut rpc = cluster.get_rpc_client().create_separate_client();
+        rpc.pace = pagefork_types::experiment("APACE", 100000) as usize;
+        rpc.mode = pagefork_types::experiment("LOG", 1);
+        let cluster = Cluster::new(rpc, Vec::new(), cluster.subscribe_to_map());
         Self(Arc::new(ClientState {
+            head_lookups: HeadLookups::new(),
             bulk_cluster: Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map()),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
@@ -128,20 +135,18 @@ impl Client {
         let known_lsn = view.read().known_lsn;
         let request =
             OpenSnapshot { tenant_id, principal, branch: name, position, lock, known_lsn };
-        let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
-        let response = self
-            .0
-            .cluster
-            .wait_on_partition(tenant_id.get_partition_id(), &request, wait_duration)
-            .await?;
+        let info = if position == Position::Head && lock.is_none() && self.0.head_lookups.mode != 2 {
+            self.look_up_head(request, view.clone()).await?
+        } else {
+            let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
+            let partition_id = tenant_id.get_partition_id();
+            let response = self.0.cluster.wait_on_partition(partition_id, &request, wait_duration);
+            let response = Box::pin(response).await?;
+            self.0.views.apply_update(tenant_id, &view, response.update, &self.0.cache);
+            response.snapshot
+        };
         quota.wait_for_first_grant().await;
-        self.0.views.apply_update(tenant_id, &view, response.update, &self.0.cache);
-        Ok(Snapshot::new(SnapshotState {
-            client: self.clone(),
-            tenant_id,
-            view,
-            info: response.snapshot,
-        }))
+        Ok(Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info }))
     }
 
     /// Appends a record exactly once, unless the error is `OutcomeUnknown`. Commits use

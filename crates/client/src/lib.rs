@@ -6,6 +6,7 @@
 mod change_index;
 mod client;
 mod commit;
+mod head_lookups;
 mod lock;
 mod metrics;
 mod moved_replicas;

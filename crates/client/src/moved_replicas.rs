@@ -25,10 +25,16 @@ impl Snapshot {
         let (reader, layout) = (&self.0.client.0.storage_reader, self.0.info.layout);
         loop {
             let known_replicas = replicas.clone();
+            let wait_for_move = async {
+                // Most reads end at their second poll, and so need no timer here. The hedge timer
+                // ensures that there is a second poll.
+                futures_util::pending!();
+                Box::pin(self.wait_for_new_replica(request.segment, &known_replicas)).await
+            };
             replicas = tokio::select! {
                 biased;
                 result = reader.read_pages(request, layout, &mut replicas) => return result,
-                replicas = self.wait_for_new_replica(request.segment, &known_replicas) => replicas,
+                replicas = wait_for_move => replicas,
             };
         }
     }
@@ -43,7 +49,7 @@ impl Snapshot {
         loop {
             time::sleep(CHECK_INTERVAL).await;
             let response = cluster.query_partition(segment.tenant_id.get_partition_id(), &request);
-            let replicas = Replicas::from(Box::pin(response).await.unwrap_or_default());
+            let replicas = Replicas::from(response.await.unwrap_or_default());
             if replicas.iter().any(|node_id| !known_replicas.contains(node_id)) {
                 let segments = &mut self.0.view.write().segments;
                 segments.entry(segment.index).and_modify(|it| it.replicas.clone_from(&replicas));

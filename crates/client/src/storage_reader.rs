@@ -59,6 +59,10 @@ impl StorageReader {
         let metrics = Arc::new(metrics);
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         let bulk_cluster = Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map());
+        let mut rpc = cluster.get_rpc_client().create_separate_client();
+        rpc.pace = pagefork_types::experiment("SPACE", 100000) as usize;
+        rpc.mode = pagefork_types::experiment("STORAGE", 1);
+        let cluster = Cluster::new(rpc, Vec::new(), cluster.subscribe_to_map());
         let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| ReadChannel {
             cluster,
             metrics: metrics.clone(),

@@ -7,8 +7,8 @@ use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint},
     history::ListHistory,
     lookup::{
-        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, OpenSnapshot, ReleaseLock,
-        RenewLock, SnapshotResponse,
+        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, OpenHeads, OpenSnapshot, ReleaseLock,
+        RenewLock, SnapshotInfo, SnapshotResponse, TenantUpdate,
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
@@ -31,6 +31,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), append_record);
     router.add_route(node.clone(), crate::optimistic_commit::lock_and_append);
     router.add_route(node.clone(), open_snapshot);
+    router.add_route(node.clone(), open_heads);
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
@@ -204,6 +205,24 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
             return Ok(response);
         }
     }
+}
+
+async fn open_heads(
+    node: Arc<LogNode>,
+    OpenHeads { partition_id, requests }: OpenHeads,
+) -> Result<Vec<(Result<SnapshotInfo>, TenantUpdate)>> {
+    let partition = node.find_partition(partition_id)?;
+    partition.group.confirm_leadership().await?;
+    let state = partition.machine.0.read();
+    let open_head = |request: &OpenSnapshot| {
+        let OpenSnapshot { tenant_id, principal, known_lsn, .. } = *request;
+        let snapshot = (state.catalog.find_tenant(tenant_id, principal))
+            .and_then(|tenant| tenant.open_snapshot(request, state.catalog.get_time()));
+        let update = (state.catalog.get_tenant(tenant_id))
+            .map(|tenant| state.create_update(tenant_id, tenant, known_lsn));
+        (snapshot, update.unwrap_or_default())
+    };
+    Ok(requests.iter().map(open_head).collect())
 }
 
 async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<Retention>> {

@@ -9,6 +9,7 @@ mod metadata_file;
 mod network;
 mod os_async_reader;
 mod os_file_system;
+mod shards;
 
 use std::{sync::Arc, time::SystemTime};
 
@@ -17,6 +18,7 @@ pub use metadata_file::MetadataFormat;
 pub use network::{Listener, Network, Stream, TcpNetwork};
 pub use os_file_system::OsFileSystem;
 use pagefork_types::Timestamp;
+pub use shards::{ShardLocal, start_shard};
 
 pub trait Clock: Send + Sync + 'static {
     fn get_time(&self) -> Timestamp;

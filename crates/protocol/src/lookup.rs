@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagefork_types::{
-    BranchId, Lsn, NodeId, PageNumber, PageRange, SegmentIndex, TenantId, TenantLayout, TimelineId,
+    BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, Result, SegmentIndex, TenantId, TenantLayout, TimelineId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -39,6 +39,15 @@ pub struct OpenSnapshot {
     pub known_lsn: Lsn,
 }
 define_request!(210, OpenSnapshot => SnapshotResponse);
+
+/// Opens snapshots of heads in one partition, without locks, at one state of its catalog. Each result
+/// has the tenant's update, also if the lookup failed.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenHeads {
+    pub partition_id: PartitionId,
+    pub requests: Vec<OpenSnapshot>,
+}
+define_request!(209, OpenHeads => Vec<(Result<SnapshotInfo>, TenantUpdate)>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {

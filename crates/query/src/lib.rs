@@ -17,12 +17,13 @@ use pagefork_auth::{Authenticator, PublicCertificate};
 use pagefork_client::Client;
 use pagefork_hrana::{HranaConfig, create_hrana_service};
 use pagefork_membership::NodeContext;
+use pagefork_platform::start_shard;
 use pagefork_postgres::{PostgresConfig, PostgresOptions, PostgresService};
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::{EngineConfig, SqliteEngine};
 use pagefork_types::{Result, ensure};
 use prometheus_client::registry::Registry;
-use tokio::net::TcpListener;
+use tokio::{net::TcpListener, runtime::Handle};
 
 pub use crate::shutdown::QueryNode;
 use crate::{
@@ -138,7 +139,10 @@ pub async fn start_query_node(
         readiness,
     };
     let routes = rest::create_router(Arc::new(state));
-    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
+    let shard_count = Handle::current().metrics().num_workers();
+    let mut shards = (0..shard_count).map(|_| start_shard()).collect::<Result<_, _>>()?;
+    if pagefork_types::experiment("NOSHARD", 1) == 1 { shards = vec![Handle::current()]; }
+    tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shards, shutdown.clone()));
     Ok(QueryNode { cluster, shutdown })
 }
 

@@ -22,6 +22,7 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
+    runtime::Handle,
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
@@ -102,10 +103,13 @@ impl HttpServer {
         mut listener: TcpListener,
         tls_acceptor: Option<TlsAcceptor>,
         router: Router,
+        shards: Vec<Handle>,
         shutdown: ShutdownState,
     ) {
         // Builds each handler's service once instead of once per request.
         let router = router.with_state(());
+        // Each connection holds a reference to its shard.
+        let shards: Vec<_> = shards.into_iter().map(Arc::new).collect();
         loop {
             let (stream, peer_address) = tokio::select! {
                 biased;
@@ -117,7 +121,11 @@ impl HttpServer {
             let slot = self.connections.add_connection();
             let (server, tls_acceptor, router) =
                 (self.clone(), tls_acceptor.clone(), router.clone());
-            tokio::spawn(async move {
+            let shard = shards.iter().min_by_key(|shard| Arc::strong_count(shard));
+            let shard = shard.expect("a node has a shard");
+            let (shard_reference, stream) = (shard.clone(), stream.into_std());
+            shard.spawn(async move {
+                let _shard_reference = shard_reference;
                 server.metrics.connections.inc();
                 let connection =
                     serve_connection(stream, tls_acceptor, &router, &server, &slot, stop_handles);
@@ -145,7 +153,7 @@ impl HttpServer {
 }
 
 async fn serve_connection(
-    stream: TcpStream,
+    stream: std::io::Result<std::net::TcpStream>,
     tls_acceptor: Option<TlsAcceptor>,
     router: &Router,
     server: &HttpServer,
@@ -153,6 +161,7 @@ async fn serve_connection(
     (closing, work_token): (CancellationToken, TaskTrackerToken),
 ) -> Result<(), axum::BoxError> {
     let closing = &closing;
+    let stream = TcpStream::from_std(stream?)?;
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
     let service = service_fn(|mut request: Request<Incoming>| {

@@ -54,7 +54,7 @@ impl ReplicationConfig {
             scrub_interval: Duration::from_secs(600),
             entry_cache_bytes: 32 * MIB as usize,
             max_queued_proposal_bytes: 64 * MIB as usize,
-            max_partial_entries_in_flight: 2,
+            max_partial_entries_in_flight: pagefork_types::experiment("INFLIGHT", 2) as usize,
         }
     }
 

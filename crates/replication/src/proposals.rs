@@ -2,6 +2,9 @@
 //!
 //! An idle group proposes a command at once. While entries are in flight, commands accumulate, so the
 //! cost of an entry is shared by more commands as the load rises.
+//!
+//! A busy group also waits for as many commands as it has just seen at once. Clients that wait for their
+//! previous command supply them immediately, and independent ones fill an entry per [`ENTRY_INTERVAL`].
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -9,7 +12,10 @@ use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use openraft::{errors::ClientWriteError, impls::ProgressResponder};
 use pagefork_types::{Error, Result, codec, ensure, error};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::{self, Instant},
+};
 
 use crate::{
     StateMachine,
@@ -24,6 +30,10 @@ pub const MAX_COMMAND_BYTES: usize = 32 * 1024 * 1024;
 /// An entry takes commands until it has this size.
 const FULL_ENTRY_BYTES: usize = 256 * 1024;
 const MAX_BYTES_IN_FLIGHT: usize = 8 * 1024 * 1024;
+/// A group is busy while it has this many commands queued or in flight.
+const MIN_BUSY_COMMAND_COUNT: usize = 8;
+/// A busy group waits for more commands until this long after its previous entry.
+const ENTRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Added to the size of each command, so that the queue's length is bounded too.
 const COMMAND_OVERHEAD_BYTES: usize = 64;
 /// After a transfer of leadership, the successor commits the entries in flight within this time.
@@ -46,6 +56,8 @@ impl<S: StateMachine> PendingBatch<S> {
 struct ProposalQueue<S: StateMachine> {
     batches: VecDeque<PendingBatch<S>>,
     size: usize,
+    /// A batch that is not full waits until it has this many commands.
+    min_command_count: usize,
 }
 
 pub(crate) struct Proposer<S: StateMachine> {
@@ -53,7 +65,7 @@ pub(crate) struct Proposer<S: StateMachine> {
     state_machine: Arc<S>,
     initial_state: Vec<u8>,
     queue: Mutex<ProposalQueue<S>>,
-    /// Notified when the queue gains its first command, or a full batch.
+    /// Notified when the queue gains its first command, `min_command_count` commands, or a full batch.
     queue_changed: Notify,
     /// The proposed batches by ID. They keep their commands, which saves the leader from decoding.
     batches_in_flight: Mutex<VecDeque<(u64, PendingBatch<S>)>>,
@@ -65,7 +77,7 @@ impl<S: StateMachine> Proposer<S> {
             group,
             initial_state: codec::encode(&state_machine.capture_snapshot()),
             state_machine,
-            queue: Mutex::new(ProposalQueue { batches: VecDeque::new(), size: 0 }),
+            queue: Mutex::new(ProposalQueue { batches: VecDeque::new(), size: 0, min_command_count: 1 }),
             queue_changed: Notify::new(),
             batches_in_flight: Mutex::default(),
         })
@@ -105,7 +117,7 @@ impl<S: StateMachine> Proposer<S> {
         batch.responders.push(responder);
         batch.size += size + COMMAND_OVERHEAD_BYTES;
         queue.size += size + COMMAND_OVERHEAD_BYTES;
-        if was_empty || batch.size >= FULL_ENTRY_BYTES {
+        if was_empty || batch.commands.len() == queue.min_command_count || batch.size >= FULL_ENTRY_BYTES {
             self.queue_changed.notify_one();
         }
         Ok(receiver)
@@ -147,14 +159,18 @@ impl<S: StateMachine> Proposer<S> {
 
     fn fail_queued_commands(&self) {
         let error = self.group.create_not_leader_error();
-        while let Some(batch) = self.take_queued_batch(0) {
+        while let Some(batch) = self.take_queued_batch(1) {
             batch.fail_commands(&error);
         }
     }
 
-    fn take_queued_batch(&self, min_size: usize) -> Option<PendingBatch<S>> {
+    /// Returns the first batch if it is full or has `min_command_count` commands.
+    fn take_queued_batch(&self, min_command_count: usize) -> Option<PendingBatch<S>> {
         let mut queue = self.queue.lock();
-        let batch = queue.batches.pop_front_if(|batch| batch.size >= min_size)?;
+        queue.min_command_count = min_command_count;
+        let batch = queue.batches.pop_front_if(|batch| {
+            batch.size >= FULL_ENTRY_BYTES || batch.commands.len() >= min_command_count
+        })?;
         queue.size -= batch.size;
         Some(batch)
     }
@@ -168,21 +184,39 @@ impl<S: StateMachine> Proposer<S> {
     /// Never returns.
     async fn propose_batches(&self) {
         let max_partial_count = self.group.node.config.max_partial_entries_in_flight;
+        let interval = Duration::from_micros(pagefork_types::experiment("ENTRY_US", ENTRY_INTERVAL.as_micros() as u64));
         let (mut completions, mut bytes_in_flight) = (FuturesUnordered::new(), 0);
+        let (mut commands_in_flight, mut expected_count) = (0, 0);
+        let mut deadline = Instant::now();
         loop {
-            let min_size = if completions.len() < max_partial_count { 0 } else { FULL_ENTRY_BYTES };
-            if bytes_in_flight < MAX_BYTES_IN_FLIGHT
-                && let Some(batch) = self.take_queued_batch(min_size)
+            let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
+            let min_command_count = if completions.len() >= max_partial_count
+                || commands_in_flight >= MIN_BUSY_COMMAND_COUNT && !interval.is_zero()
             {
-                let size = batch.size;
-                bytes_in_flight += size;
-                completions.push(self.propose_batch(batch).await.map(move |()| size));
+                usize::MAX
+            } else if is_waiting {
+                expected_count
+            } else {
+                1
+            };
+            if bytes_in_flight < MAX_BYTES_IN_FLIGHT
+                && let Some(batch) = self.take_queued_batch(min_command_count)
+            {
+                let (size, count) = (batch.size, batch.commands.len());
+                (bytes_in_flight, commands_in_flight) = (bytes_in_flight + size, commands_in_flight + count);
+                deadline = Instant::now() + interval;
+                completions.push(self.propose_batch(batch).await.map(move |()| (size, count)));
                 continue;
             }
             tokio::select! {
                 biased;
-                Some(size) = completions.next() => bytes_in_flight -= size,
+                Some((size, count)) = completions.next() => {
+                    let queued_count = self.queue.lock().batches.front().map_or(0, |it| it.commands.len());
+                    expected_count = commands_in_flight + queued_count;
+                    (bytes_in_flight, commands_in_flight) = (bytes_in_flight - size, commands_in_flight - count);
+                }
                 () = self.queue_changed.notified() => {}
+                () = time::sleep_until(deadline), if is_waiting => {}
             }
         }
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use pagefork_platform::Network;
+use pagefork_platform::{Network, ShardLocal};
 use pagefork_protocol::Request;
 use pagefork_types::{Error, ErrorCode, Result, codec, ensure, error};
 use parking_lot::{Mutex, RwLock};
@@ -28,8 +28,13 @@ const PING_REQUEST_ID: u64 = 0;
 #[derive(Clone)]
 pub struct RpcClient {
     network: Arc<dyn Network>,
-    connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
+    connections: Arc<ShardLocal<Connections>>,
+    pub mode: u64,
+    pub pace: usize,
+    runtime: Option<tokio::runtime::Handle>,
 }
+
+type Connections = Arc<RwLock<FxHashMap<String, Arc<Connection>>>>;
 
 #[derive(Default)]
 struct Connection {
@@ -62,7 +67,7 @@ impl Drop for PendingRequest {
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, connections: Arc::default() }
+        Self { network, connections: Arc::default(), mode: 0, pace: usize::MAX, runtime: tokio::runtime::Handle::try_current().ok() }
     }
 
     /// Returns a client of the same network that opens connections of its own.
@@ -121,19 +126,20 @@ impl RpcClient {
     }
 
     fn get_connection(&self, address: &str) -> Arc<Connection> {
-        if let Some(connection) = self.connections.read().get(address) {
+        let connections = if self.mode == 1 { self.connections.get_value() } else { self.connections.get_shared_value() };
+        if let Some(connection) = connections.read().get(address) {
             return connection.clone();
         }
-        let mut connections = self.connections.write();
-        let connection = connections.entry(address.to_owned()).or_insert_with(|| {
+        let open_connection = || {
             let connection = Arc::<Connection>::default();
-            tokio::spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
+            let task = self.clone().run_connection(address.to_owned(), connection.clone(), connections.clone());
+            match &self.runtime { Some(runtime) if self.mode == 0 => runtime.spawn(task), _ => tokio::spawn(task) };
             connection
-        });
-        connection.clone()
+        };
+        connections.write().entry(address.to_owned()).or_insert_with(open_connection).clone()
     }
 
-    async fn run_connection(self, address: String, connection: Arc<Connection>) {
+    async fn run_connection(self, address: String, connection: Arc<Connection>, connections: Connections) {
         let connect = async { perform_handshake(self.network.connect(&address).await?).await };
         let error = match time::timeout(CONNECT_TIMEOUT, connect).await {
             Err(_) => {
@@ -143,7 +149,7 @@ impl RpcClient {
             Ok(Ok((reader, writer))) => {
                 let result = tokio::try_join!(
                     biased;
-                    connection.frames.write_frames(writer),
+                    connection.frames.write_frames(writer, || connection.requests.lock().senders.len() >= self.pace),
                     connection.read_responses(reader),
                     connection.detect_silence(),
                 );
@@ -152,7 +158,7 @@ impl RpcClient {
             }
         };
         tracing::debug!(%error);
-        self.connections.write().remove(&address);
+        connections.write().remove(&address);
         let mut requests = connection.requests.lock();
         requests.is_closed = true;
         for (_, sender) in requests.senders.drain() {

@@ -144,13 +144,18 @@ impl FrameQueue {
         }
     }
 
-    /// Writes frames until the connection fails.
-    pub async fn write_frames(&self, mut writer: WriteHalf<Box<dyn Stream>>) -> Result<()> {
+    /// Writes frames until the connection fails. While `is_paced` holds, a write waits for the timer's
+    /// next tick, which is at most a millisecond away.
+    pub async fn write_frames(&self, mut writer: WriteHalf<Box<dyn Stream>>, is_paced: impl Fn() -> bool) -> Result<()> {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
-            // Lets the tasks that are ready add their frames to this write.
-            tokio::task::yield_now().await;
+            if is_paced() {
+                tokio::time::sleep(std::time::Duration::from_nanos(1)).await;
+            } else {
+                // Lets the tasks that are ready add their frames to this write.
+                tokio::task::yield_now().await;
+            }
             std::mem::swap(&mut frames, &mut self.buffer.lock());
             self.buffer_taken.notify_one();
             writer.write_all(&frames).await?;

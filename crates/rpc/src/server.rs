@@ -95,7 +95,7 @@ impl Router {
                 Err(_) => return tracing::info!("refused a connection without a handshake"),
             };
         let frames = Arc::<FrameQueue>::default();
-        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer));
+        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer, || false));
         tracing::debug!(?result, "closed a connection");
     }
 

@@ -45,6 +45,10 @@ struct Shard<K, V> {
     tenant_bytes: FxHashMap<TenantId, u64>,
     size_bytes: u64,
     capacity_bytes: u64,
+    insertion_count: u32,
+    /// Hashes of keys that were evicted on probation. A new one replaces the one in its slot.
+    evicted_hashes: Vec<u16>,
+    ghost: u64, corr: usize,
 }
 
 struct Entry<V> {
@@ -52,6 +56,8 @@ struct Entry<V> {
     size_bytes: u32,
     /// The interval of the last use.
     interval_number: AtomicU32,
+    /// The shard's `insertion_count` at the insertion.
+    insertion_number: u32,
     /// Each examination takes one away.
     read_count: AtomicU8,
     is_protected: bool,
@@ -69,6 +75,9 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
                 protected_bytes: 0,
                 tenant_bytes: FxHashMap::default(),
                 size_bytes: 0,
+                insertion_count: 0,
+                evicted_hashes: vec![0; (capacity_bytes / shard_count / 4096 * pagefork_types::experiment("GHOST", 4) / 4) as usize + 1],
+                ghost: pagefork_types::experiment("GHOST", 4), corr: pagefork_types::experiment("CORR", 8) as usize,
                 capacity_bytes: capacity_bytes / shard_count,
             }))
         };
@@ -89,10 +98,11 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         let entry = shard.entries.get(key)?;
         // Reads first, so that the readers of a popular entry share its cache line.
         let read_count = entry.read_count.load(Relaxed);
-        if read_count < MAX_READ_COUNT
-            || entry.interval_number.load(Relaxed) != shard.interval_number
-        {
-            entry.read_count.store(MAX_READ_COUNT.min(read_count + 1), Relaxed);
+        let age = shard.insertion_count.wrapping_sub(entry.insertion_number) as usize;
+        if read_count < MAX_READ_COUNT && (entry.is_protected || age * shard.corr >= shard.queues[0].len() || shard.corr == 0) {
+            entry.read_count.store(read_count + 1, Relaxed);
+        }
+        if entry.interval_number.load(Relaxed) != shard.interval_number {
             entry.interval_number.store(shard.interval_number, Relaxed);
         }
         Some(entry.value.clone())
@@ -108,8 +118,11 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         if now >= shard.interval_start + ACTIVITY_INTERVAL {
             (shard.interval_start, shard.interval_number) = (now, shard.interval_number + 1);
         }
-        let (interval_number, read_count) = (shard.interval_number.into(), 0.into());
-        let entry = Entry { value, size_bytes, interval_number, read_count, is_protected: false };
+        let (slot, hash) = shard.find_evicted_hash(&key);
+        let read_count = u8::from(*slot == hash && shard.ghost > 0).into();
+        shard.insertion_count = shard.insertion_count.wrapping_add(1);
+        let (interval_number, insertion_number) = (shard.interval_number.into(), shard.insertion_count);
+        let entry = Entry { value, size_bytes, interval_number, insertion_number, read_count, is_protected: false };
         shard.entries.insert(key, entry);
         shard.queues[0].push_back(key);
         *shard.tenant_bytes.entry(key.0).or_default() += u64::from(size_bytes);
@@ -136,6 +149,13 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
 }
 
 impl<K: Copy + Eq + Hash, V> Shard<K, V> {
+    /// Returns the slot of `key` in `evicted_hashes`, and its hash.
+    fn find_evicted_hash(&mut self, key: &(TenantId, K)) -> (&mut u16, u16) {
+        let hash = FxBuildHasher.hash_one(key);
+        let index = hash as usize % self.evicted_hashes.len();
+        (&mut self.evicted_hashes[index], (hash >> 48) as u16 | 1)
+    }
+
     fn remove_entry(&mut self, key: &(TenantId, K)) {
         let Some(entry) = self.entries.remove(key) else { return };
         self.protected_bytes -= if entry.is_protected { entry.size_bytes.into() } else { 0 };
@@ -165,6 +185,8 @@ impl<K: Copy + Eq + Hash, V> Shard<K, V> {
                 && self.tenant_bytes[&key.0] * self.tenant_bytes.len() as u64
                     <= self.capacity_bytes / 2;
         if !is_kept {
+            let (slot, hash) = self.find_evicted_hash(&key);
+            *slot = hash;
             return self.remove_entry(&key);
         }
         *read_count = read_count.saturating_sub(1);

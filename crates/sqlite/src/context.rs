@@ -1,11 +1,11 @@
 //! The state that a connection shares with the callbacks that SQLite invokes for it.
 
-use std::{cell::RefCell, ptr::NonNull, sync::Arc};
+use std::{cell::{Cell, RefCell}, ptr::NonNull, sync::Arc};
 
 use pagefork_types::TenantId;
 
 use crate::{
-    SqlError, database_file::DatabaseFile, engine::EngineState, memory::MemoryAccount,
+    SqlError, arena::Arena, database_file::DatabaseFile, engine::EngineState, memory::MemoryAccount,
     sandbox::AuthorizerState, spill_file::ScratchSpace, written_blocks::WrittenBlocks,
 };
 
@@ -17,6 +17,9 @@ pub(crate) struct Context {
     pub written_blocks: RefCell<WrittenBlocks>,
     pub authorizer: AuthorizerState,
     pub memory: MemoryAccount,
+    pub arena: Arena,
+    /// The heap blocks that SQLite holds for the connection.
+    pub block_count: Cell<usize>,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
     pub error: RefCell<Option<SqlError>>,
@@ -52,6 +55,8 @@ impl ContextPointer {
             written_blocks: RefCell::default(),
             authorizer: AuthorizerState::default(),
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
+            arena: Arena::new(),
+            block_count: Cell::new(0),
             error: RefCell::new(None),
         }))))
     }

@@ -9,6 +9,7 @@
 //! - SQL reaches no named file, no other database and no process-wide setting.
 
 mod allocator;
+mod arena;
 mod compile_options;
 mod connection;
 mod context;

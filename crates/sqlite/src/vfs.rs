@@ -44,6 +44,12 @@ pub(crate) fn initialize_sqlite() -> Result<()> {
             // Memory statistics hold a process-wide mutex during every allocation.
             let code = ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
             ensure!(code == ffi::SQLITE_OK, Internal, "SQLITE_CONFIG_MEMSTATUS returned {code}");
+            // A connection's arena replaces lookaside memory and preallocated pages.
+            if pagefork_types::experiment("NOLOOK", 1) == 1 {
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_LOOKASIDE, 0 as c_int, 0 as c_int);
+            let no_buffer = ptr::null_mut::<c_void>();
+            ffi::sqlite3_config(ffi::SQLITE_CONFIG_PAGECACHE, no_buffer, 0 as c_int, 0 as c_int);
+            }
             install_page_cache_hook();
             SqliteEngine::provide_math_functions();
             let vfs = sqlite3_vfs {

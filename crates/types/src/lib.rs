@@ -23,3 +23,5 @@ pub use page_batch::{
     verify_page_checksum,
 };
 pub use timestamp::Timestamp;
+
+pub fn experiment(name: &str, default: u64) -> u64 { std::env::var(format!("PF_{name}")).map_or(default, |v| v.parse().unwrap()) }

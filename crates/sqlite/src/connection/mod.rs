@@ -63,7 +63,7 @@ impl Drop for Connection {
         unsafe {
             ffi::sqlite3_close(self.database.as_ptr());
             self.get_context().file.take();
-            if self.get_context().memory.get_allocated_bytes() == 0 {
+            if self.get_context().block_count.get() == 0 {
                 drop(Box::from_raw(self.context.as_ptr()));
             }
         }

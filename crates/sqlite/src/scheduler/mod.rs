@@ -6,34 +6,41 @@
 //!
 //! Invariant: a runtime's thread never waits for a SQL thread, not even to cancel a task.
 
-mod runtime_gate;
+mod run_queue;
 mod sql_threads;
 mod time_slice;
 
 use std::{
     future::poll_fn,
+    pin::Pin,
+    sync::Arc,
     task::Poll,
     time::{Duration, Instant},
 };
 
 use pagefork_client::TenantQuota;
 use pagefork_protocol::quota::Rate;
-use pagefork_scheduler::{Isolation, Priority};
+use pagefork_scheduler::Isolation;
 use pagefork_types::TenantId;
+use thread_local::ThreadLocal;
 
 pub use self::time_slice::yield_before_work;
 pub(crate) use self::time_slice::{
     check_expiry, leave_runtime_thread, request_sql_thread, set_task_priority,
 };
-use self::{runtime_gate::RuntimeGate, sql_threads::SqlThreads, time_slice::run_slice};
+use self::{
+    run_queue::{RunQueue, TaskOwner},
+    sql_threads::SqlThreads,
+    time_slice::run_slice,
+};
 
 const RUNTIME_SLICE: Duration = Duration::from_millis(1);
-/// Requests are charged to their tenant's memory, which bounds the waiters well below this.
-const MAX_WAITER_COUNT: usize = 1 << 24;
 
 pub(crate) struct Scheduler {
+    spills: bool,
     isolation: Isolation,
-    sql_threads: SqlThreads,
+    run_queues: ThreadLocal<Arc<RunQueue>>,
+    sql_threads: Arc<SqlThreads>,
 }
 
 /// Collects the time of short polls, so that a short task charges its tenant once.
@@ -55,54 +62,69 @@ impl Drop for CpuAccount<'_> {
 }
 
 impl Scheduler {
+    /// Requires a Tokio runtime, which then serves the I/O of the tasks on SQL threads.
     pub fn new(isolation: Isolation, core_count: usize) -> Self {
-        Self { isolation, sql_threads: SqlThreads::new(isolation, core_count) }
+        let sql_threads = Arc::new(SqlThreads::new(isolation, core_count));
+        Self { spills: pagefork_types::experiment("NOSHARD", 1) == 1, isolation, run_queues: ThreadLocal::new(), sql_threads }
     }
 
     pub async fn run_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         tenant_id: TenantId,
         quota: &TenantQuota,
-        mut task: std::pin::Pin<Box<F>>,
+        task: Pin<Box<F>>,
     ) -> F::Output {
-        let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
-        let (mut uses_sql_thread, mut needs_sql_thread) = (false, false);
-        // Whether the branch is protected is known only after its lookup.
-        let mut priority = Priority::High;
-        loop {
-            if uses_sql_thread || account.uncharged_time >= RUNTIME_SLICE {
-                let micros = account.take_micros();
-                Box::pin(quota.throttle_work(Rate::SqlCpuMicros, micros, priority)).await;
-            }
-            let (slice, wakeup) = if uses_sql_thread {
-                let (returned_task, slice, wakeup) =
-                    Box::pin(self.sql_threads.poll_task(tenant_id, priority, quota, task)).await;
-                task = returned_task;
-                (slice, Some(wakeup))
-            } else {
-                let turn = RuntimeGate::wait_for_turn(self.isolation, tenant_id, priority).await;
-                let start = Instant::now();
-                let slice = poll_fn(|context| {
-                    let poll_task = || task.as_mut().poll(context);
-                    Poll::Ready(run_slice(start + RUNTIME_SLICE, true, poll_task))
-                })
-                .await;
-                let duration = start.elapsed();
-                turn.finish_poll(duration);
-                account.uncharged_time += duration;
-                (slice, None)
-            };
-            if let Poll::Ready(output) = slice.output {
-                return output;
-            }
-            priority = slice.priority.unwrap_or(priority);
-            needs_sql_thread |= slice.needs_sql_thread;
-            uses_sql_thread = needs_sql_thread || slice.has_yielded;
-            match wakeup {
-                _ if slice.has_yielded => {}
-                Some(wakeup) => wakeup.wait_for_wake().await,
-                None => futures_util::pending!(),
-            }
+        let own_queue = self.run_queues.get_or(|| RunQueue::start(self.isolation));
+        let mut queue = own_queue;
+        if self.spills && own_queue.get_length() >= 2 {
+            queue = self.run_queues.iter().min_by_key(|queue| queue.get_length()).unwrap();
+        }
+        let queue = queue.clone();
+        let owner = TaskOwner::new(tenant_id);
+        let future = run_slices(self.sql_threads.clone(), owner.clone(), quota.clone(), task);
+        queue.spawn_task(owner, future).await
+    }
+}
+
+async fn run_slices<F: Future<Output: Send> + Send + 'static>(
+    sql_threads: Arc<SqlThreads>,
+    owner: Arc<TaskOwner>,
+    quota: TenantQuota,
+    mut task: Pin<Box<F>>,
+) -> F::Output {
+    let mut account = CpuAccount { quota: &quota, uncharged_time: Duration::ZERO };
+    let (mut uses_sql_thread, mut needs_sql_thread) = (false, false);
+    loop {
+        let priority = owner.get_priority();
+        if uses_sql_thread || account.uncharged_time >= RUNTIME_SLICE {
+            let micros = account.take_micros();
+            Box::pin(quota.throttle_work(Rate::SqlCpuMicros, micros, priority)).await;
+        }
+        let (slice, wakeup) = if uses_sql_thread {
+            let (returned_task, slice, wakeup) =
+                Box::pin(sql_threads.poll_task(owner.tenant_id, priority, &quota, task)).await;
+            task = returned_task;
+            (slice, Some(wakeup))
+        } else {
+            let start = Instant::now();
+            let slice = poll_fn(|context| {
+                let poll_task = || task.as_mut().poll(context);
+                Poll::Ready(run_slice(start + RUNTIME_SLICE, true, poll_task))
+            })
+            .await;
+            account.uncharged_time += start.elapsed();
+            (slice, None)
+        };
+        if let Poll::Ready(output) = slice.output {
+            return output;
+        }
+        owner.set_priority(slice.priority.unwrap_or(priority));
+        needs_sql_thread |= slice.needs_sql_thread;
+        uses_sql_thread = needs_sql_thread || slice.has_yielded;
+        match wakeup {
+            _ if slice.has_yielded => {}
+            Some(wakeup) => wakeup.wait_for_wake().await,
+            None => futures_util::pending!(),
         }
     }
 }

@@ -23,10 +23,7 @@ use tokio::{
     time,
 };
 
-use super::{
-    MAX_WAITER_COUNT,
-    time_slice::{SliceResult, run_slice},
-};
+use super::time_slice::{SliceResult, run_slice};
 
 const THREAD_SLICE: Duration = Duration::from_millis(4);
 const OVERRUN_TIMEOUT: Duration = Duration::from_millis(20);
@@ -37,6 +34,8 @@ const MAX_LIGHT_COST_MICROS: u64 = 2_000;
 /// A runtime's thread has about nine times the weight of a thread with this value.
 const NICE_INCREMENT: i32 = 10;
 const MAX_THREAD_COUNT: usize = 2048;
+/// Requests are charged to their tenant's memory, which bounds the waiters well below this.
+const MAX_WAITER_COUNT: usize = 1 << 24;
 
 /// Only its pool of blocking threads is used.
 static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
@@ -50,6 +49,8 @@ static THREAD_POOL: LazyLock<Runtime> = LazyLock::new(|| {
 });
 
 pub(super) struct SqlThreads {
+    /// Runs what the tasks spawn, such as prefetches, so that those do not delay a shard.
+    runtime: Handle,
     cores: FairSemaphore,
     tenant_thread_config: SemaphoreConfig,
     tenant_threads: Mutex<FxHashMap<TenantId, Weak<FairSemaphore>>>,
@@ -86,6 +87,7 @@ impl SqlThreads {
         // One more than the cores, so that a tenant keeps its position in their queue.
         let thread_count = if isolation.is_enabled() { core_count + 1 } else { MAX_WAITER_COUNT };
         Self {
+            runtime: Handle::current(),
             cores: FairSemaphore::new(config),
             tenant_thread_config: SemaphoreConfig::new(
                 isolation,
@@ -121,7 +123,7 @@ impl SqlThreads {
         let threads = self.get_tenant_threads(tenant_id);
         let thread_permit = threads.acquire_permit(request).await;
         let core_permit = self.cores.acquire_permit(request).await;
-        let (runtime, quota, cores) = (Handle::current(), quota.clone(), self.cores.clone());
+        let (runtime, quota, cores) = (self.runtime.clone(), quota.clone(), self.cores.clone());
         let (sender, mut receiver) = oneshot::channel();
         THREAD_POOL.spawn_blocking(move || {
             let _runtime_guard = runtime.enter();

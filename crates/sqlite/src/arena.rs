@@ -1,0 +1,78 @@
+//! The small heap blocks of one connection, carved from chunks that it keeps until it closes.
+//!
+//! A schema and its statements are thousands of small blocks. The global allocator scatters them over
+//! the whole heap, so that nearly each one costs a cache miss and a TLB miss. Here they are adjacent.
+
+use std::{
+    cell::{Cell, RefCell},
+    mem::MaybeUninit,
+    ptr::{self, NonNull},
+};
+
+use crate::{SqlResult, memory::MemoryAccount};
+
+pub(crate) const MAX_BLOCK_BYTES: usize = 1024;
+/// Block sizes are multiples of this.
+pub(crate) const CLASS_STEP_BYTES: usize = 16;
+const CHUNK_BYTES: usize = 16 << 10;
+
+type Chunk = [MaybeUninit<u64>; CHUNK_BYTES / size_of::<u64>()];
+
+pub(crate) struct Arena {
+    /// For each size, the last block freed. A free block begins with the address of the next one.
+    free_lists: [Cell<*mut u8>; MAX_BLOCK_BYTES / CLASS_STEP_BYTES + 1],
+    /// The unused end of the last chunk.
+    next_block: Cell<*mut u8>,
+    remaining_bytes: Cell<usize>,
+    chunks: RefCell<Vec<NonNull<Chunk>>>,
+}
+
+impl Drop for Arena {
+    fn drop(&mut self) {
+        for chunk in self.chunks.get_mut() {
+            // SAFETY: the chunk came from `Box::leak`.
+            drop(unsafe { Box::from_raw(chunk.as_ptr().cast::<MaybeUninit<Chunk>>()) });
+        }
+    }
+}
+
+impl Arena {
+    pub fn new() -> Self {
+        Self {
+            free_lists: [const { Cell::new(ptr::null_mut()) }; _],
+            next_block: Cell::new(ptr::null_mut()),
+            remaining_bytes: Cell::new(0),
+            chunks: RefCell::default(),
+        }
+    }
+
+    /// Returns a block aligned to 8 bytes. `size_bytes` must be a nonzero multiple of
+    /// [`CLASS_STEP_BYTES`] up to [`MAX_BLOCK_BYTES`]. Charges each new chunk to `account`.
+    pub fn allocate_block(&self, size_bytes: usize, account: &MemoryAccount) -> SqlResult<*mut u8> {
+        let free_list = &self.free_lists[size_bytes / CLASS_STEP_BYTES];
+        let block = free_list.get();
+        if !block.is_null() {
+            // SAFETY: `free_block` wrote the link.
+            free_list.set(unsafe { block.cast::<*mut u8>().read() });
+            return Ok(block);
+        }
+        if self.remaining_bytes.get() < size_bytes {
+            account.charge_bytes(CHUNK_BYTES)?;
+            let chunk = NonNull::from(Box::leak(Box::<Chunk>::new_uninit())).cast();
+            self.chunks.borrow_mut().push(chunk);
+            self.next_block.set(chunk.as_ptr().cast());
+            self.remaining_bytes.set(CHUNK_BYTES);
+        }
+        self.remaining_bytes.update(|bytes| bytes - size_bytes);
+        Ok(self.next_block.replace(self.next_block.get().wrapping_add(size_bytes)))
+    }
+
+    /// # Safety
+    ///
+    /// `block` must come from this arena with this `size_bytes`, and must not be used again.
+    pub unsafe fn free_block(&self, block: *mut u8, size_bytes: usize) {
+        let next_block = self.free_lists[size_bytes / CLASS_STEP_BYTES].replace(block);
+        // SAFETY: by this function's contract.
+        unsafe { block.cast::<*mut u8>().write(next_block) };
+    }
+}

@@ -1,0 +1,108 @@
+//! Polls the tasks of one runtime thread, in the order of their tenants' cost.
+//!
+//! One task of the runtime polls them all, and lets the runtime poll its sockets after each
+//! [`IO_INTERVAL`]. I/O and a light tenant therefore wait for one slice, however many tasks are runnable.
+//! A task that waits for the log or for a page resumes here, without a poll of its HTTP connection.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use async_task::{Builder, Runnable};
+use pagefork_scheduler::{FairQueue, Isolation, Priority, QueueLimits};
+use pagefork_types::TenantId;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+const IO_INTERVAL: Duration = Duration::from_micros(500);
+
+/// The part of a task's state that its wakers need.
+pub(super) struct TaskOwner {
+    pub tenant_id: TenantId,
+    has_high_priority: AtomicBool,
+}
+
+impl TaskOwner {
+    /// Whether the task's branch is protected is known only after its lookup.
+    pub fn new(tenant_id: TenantId) -> Arc<Self> {
+        Arc::new(Self { tenant_id, has_high_priority: true.into() })
+    }
+
+    pub fn get_priority(&self) -> Priority {
+        if self.has_high_priority.load(Relaxed) { Priority::High } else { Priority::Low }
+    }
+
+    pub fn set_priority(&self, priority: Priority) {
+        self.has_high_priority.store(priority == Priority::High, Relaxed);
+    }
+}
+
+pub(super) struct RunQueue {
+    tasks: Mutex<FairQueue<Runnable<Arc<TaskOwner>>>>,
+    length: std::sync::atomic::AtomicUsize,
+    task_added: Notify,
+}
+
+impl RunQueue {
+    /// Requires a Tokio runtime, on which the queue's tasks then run.
+    pub fn start(isolation: Isolation) -> Arc<Self> {
+        // Requests are charged to their tenant's memory, which bounds the queue.
+        let tasks = FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX));
+        let queue = Arc::new(Self { tasks: Mutex::new(tasks), length: 0.into(), task_added: Notify::new() });
+        // The tasks have time slices instead of Tokio's budget.
+        tokio::spawn(tokio::task::unconstrained(queue.clone().poll_tasks()));
+        queue
+    }
+
+    /// Dropping the result cancels the task. Awaiting it resumes a panic of the task.
+    pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
+        self: Arc<Self>,
+        owner: Arc<TaskOwner>,
+        future: F,
+    ) -> impl Future<Output = F::Output> {
+        let builder = Builder::new().metadata(owner).propagate_panic(true);
+        let (runnable, task) = builder.spawn(|_| future, move |runnable| self.add_task(runnable));
+        runnable.schedule();
+        task
+    }
+
+    pub fn get_length(&self) -> usize { self.length.load(Relaxed) }
+
+    fn add_task(&self, task: Runnable<Arc<TaskOwner>>) {
+        let (tenant_id, priority) = (task.metadata().tenant_id, task.metadata().get_priority());
+        let mut tasks = self.tasks.lock();
+        let was_empty = tasks.is_empty();
+        tasks.push_item(tenant_id, priority, 0, task).expect("the queue has no limit");
+        self.length.fetch_add(1, Relaxed);
+        drop(tasks);
+        if was_empty {
+            self.task_added.notify_one();
+        }
+    }
+
+    async fn poll_tasks(self: Arc<Self>) {
+        loop {
+            let mut time = Instant::now();
+            let deadline = time + IO_INTERVAL;
+            while time < deadline
+                && let Some(task) = { self.tasks.lock().pop_item() }
+            {
+                let tenant_id = task.metadata().tenant_id;
+                task.run();
+                self.length.fetch_sub(1, Relaxed);
+                let start = std::mem::replace(&mut time, Instant::now());
+                self.tasks.lock().charge_tenant(tenant_id, (time - start).as_micros() as u64);
+            }
+            if time < deadline {
+                self.task_added.notified().await;
+            } else {
+                // Tokio polls its sockets and timers before it resumes a task that yielded.
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+}
