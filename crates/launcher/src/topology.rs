@@ -179,7 +179,7 @@ impl Topology {
     /// Gives each log node one replica. More leaders on one machine would only make smaller batches.
     fn compute_partition_count(&self) -> usize {
         let log_node_count = self.nodes.iter().filter(|node| node.role == NodeRole::Log).count();
-        log_node_count.div_ceil(self.log_replica_count as usize)
+        log_node_count.div_ceil(self.log_replica_count)
     }
 
     fn describe_node(
