@@ -21,8 +21,10 @@ Only the last was built.
 | Erase the written pages at the commit, and all pages at an import | Chosen |
 
 A page's type comes from its first four bytes: in overflow and trunk pages they are a page number, and in a B-tree page they
-exceed the page count. Pointer map pages are at computable positions. No tree is walked, so a commit pays one copy and one
-scan for each page that it wrote. That cost was not measured by itself.
+exceed the page count. Pointer map pages are at computable positions. No tree is walked, so a commit pays one scan of
+the free space of each page that it wrote. The first version tracked the written blocks in a bitmap and copied each into a
+buffer, with one system call for each spilled page. The transaction's dirty pages are now scanned where they are, and spilled
+ones in runs of 64. Neither cost was measured by itself.
 
 ## Imports
 

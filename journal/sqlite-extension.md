@@ -75,3 +75,9 @@ attached file's journal for committed and keeps a partial write.
 `PRAGMA locking_mode = exclusive` on a local main database changes attached databases without calling their VFS, and an
 exclusive pager makes no call between transactions. The only point at which the extension can act is the attachment and each
 shared lock. There it reads the connection's default mode, and sets it back while it keeps the mode of local files.
+
+Two cases remain, because SQLite makes no call in which the extension could act. A main database in WAL mode commits before
+the attached branch has received its pages. The branch is therefore validated at its exclusive lock, which SQLite takes for
+every database before it commits any. That catches a reset, a deletion, a displaced lock and a lost node, for one round trip
+per commit of an attached branch, and leaves a window. The second case is that pragma inside a transaction that already holds
+the branch's shared lock.

@@ -250,7 +250,8 @@ def displace_idle_writer() -> None:
 
 def commit_with_attached_files() -> None:
     """A reset makes the branch's commit fail, with the branch as the main or an attached database."""
-    for is_main, name in [(True, "first"), (False, "second")]:
+    for is_main, mode in [(True, "delete"), (False, "delete"), (False, "wal"), (False, "memory")]:
+        name = f"{mode}-{is_main}"
         fork_branch(name)
         directory = tempfile.TemporaryDirectory()
         url = os.environ["DATABASE_URL"].replace("/main/", f"/{name}/")
@@ -260,6 +261,7 @@ def commit_with_attached_files() -> None:
         connection.execute("ATTACH ? AS other", [paths[not is_main]])
         connection.executescript(f"""
             PRAGMA synchronous = full; PRAGMA {branch}.auto_vacuum = full;
+            PRAGMA {local}.journal_mode = {mode};
             CREATE TABLE {branch}.orders AS SELECT zeroblob(100000) AS id;
             CREATE TABLE {local}.outbox AS VALUES (1), (2), (3)
         """)
@@ -267,10 +269,14 @@ def commit_with_attached_files() -> None:
             "BEGIN; DELETE FROM orders; INSERT INTO orders SELECT * FROM outbox; DELETE FROM outbox"
         )
         counts = "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM outbox)"
-        connection.executescript(move)
-        call_api("POST", f"{BRANCHES_PATH}/{name}/reset", {"source": name})
-        assert get_error_name(connection.commit) == "SQLITE_IOERR", name
-        assert connection.execute(counts).fetchall() == [(1, 3)], name
+        # An exclusive transaction has its locks already, so only the commit itself can fail.
+        for kind in ["DEFERRED", "EXCLUSIVE"] if mode == "delete" else ["DEFERRED"]:
+            connection.executescript(move.replace("BEGIN", f"BEGIN {kind}"))
+            call_api("POST", f"{BRANCHES_PATH}/{name}/reset", {"source": name})
+            is_validated = not is_main and kind == "DEFERRED"
+            expected_error = "SQLITE_IOERR_LOCK" if is_validated else "SQLITE_IOERR"
+            assert get_error_name(connection.commit) == expected_error, (name, kind)
+            assert connection.execute(counts).fetchall() == [(1, 3)], (name, kind)
         connection.executescript(f"{move}; COMMIT")
         assert connection.execute(counts).fetchall() == [(3, 0)], name
         assert query_hrana("SELECT sum(id) FROM orders", name) == [["6"]]

@@ -160,6 +160,14 @@ impl BranchFile {
         Ok(true)
     }
 
+    /// Fails if the commit is already certain to fail.
+    pub fn validate_write(&mut self) -> Result<()> {
+        match self.send_request(FileOperation::Validate)? {
+            Some(FileResponse::Locked) => Ok(()),
+            _ => Err(self.reject_response()),
+        }
+    }
+
     /// Rolls back what has not been committed.
     pub fn end_write(&mut self) {
         if self.discard_writes() {

@@ -188,19 +188,27 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 }
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
-    // SAFETY: SQLite passes an open file. The pragmas call its methods, so it is not borrowed yet.
-    let mode_result = unsafe {
-        match (*file.cast::<OpenFile>()).attaching_database {
-            database if database.is_null() || level != ffi::SQLITE_LOCK_SHARED => Ok(()),
-            database => restore_normal_locking(database),
-        }
+    // SAFETY: SQLite passes an open file.
+    let database = unsafe { (*file.cast::<OpenFile>()).attaching_database };
+    let mode_result = match !database.is_null() && level == ffi::SQLITE_LOCK_SHARED {
+        // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
+        true => unsafe { restore_normal_locking(database) },
+        false => Ok(()),
     };
     let lock = |content: &mut FileContent| match content {
         FileContent::Branch(branch) if level == ffi::SQLITE_LOCK_SHARED => {
             mode_result.and_then(|()| branch.begin_read()).map(|()| ffi::SQLITE_OK)
         }
         FileContent::Branch(branch) => {
-            Ok(if branch.begin_write()? { ffi::SQLITE_OK } else { ffi::SQLITE_BUSY })
+            if !branch.begin_write()? {
+                return Ok(ffi::SQLITE_BUSY);
+            }
+            // Without a super-journal, as in WAL mode, the databases before this one commit first. SQLite
+            // takes every exclusive lock before that.
+            if !database.is_null() && level == ffi::SQLITE_LOCK_EXCLUSIVE {
+                branch.validate_write()?;
+            }
+            Ok(ffi::SQLITE_OK)
         }
         FileContent::Journal(_) => Ok(ffi::SQLITE_OK),
     };

@@ -6,7 +6,7 @@ use pagefork_types::TenantId;
 
 use crate::{
     SqlError, database_file::DatabaseFile, engine::EngineState, memory::MemoryAccount,
-    sandbox::AuthorizerState, spill_file::ScratchSpace, written_blocks::WrittenBlocks,
+    sandbox::AuthorizerState, spill_file::ScratchSpace,
 };
 
 pub(crate) struct Context {
@@ -14,7 +14,6 @@ pub(crate) struct Context {
     pub scratch_space: Arc<ScratchSpace>,
     /// Borrowed only during one VFS callback, or between SQLite calls.
     pub file: RefCell<DatabaseFile>,
-    pub written_blocks: RefCell<WrittenBlocks>,
     pub authorizer: AuthorizerState,
     pub memory: MemoryAccount,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
@@ -49,7 +48,6 @@ impl ContextPointer {
             tenant_id,
             scratch_space: engine.scratch_space.clone(),
             file: RefCell::default(),
-            written_blocks: RefCell::default(),
             authorizer: AuthorizerState::default(),
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
             error: RefCell::new(None),

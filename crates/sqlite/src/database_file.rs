@@ -73,7 +73,7 @@ pub(crate) struct Transaction {
     pub write_access: Option<WriteAccess>,
     pub busy_timeout: Duration,
     read_ahead: ReadAhead,
-    dirty_pages: DirtyPages,
+    pub dirty_pages: DirtyPages,
     size_bytes: u64,
     /// Truncation has removed the snapshot's pages from this number on.
     visible_page_count: PageNumber,
@@ -132,7 +132,7 @@ impl Transaction {
         self.size_bytes
     }
 
-    fn get_page_size(&self) -> usize {
+    pub fn get_page_size(&self) -> usize {
         self.get_info().layout.page_size as usize
     }
 
@@ -282,7 +282,7 @@ impl Transaction {
         Ok(())
     }
 
-    fn record_conflict(&mut self) -> SqlError {
+    pub fn record_conflict(&mut self) -> SqlError {
         self.has_conflict = true;
         let message = format!(
             "database is locked: another transaction committed after this one read lsn={}",

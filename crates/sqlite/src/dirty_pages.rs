@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use pagefork_client::CommitBuilder;
 use pagefork_types::{PageNumber, TenantId};
 use roaring::RoaringBitmap;
@@ -44,6 +44,42 @@ impl DirtyPages {
 
     pub fn is_empty(&self) -> bool {
         self.memory.is_empty() && self.spilled_pages.is_empty()
+    }
+
+    pub fn contains_page(&self, page_number: PageNumber) -> bool {
+        self.memory.contains_key(&page_number) || self.spilled_pages.contains(page_number)
+    }
+
+    /// May return a number twice.
+    pub fn list_page_numbers(&self) -> impl Iterator<Item = PageNumber> {
+        self.memory.keys().copied().chain(&self.spilled_pages)
+    }
+
+    /// Passes every page to `modify`, which returns whether it has changed it. Copies no page that is in
+    /// memory.
+    pub fn modify_pages(
+        &mut self,
+        modify: impl Fn(PageNumber, &mut [u8]) -> bool,
+    ) -> SqlResult<()> {
+        for (&page_number, page) in &mut self.memory {
+            let mut bytes = BytesMut::from(std::mem::take(page));
+            modify(page_number, &mut bytes);
+            *page = bytes.freeze();
+        }
+        let Some(file) = &mut self.file else { return Ok(()) };
+        let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
+        for run in split_into_runs(self.spilled_pages.iter()) {
+            coroutine::leave_runtime_thread()?;
+            let offset = u64::from(run.start) * self.page_size as u64;
+            let buffer = &mut buffer[..run.len() * self.page_size];
+            file.read_exact_at(buffer, offset)?;
+            let pages = run.zip(buffer.chunks_mut(self.page_size));
+            if pages.fold(false, |is_changed, (number, page)| is_changed | modify(number, page)) {
+                file.write_all_at(buffer, offset)?;
+            }
+            coroutine::yield_if_due()?;
+        }
+        Ok(())
     }
 
     pub fn read_page(&self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {

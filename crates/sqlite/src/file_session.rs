@@ -27,9 +27,9 @@ use crate::{
     coroutine,
     database_file::{Transaction, WriteAccess, check_timeline},
     engine_tag::{IMPORT_COUNTER, UNCLASSIFIED_SCHEMA},
+    erasure::{erase_free_space, read_free_space},
     scheduler::set_task_priority,
     transfer::check_engine,
-    written_blocks::{WrittenBlocks, read_free_space},
 };
 
 /// SQLite's busy handler does not count this wait, and retries about twelve times a second.
@@ -55,8 +55,6 @@ pub struct FileSession {
     client_position: Option<SnapshotInfo>,
     /// Of a write, which has left the transaction incomplete.
     write_error: Option<SqlError>,
-    /// Since the lock was taken.
-    written_blocks: WrittenBlocks,
     /// The first trunk of the freelist when the lock was taken.
     base_free_space: Option<FreeSpace>,
 }
@@ -80,7 +78,6 @@ impl SqliteEngine {
             lock_request: None,
             client_position: None,
             write_error: None,
-            written_blocks: WrittenBlocks::default(),
             base_free_space: None,
         }
     }
@@ -94,8 +91,7 @@ impl FileSession {
     ) -> Option<SqlResult<FileResponse>> {
         let FileRequest { writes, operation } = request;
         if !writes.is_empty() {
-            let mut written_blocks = std::mem::take(&mut self.written_blocks);
-            self.modify_file(|transaction| {
+            self.modify_file(move |transaction| {
                 writes.iter().try_for_each(|(offset, bytes)| {
                     coroutine::yield_if_due()?;
                     if *offset > transaction.get_size_bytes() {
@@ -103,12 +99,10 @@ impl FileSession {
                             error!(InvalidArgument, "offset={offset} is past the end").into()
                         );
                     }
-                    written_blocks.add_write(*offset, bytes.len());
                     transaction.write_at(bytes, *offset)
                 })
             })
             .await;
-            self.written_blocks = written_blocks;
         }
         match operation {
             FileOperation::Begin => return Some(self.begin_transaction().await),
@@ -117,6 +111,7 @@ impl FileSession {
             }
             FileOperation::Lock => return Some(self.lock_branch().await),
             FileOperation::Commit => return Some(self.commit().await),
+            FileOperation::Validate => return Some(self.validate_snapshot().await),
             FileOperation::Write => {}
             FileOperation::Truncate { size_bytes } => {
                 self.modify_file(move |transaction| transaction.truncate(size_bytes)).await;
@@ -201,9 +196,8 @@ impl FileSession {
             self.lock_request = Some(LockRequest::Granted(head, lock));
             return Ok(FileResponse::Busy);
         }
-        self.written_blocks = WrittenBlocks::default();
         let mut is_first_trunk = true;
-        let should_read_trunk = move |_| std::mem::take(&mut is_first_trunk);
+        let should_read_trunk = move |_: &Transaction, _| std::mem::take(&mut is_first_trunk);
         self.base_free_space =
             self.run_call(|transaction| read_free_space(transaction, should_read_trunk)).await?;
         let (client, branch) = (self.engine.0.client.clone(), self.branch.clone());
@@ -238,8 +232,17 @@ impl FileSession {
         }
     }
 
+    async fn validate_snapshot(&mut self) -> SqlResult<FileResponse> {
+        let head = self.engine.0.client.open_snapshot(&self.branch, Position::Head).await?;
+        let transaction = self.get_transaction()?;
+        check_timeline(transaction.get_info(), head.get_info())?;
+        match transaction.get_info().lsn == head.get_info().lsn {
+            true => Ok(FileResponse::Locked),
+            false => Err(transaction.record_conflict()),
+        }
+    }
+
     async fn commit(&mut self) -> SqlResult<FileResponse> {
-        let written_blocks = std::mem::take(&mut self.written_blocks);
         let base_free_space = self.base_free_space.take().unwrap_or_default();
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
@@ -255,7 +258,7 @@ impl FileSession {
             let SnapshotInfo { attributes, layout, .. } = *transaction.get_info();
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
-            written_blocks.erase_free_space(transaction, Some(&base_free_space))?;
+            erase_free_space(transaction, Some(&base_free_space))?;
             transaction.commit(true, UNCLASSIFIED_SCHEMA)?;
             transaction.write_access = None;
             Ok(*transaction.get_info())

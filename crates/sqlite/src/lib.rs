@@ -18,6 +18,7 @@ mod database_file;
 mod dirty_pages;
 mod engine;
 mod engine_tag;
+mod erasure;
 mod error;
 mod expensive_functions;
 mod file_session;
@@ -40,7 +41,6 @@ mod temporary_file;
 mod transfer;
 mod value;
 mod vfs;
-mod written_blocks;
 
 pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};

@@ -18,8 +18,8 @@ use rusqlite::ffi::{self, sqlite3_file, sqlite3_vfs};
 use crate::{
     SqlError, SqlResult, SqliteEngine, allocator::MEMORY_METHODS,
     compile_options::check_compile_options, context::Context, coroutine,
-    counters::locate_counter_fields, page_cache_hook::install_page_cache_hook,
-    temporary_file::TemporaryFile,
+    counters::locate_counter_fields, erasure::erase_free_space,
+    page_cache_hook::install_page_cache_hook, temporary_file::TemporaryFile,
 };
 
 pub(crate) const VFS_NAME: &CStr = c"pagefork";
@@ -224,7 +224,6 @@ unsafe extern "C" fn write_file(
             match temporary_file {
                 Some(file) => file.write_at(bytes, offset as u64)?,
                 None => {
-                    context.written_blocks.borrow_mut().add_write(offset as u64, bytes.len());
                     context.file.borrow_mut().get_transaction()?.write_at(bytes, offset as u64)?
                 }
             }
@@ -284,7 +283,6 @@ unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, _level: c_int) -> c_in
                 && let Some(transaction) = &mut context.file.borrow_mut().transaction
             {
                 transaction.discard_writes();
-                context.written_blocks.take();
             }
             Ok(ffi::SQLITE_OK)
         })
@@ -311,7 +309,7 @@ unsafe extern "C" fn control_file(
         // The statement will report this error, so it must have no effect.
         context.error.borrow().clone().map_or(Ok(()), Err::<(), SqlError>)?;
         let mut database = context.file.borrow_mut();
-        context.written_blocks.take().erase_free_space(database.get_transaction()?, None)?;
+        erase_free_space(database.get_transaction()?, None)?;
         database.get_transaction()?.commit(
             context.authorizer.may_change_schema.get(),
             context.authorizer.expensive_schema_bits.get(),

@@ -35,6 +35,18 @@ async fn erase_rows_deleted_through_hrana_and_the_extension() {
     client.execute_script("hrana", "main", &[FILL_SQL, DELETE_SQL].concat()).await.unwrap();
     check_export(&fixture, "hrana").await;
 
+    // The pages are in a spill file at the commit. Those of the second size span several stored pages.
+    for page_size in [4096, 16_384] {
+        let tenant = &format!("spilled-{page_size}");
+        fixture.create_tenant(tenant).await;
+        let script = format!(
+            "PRAGMA page_size = {page_size}; BEGIN; {FILL_SQL} {DELETE_SQL};
+             CREATE TABLE padding AS SELECT zeroblob(8000000); COMMIT"
+        );
+        client.execute_script(tenant, "main", &script).await.unwrap();
+        check_export(&fixture, tenant).await;
+    }
+
     // An attached branch has the `secure_delete` of the local database.
     let token = fixture.create_tenant("attached").await;
     client.execute_script("attached", "main", FILL_SQL).await.unwrap();
