@@ -51,13 +51,16 @@ pub fn create_runtime(worker_thread_count: Option<NonZeroUsize>) -> Result<Runti
     builder.enable_all().build().context("cannot start the runtime")
 }
 
-/// A node must not continue without one of its tasks, such as the refresh of token keys, or with shared
-/// state that a task left half changed. It recovers by restarting.
+/// A node must not continue without one of its tasks, such as the refresh of token keys. It recovers by
+/// restarting. A panic in a client's request ends only that request, or else one tenant could stop every
+/// query node by repeating it.
 pub fn abort_on_panic() {
     let print_panic = panic::take_hook();
     panic::set_hook(Box::new(move |information| {
         print_panic(information);
-        std::process::abort();
+        if !pagefork_types::is_polling_request() {
+            std::process::abort();
+        }
     }));
 }
 
@@ -71,4 +74,34 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
             _ = terminations.recv() => {}
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{os::unix::process::ExitStatusExt, process::Command};
+
+    use pagefork_types::RequestScope;
+    use rustix::process::Signal;
+
+    use super::*;
+
+    const CHILD_VARIABLE: &str = "PAGEFORK_TEST_PANICS";
+
+    /// Runs again in a child process, which installs the hook.
+    #[tokio::test]
+    async fn abort_on_a_panic_outside_a_request() {
+        if env::var_os(CHILD_VARIABLE).is_some() {
+            setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
+            abort_on_panic();
+            let result = tokio::spawn(RequestScope::new(async { panic!("in a request") })).await;
+            println!("request failed: {}", result.is_err());
+            let _ = tokio::spawn(async { panic!("in a background task") }).await;
+            return;
+        }
+        let mut command = Command::new(env::current_exe().unwrap());
+        command.args(["abort_on_a_panic_outside_a_request", "--nocapture"]);
+        let output = command.env(CHILD_VARIABLE, "1").output().unwrap();
+        assert!(String::from_utf8_lossy(&output.stdout).contains("request failed: true"));
+        assert_eq!(output.status.signal(), Some(Signal::ABORT.as_raw()));
+    }
 }

@@ -3,7 +3,7 @@
 //! The forwarding node polls for the parts of the reply. The other node abandons a reply that is no
 //! longer polled, so a query stops when its client or the forwarding node leaves.
 
-use std::sync::Arc;
+use std::{panic::resume_unwind, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::{
@@ -102,8 +102,8 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
         // A task of its own, because nothing polls `parts` between two requests for them.
         let task =
             AbortOnDropHandle::new(tokio::spawn(serve_forwarded_request(service.clone(), request)));
-        let parts =
-            stream::once(task).flat_map(|parts| parts.expect("the request's task panicked"));
+        let parts = stream::once(task)
+            .flat_map(|parts| parts.unwrap_or_else(|error| resume_unwind(error.into_panic())));
         service.forwarded_replies.produce_part(reply_id, parts.boxed()).await
     });
     router.add_route(service.clone(), |service, PollReply { reply_id }| async move {

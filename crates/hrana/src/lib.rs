@@ -33,6 +33,7 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::tenant::Position;
 use pagefork_rpc::{JoinSecret, Router};
 use pagefork_sqlite::SqliteEngine;
+use pagefork_types::RequestScope;
 pub use path::format_branch_path;
 use tokio::time::{self, Duration};
 use tokio_util::task::TaskTracker;
@@ -99,7 +100,7 @@ impl HranaService {
         &self,
         request: axum::extract::Request,
     ) -> impl Future<Output = axum::response::Response> {
-        http::handle_request(&self.0, request)
+        RequestScope::new(http::handle_request(&self.0, request))
     }
 }
 

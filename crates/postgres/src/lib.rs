@@ -42,7 +42,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
-use pagefork_types::{MAIN_BRANCH, Result, TenantId, error};
+use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
 use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
@@ -153,7 +153,7 @@ impl PostgresService {
         has_tls: bool,
         set_tenant: impl FnOnce(TenantId),
     ) {
-        handshake::serve_connection(&self.0, stream, has_tls, set_tenant).await;
+        RequestScope::new(handshake::serve_connection(&self.0, stream, has_tls, set_tenant)).await;
     }
 
     /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port.

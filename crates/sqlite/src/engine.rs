@@ -1,9 +1,14 @@
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    panic::{AssertUnwindSafe, resume_unwind},
+    path::PathBuf,
+    sync::Arc,
+};
 
+use futures_util::FutureExt;
 use pagefork_client::{BranchAddress, Client, TenantQuota};
 use pagefork_protocol::tenant::Position;
 use pagefork_scheduler::Isolation;
-use pagefork_types::{Error, Result, TenantId};
+use pagefork_types::{Error, RequestScope, Result, TenantId};
 
 use crate::{
     Session, SessionState, coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool,
@@ -97,7 +102,10 @@ impl SqliteEngine {
         quota: &TenantQuota,
         task: F,
     ) -> impl Future<Output = F::Output> {
-        self.0.scheduler.run_task(tenant_id, quota, Box::pin(task))
+        // A panic resumes in the caller, so it unwinds no frame of the scheduler.
+        let task = Box::pin(AssertUnwindSafe(RequestScope::new(task)).catch_unwind());
+        (self.0.scheduler.run_task(tenant_id, quota, task))
+            .map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
     }
 
     /// Returns the memory that idle connections use.

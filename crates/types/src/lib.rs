@@ -7,6 +7,7 @@ mod ids;
 mod layout;
 mod names;
 mod page_batch;
+mod request_scope;
 pub mod sqlite_free_space;
 pub mod sqlite_header;
 mod timestamp;
@@ -22,4 +23,5 @@ pub use page_batch::{
     PageBatch, PageBatchBuilder, PageEncoding, PageWrite, compute_page_checksum,
     verify_page_checksum,
 };
+pub use request_scope::{RequestScope, is_polling_request};
 pub use timestamp::Timestamp;

@@ -14,7 +14,7 @@ use pagefork_protocol::file::{
     SUBPROTOCOL,
 };
 use pagefork_sqlite::{FileSession, SqlError, SqlResult};
-use pagefork_types::{Result, codec, ensure, error};
+use pagefork_types::{RequestScope, Result, codec, ensure, error};
 use tokio::time::{self, Duration, Instant};
 use tokio_tungstenite::tungstenite::Message;
 
@@ -51,7 +51,7 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
     let slot: Arc<ConnectionSlot> =
         parts.extensions.remove().expect("the server adds the slot to an upgrade request");
     let (response, upgrade) = accept_handshake(parts, &[SUBPROTOCOL]).await?;
-    tokio::spawn(async move {
+    tokio::spawn(RequestScope::new(async move {
         let (Ok(connection), _permits) = (upgrade.await, permits) else { return };
         let input_account = Arc::<InputAccount>::default();
         input_account.set_permit(service.memory_limiter.create_empty_permit(tenant_id));
@@ -61,7 +61,7 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
             output_permit: service.memory_limiter.create_empty_permit(tenant_id),
         };
         slot.run_until_evicted(socket.serve_socket(&service, &target)).await;
-    });
+    }));
     Ok(response)
 }
 

@@ -23,7 +23,7 @@ use pagefork_auth::Access;
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
 use pagefork_sqlite::{SqlResult, yield_before_work};
-use pagefork_types::{Result, ensure};
+use pagefork_types::{RequestScope, Result, ensure};
 use tokio::{
     sync::{Semaphore, mpsc},
     time::{self, Duration, Instant},
@@ -90,12 +90,12 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         round_trips: Arc::default(),
     };
     let (response, upgrade) = accept_handshake(parts, &SUBPROTOCOLS).await?;
-    tokio::spawn(async move {
+    tokio::spawn(RequestScope::new(async move {
         if let Ok(connection) = upgrade.await {
             let web_socket = open_web_socket(connection, socket.input_account.clone()).await;
             socket.slot.run_until_evicted(socket.serve_socket(web_socket)).await;
         }
-    });
+    }));
     Ok(response)
 }
 

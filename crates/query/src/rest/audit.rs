@@ -21,6 +21,7 @@ use pagefork_auth::{Actor, redact_tokens};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent, ListAuditEvents};
+use pagefork_types::RequestScope;
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 use tokio::{sync::mpsc, time};
 
@@ -93,14 +94,15 @@ pub(super) async fn audit_request(
     let (method, uri) = (request.method(), request.uri());
     let is_fork = method == Method::POST && uri.path().ends_with("/branches");
     let token = get_bearer_token(request.headers()).filter(|_| !method.is_safe() && !is_fork);
-    let Some(token) = token else { return next.run(request).await };
+    let run_request = |request| RequestScope::new(next.run(request));
+    let Some(token) = token else { return run_request(request).await };
     let Some(actor) = state.authenticator.identify_actor(token).await else {
-        return next.run(request).await;
+        return run_request(request).await;
     };
     let (method, uri, note) = (request.method().clone(), request.uri().clone(), Arc::default());
     let mut event = PendingEvent { state, actor, method, uri, note, outcome: "outcome_unknown" };
     request.extensions_mut().insert(event.note.clone());
-    let response = next.run(request).await;
+    let response = run_request(request).await;
     event.outcome = response.extensions().get().map_or("ok", |&PublicCode(code)| code);
     response
 }

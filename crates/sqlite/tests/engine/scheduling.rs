@@ -242,3 +242,19 @@ async fn classify_an_imported_schema_and_keep_the_result_after_a_schema_change()
         }
     }
 }
+
+#[tokio::test]
+async fn confine_a_panic_to_its_task() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.core_count = 1);
+    // LIKE moves the task to a SQL thread.
+    for sql in ["SELECT 1", "SELECT 'a' LIKE 'a'", "SELECT 'b' LIKE 'b'"] {
+        let mut session = open_session(&engine, 1);
+        let task = run_task(engine.clone(), 1, async move {
+            session.execute(sql, Arguments::default(), &mut ()).await.unwrap();
+            std::panic::panic_any(pagefork_types::is_polling_request())
+        });
+        let payload = tokio::spawn(task).await.unwrap_err().into_panic();
+        assert_eq!(payload.downcast_ref(), Some(&true), "{sql}");
+    }
+}
