@@ -48,3 +48,6 @@ guess. The node sends a ping instead, whose pong follows everything that the cli
 of a stream can pay this round trip, and only if it leaves such state.
 
 A setting that one statement has used is still dropped by the close without an error. That is what a script expects.
+
+Python's `Connection.executescript()` discards every error, so a lone pragma sent that way is still lost unnoticed. Only refusing
+a cascading `DROP TABLE` would help, and that would break every test teardown that drops a parent table first.

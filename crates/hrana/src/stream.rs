@@ -210,7 +210,7 @@ impl Stream {
         &mut self,
         is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
-        match self.session.find_unused_state() {
+        match self.session.find_unused_state().await? {
             Some(error) if is_closing.await => {
                 if !self.session.is_autocommit() {
                     Box::pin(self.session.execute_sequence("ROLLBACK")).await?;

@@ -104,8 +104,8 @@ impl Session {
         arguments: Arguments<'_>,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<ExecutionSummary> {
-        self.update_unused_state(sql);
         let kind = classify_statement(sql);
+        self.update_unused_state(sql, kind);
         let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
         match kind {
             _ if has_arguments || self.is_cancelled => {}

@@ -4,41 +4,64 @@
 use rusqlite::ffi;
 
 use super::Session;
-use crate::{SqlError, pragma::changes_behavior, sql_text::is_pragma_assignment};
+use crate::{
+    Arguments, SqlError, SqlResult,
+    pragma::changes_behavior,
+    sql_text::{StatementKind, is_pragma_assignment},
+};
+
+/// A statement that relies on any other temporary object fails by itself once that is gone.
+const OVERRIDING_OBJECT_QUERY: &str = "SELECT 1 FROM temp.sqlite_schema WHERE type = 'trigger'
+    OR name COLLATE NOCASE IN (SELECT name FROM main.sqlite_schema WHERE sql NOTNULL) LIMIT 1";
 
 /// What the last statements changed in the session, and no statement has used since.
 #[derive(Default)]
 pub(super) struct UnusedState {
     /// Before the last statement.
     was_autocommit: bool,
+    has_new_temporary_object: bool,
     pub setting_names: Vec<String>,
 }
 
 impl Session {
     /// Called before each statement.
-    pub(super) fn update_unused_state(&mut self, sql: &str) {
+    pub(super) fn update_unused_state(&mut self, sql: &str, kind: StatementKind) {
         self.unused_state.was_autocommit = self.is_autocommit();
+        self.unused_state.has_new_temporary_object =
+            kind == StatementKind::SchemaChange { is_temporary: true };
         if !self.unused_state.setting_names.is_empty() && !is_pragma_assignment(sql) {
             self.unused_state.setting_names.clear();
         }
     }
 
     /// Returns the error with which the last statement must fail if the session ends after it.
-    pub fn find_unused_state(&self) -> Option<SqlError> {
-        let message = if self.unused_state.was_autocommit && !self.is_autocommit() {
-            "this transaction would end at once, because the client closes the stream after this \
-             statement; use the client's transaction or batch API"
+    pub async fn find_unused_state(&mut self) -> SqlResult<Option<SqlError>> {
+        let effect = if self.unused_state.was_autocommit && !self.is_autocommit() {
+            let message = "this transaction would end at once, because the client closes the stream \
+                           after this statement; use the client's transaction or batch API";
+            return Ok(Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message)));
+        } else if let Some((name, value)) = (self.unused_state.setting_names.iter())
+            .filter_map(|name| self.state.settings.0.get_key_value(name))
+            .find(|(name, value)| changes_behavior(name, value))
+        {
+            format!("PRAGMA {name} = {value}")
+        } else if self.unused_state.has_new_temporary_object && self.is_autocommit() {
+            let mut rows = Vec::new();
+            Box::pin(self.execute(OVERRIDING_OBJECT_QUERY, Arguments::default(), &mut rows))
+                .await?;
+            if rows.is_empty() {
+                return Ok(None);
+            }
+            "a temporary trigger, or a temporary object with the name of a permanent one,"
                 .to_owned()
         } else {
-            let (name, value) = (self.unused_state.setting_names.iter())
-                .filter_map(|name| self.state.settings.0.get_key_value(name))
-                .find(|(name, value)| changes_behavior(name, value))?;
-            format!(
-                "PRAGMA {name} = {value} would have no effect, because the client closes the stream \
-                 before another statement; send it in one script with the statements that need it, \
-                 as executeMultiple(), migrate(), executescript() and execute_batch() do"
-            )
+            return Ok(None);
         };
-        Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message))
+        let message = format!(
+            "{effect} would have no effect, because the client closes the stream before another \
+             statement; send it in one script with the statements that need it, as executeMultiple(), \
+             migrate(), Cursor.executescript() and execute_batch() do"
+        );
+        Ok(Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message)))
     }
 }
