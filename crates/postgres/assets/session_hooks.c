@@ -3,8 +3,8 @@
  * change its settings:
  *
  * - A commit waits for its WAL flush, also with synchronous_commit=off.
- * - A session that starts with pagefork.read_only=on cannot write or notify, also not through a
- *   SECURITY DEFINER function or a privilege granted to PUBLIC.
+ * - A session that starts with pagefork.read_only=on cannot write, notify or take an advisory lock,
+ *   also not through a SECURITY DEFINER function or a privilege granted to PUBLIC.
  * - The page file system learns of a schema change before its commit record is written.
  */
 #include <stdint.h>
@@ -60,6 +60,12 @@ static const char *const WRITING_FUNCTIONS[] = {
     "gin_clean_pending_list", "lo_creat", "lo_create", "lo_from_bytea", "lo_put", "lo_truncate",
     "lo_truncate64", "lo_unlink", "lowrite", "pg_current_xact_id", "pg_logical_emit_message",
     "pg_notify", "txid_current", NULL,
+};
+/* An advisory lock, in either mode, would block the sessions that write. */
+static const char *const LOCKING_FUNCTIONS[] = {
+    "pg_advisory_lock", "pg_advisory_lock_shared", "pg_advisory_xact_lock",
+    "pg_advisory_xact_lock_shared", "pg_try_advisory_lock", "pg_try_advisory_lock_shared",
+    "pg_try_advisory_xact_lock", "pg_try_advisory_xact_lock_shared", NULL,
 };
 
 static bool is_read_only;
@@ -138,6 +144,7 @@ static void check_function_call(int access, uint32_t class_id, uint32_t object_i
     if (access == OAT_FUNCTION_EXECUTE && object_id < FIRST_GENERATED_ID) {
         char *name = get_func_name(object_id);
         refuse_if_listed(name, WRITING_FUNCTIONS);
+        refuse_if_listed(name, LOCKING_FUNCTIONS);
         pfree(name);
     }
 }

@@ -81,6 +81,8 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
         "SELECT pg_notify('events', 'text')",
         "SELECT send_event()",
         "SELECT analyze_items()",
+        "SELECT pg_advisory_lock(1)",
+        "SELECT pg_try_advisory_xact_lock_shared(1, 2)",
         "SELECT txid_current()",
         "SELECT pg_current_xact_id()",
         "SELECT lo_from_bytea(0, 'text')",
@@ -101,7 +103,7 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
     }
     // An aborted transaction with an ID has written WAL too.
     assert_eq!(run_query(&reader, GET_NEXT_TRANSACTION_ID).await, next_transaction_id);
-    run_query(&reader, "LISTEN events").await;
+    run_query(&reader, "LISTEN events; SELECT pg_advisory_unlock_all()").await;
     run_query(&writer, "INSERT INTO items DEFAULT VALUES").await;
     assert_eq!(run_query(&reader, "SELECT array_agg(id) FROM items").await, "{1}");
     assert_eq!(run_query(&writer, "SELECT count(*) FROM pg_largeobject_metadata").await, "0");

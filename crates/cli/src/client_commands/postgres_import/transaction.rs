@@ -23,6 +23,8 @@ pub struct ImportTransaction<'a> {
     is_in_block: bool,
     /// What `SET LOCAL` has replaced. Releasing a savepoint does not restore it.
     replaced_settings: Vec<(String, Option<String>)>,
+    /// Those with `ON COMMIT DROP`. One that remained would hide a permanent table of its name.
+    transaction_tables: Vec<String>,
 }
 
 impl<'a> ImportTransaction<'a> {
@@ -30,7 +32,12 @@ impl<'a> ImportTransaction<'a> {
         let sql = concat!("BEGIN;", include_str!("lock_sequences.sql"));
         let result = client.batch_execute(sql).await.map_err(convert_error);
         result.context("cannot begin the import's transaction")?;
-        Ok(Self { client, is_in_block: false, replaced_settings: Vec::new() })
+        Ok(Self {
+            client,
+            is_in_block: false,
+            replaced_settings: Vec::new(),
+            transaction_tables: Vec::new(),
+        })
     }
 
     /// Returns a position that contains the import.
@@ -71,11 +78,17 @@ impl<'a> ImportTransaction<'a> {
         } else {
             self.record_settings(&tokens).await?;
             run_with_roles(self.client, sql, &tokens).await?;
+            self.transaction_tables.extend(find_transaction_table(&tokens).map(str::to_owned));
         }
-        self.restore_settings().await
+        self.discard_block_state().await
     }
 
-    async fn restore_settings(&mut self) -> Result<()> {
+    /// Outside a block, ends what would have ended with the script's transaction.
+    async fn discard_block_state(&mut self) -> Result<()> {
+        while let Some(name) = self.transaction_tables.pop_if(|_| !self.is_in_block) {
+            let sql = format!("DROP TABLE IF EXISTS pg_temp.{name} CASCADE");
+            execute_statement(self.client, &sql).await.map_err(convert_error)?;
+        }
         while let Some((name, value)) = self.replaced_settings.pop_if(|_| !self.is_in_block) {
             let sql = "SELECT pg_catalog.set_config($1, $2, false)";
             self.client.execute(sql, &[&name, &value]).await.map_err(convert_error)?;
@@ -97,8 +110,9 @@ impl<'a> ImportTransaction<'a> {
         }
         if end_sql == ROLL_BACK_BLOCK {
             self.replaced_settings.clear();
+            self.transaction_tables.clear();
         }
-        self.restore_settings().await
+        self.discard_block_state().await
     }
 
     async fn record_settings(&mut self, tokens: &[&str]) -> Result<()> {
@@ -128,6 +142,17 @@ fn parse_block_end(tokens: &[&str]) -> Option<(&'static str, bool)> {
         ["and", "chain"] => Some((end_sql, true)),
         _ => None,
     }
+}
+
+/// Returns the name of the table that the statement creates with `ON COMMIT DROP`.
+fn find_transaction_table<'a>(tokens: &[&'a str]) -> Option<&'a str> {
+    if !tokens.windows(3).any(|window| window == ["on", "commit", "drop"]) {
+        return None;
+    }
+    let tokens = tokens.splitn(2, |token| *token == "table").nth(1)?;
+    let (["if", "not", "exists", tokens @ ..] | tokens) = tokens;
+    let ([_, ".", tokens @ ..] | tokens) = tokens;
+    tokens.first().copied()
 }
 
 /// Returns each setting's name, and whether its new value ends with the transaction.
