@@ -6,6 +6,7 @@ use std::{
     ptr,
 };
 
+use pagefork_types::sqlite_header::MAX_ROW_BYTES;
 use rusqlite::ffi;
 
 use crate::{
@@ -19,7 +20,7 @@ use crate::{
 };
 
 pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
-pub(crate) const MAX_VALUE_BYTES: c_int = 64 << 20;
+pub(crate) const MAX_VALUE_BYTES: c_int = MAX_ROW_BYTES as c_int;
 /// One LIKE or GLOB cannot yield, and takes the product of its pattern's and its text's lengths. A
 /// replacement would disable SQLite's use of indexes for them.
 const MAX_PATTERN_BYTES: c_int = 1024;

@@ -65,7 +65,7 @@ impl Import {
                 result.map(|()| checksum)
             })?;
             // The trees of an unchecked file may misstate which bytes are unused.
-            if checks_integrity && file.find_stale_tails(&lock)? {
+            if checks_integrity && file.inspect_long_rows(&lock)? {
                 begin_phase(progress, "Checking", Some(file.size_bytes));
                 checksum = compute_checksum(&file, progress)?;
             }

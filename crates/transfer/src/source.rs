@@ -20,7 +20,7 @@ use indicatif::ProgressBar;
 use pagefork_sdk::encode_path_segment;
 use pagefork_types::{
     sqlite_free_space::{FreeSpace, has_content},
-    sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format},
+    sqlite_header::{HEADER_BYTES, MAGIC, MAX_ROW_BYTES, SqliteHeader, describe_foreign_format},
 };
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
@@ -216,15 +216,25 @@ impl DatabaseFile {
         })
     }
 
-    /// An overflow page can end in a deleted row. Only its B-tree shows how much of it is in use.
+    /// Fails on a row that SQL could not read. Finds the ends of overflow pages that hold a deleted row:
+    /// only its B-tree shows how much of such a page is in use.
     /// Returns whether the result of [`Self::read_chunks`] has changed.
-    pub fn find_stale_tails(&mut self, lock: &DatabaseLock) -> Result<bool> {
-        let sql =
-            "SELECT pageno, payload, unused FROM dbstat WHERE pagetype = 'overflow' AND unused > 0";
+    pub fn inspect_long_rows(&mut self, lock: &DatabaseLock) -> Result<bool> {
+        let sql = "SELECT pageno, payload, unused, mx_payload, name FROM dbstat
+            WHERE pagetype = 'overflow' AND unused > 0 OR mx_payload > ?";
         let mut statement = lock.0.prepare(sql).map_err(convert_error)?;
         let (page_size, mut tail) = (self.header.get_page_size(), Vec::new());
-        for row in statement.query_map([], |row| <(u32, u32, u32)>::try_from(row))? {
-            let (page_number, payload_bytes, unused_bytes) = row.map_err(convert_error)?;
+        for row in statement
+            .query_map([MAX_ROW_BYTES], |row| <(u32, u32, u32, u32, String)>::try_from(row))?
+        {
+            let (page_number, payload_bytes, unused_bytes, row_bytes, table) =
+                row.map_err(convert_error)?;
+            ensure!(
+                row_bytes <= MAX_ROW_BYTES,
+                "{table:?} has a row of {row_bytes} bytes, and SQL on a branch reads at most \
+                 {MAX_ROW_BYTES}; split the value, or import it with --skip-integrity-check and read \
+                 it through the extension"
+            );
             // The payload follows the number of the next page.
             let start =
                 u64::from(page_number.saturating_sub(1)) * page_size + 4 + u64::from(payload_bytes);

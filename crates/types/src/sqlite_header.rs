@@ -5,6 +5,8 @@ use std::ops::Range;
 use crate::{Result, ensure, error};
 
 pub const MAGIC: &[u8; 16] = b"SQLite format 3\0";
+/// The longest string, blob or row that SQL on a query node can access.
+pub const MAX_ROW_BYTES: u32 = 64 << 20;
 pub const HEADER_BYTES: usize = 100;
 pub const SCHEMA_COOKIE: Range<usize> = 40..44;
 

@@ -1,10 +1,12 @@
 use std::{
     fs::{self, File},
+    path::Path,
     sync::atomic::{AtomicBool, Ordering},
 };
 
 use pagefork_sdk::CreateBranchRequest;
 use pagefork_test_support::{assert_contains, capture_output};
+use rusqlite::Connection;
 
 use crate::fixture::*;
 
@@ -38,14 +40,45 @@ async fn import_fork_and_export_every_page_size() {
         assert_eq!(fixture.summarize_file("out.db"), summarize_database(&local));
         fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
         assert_eq!(fixture.summarize_file("out.db"), original_summary);
-        // The import has zeroed the free space.
         let exported = fs::read(fixture.get_path("out.db")).unwrap();
-        assert_eq!(exported.len(), original.len());
-        assert!(
-            exported.iter().zip(original).all(|(&new, old)| new == old || new == 0),
-            "{tenant}"
-        );
+        assert_only_free_space_is_zeroed(&original, &exported, &fixture.get_path("out.db"));
+
+        // A file whose free space is zeros is kept byte for byte.
+        let copy_tenant = &format!("{tenant}-copy");
+        fixture.import_file(copy_tenant, "out.db").await.unwrap();
+        fixture.run_pagefork(&["export", copy_tenant, "main", "copy.db", "--force"]).await.unwrap();
+        assert!(fs::read(fixture.get_path("copy.db")).unwrap() == exported, "{tenant}");
     }
+}
+
+/// SQLite's own `dbstat` bounds the change of each page, and its integrity check covers the rest of the
+/// structure. `path` holds `exported`, which has no freelist.
+fn assert_only_free_space_is_zeroed(original: &[u8], exported: &[u8], path: &Path) {
+    assert_eq!(exported.len(), original.len());
+    let connection = Connection::open(path).unwrap();
+    let mut statement = connection.prepare("SELECT pgoffset, pgsize, unused FROM dbstat").unwrap();
+    let mut expected = original.to_vec();
+    for row in statement.query_map([], |row| <(u32, u32, u32)>::try_from(row)).unwrap() {
+        let (start, page_size, unused_bytes) = row.unwrap();
+        let zeroed_offsets = (start as usize..(start + page_size) as usize)
+            .filter(|&offset| exported[offset] == 0 && original[offset] != 0);
+        let zeroed_bytes = zeroed_offsets.inspect(|&offset| expected[offset] = 0).count();
+        assert!(zeroed_bytes <= unused_bytes as usize, "the page at offset={start}");
+    }
+    assert!(exported == expected, "a byte outside the free space has changed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_row_that_sql_cannot_read() {
+    let fixture = Fixture::start().await;
+    let local = fixture.create_database("large.db", "", 1);
+    local.execute_batch("CREATE TABLE videos AS SELECT zeroblob(70000000)").unwrap();
+    let error = fixture.import_file("acme", "large.db").await.unwrap_err();
+    assert_contains(&error, "\"videos\" has a row of 70000005 bytes");
+    assert_eq!(
+        fixture.query_text("acme", "main", "SELECT count(*) || '' FROM sqlite_schema").await,
+        "0"
+    );
 }
 
 #[tokio::test(flavor = "multi_thread")]
