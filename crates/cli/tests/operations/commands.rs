@@ -95,6 +95,7 @@ async fn purge_deleted_branch() {
 /// whether the command succeeded.
 async fn answer_question(
     fixture: &Fixture,
+    token: &str,
     arguments: &str,
     interfere: impl Future<Output = ()>,
     answer: &str,
@@ -107,7 +108,6 @@ async fn answer_question(
     options.read(true).write(true).custom_flags(OFlags::NOCTTY.bits() as i32);
     let (terminal, mut master) = (options.open(path).unwrap(), File::from(master));
     let arguments: Vec<_> = arguments.split(' ').collect();
-    let token = str::from_utf8(fixture.admin.get_token()).unwrap();
     let mut child = (fixture.create_command(BINARY_PATH, token, &arguments))
         .stdin(terminal.try_clone().unwrap())
         .stderr(terminal)
@@ -125,8 +125,14 @@ async fn ask_on_terminal_before_deleting() {
     let fixture = Fixture::start().await;
     create_branch(&fixture, "a").await;
     for (answer, is_deleted) in [("\n", false), ("no\n", false), ("Y\n", true)] {
-        let (_, is_success) =
-            answer_question(&fixture, "branch delete acme a", async {}, answer).await;
+        let (_, is_success) = answer_question(
+            &fixture,
+            &fixture.tenant_token,
+            "branch delete acme a",
+            async {},
+            answer,
+        )
+        .await;
         assert_eq!(is_success, is_deleted, "answer={answer:?}");
         assert_eq!(fixture.list_branch_names(true).await.len(), usize::from(is_deleted));
     }
@@ -135,10 +141,10 @@ async fn ask_on_terminal_before_deleting() {
 #[tokio::test]
 async fn apply_an_answer_only_to_what_the_question_described() {
     let fixture = Fixture::start().await;
+    let token = str::from_utf8(fixture.admin.get_token()).unwrap();
     let interfere = async |commands: &[&str]| {
         for arguments in commands {
             let arguments: Vec<_> = arguments.split(' ').collect();
-            let token = str::from_utf8(fixture.admin.get_token()).unwrap();
             capture_output(&mut fixture.create_command(BINARY_PATH, token, &arguments))
                 .await
                 .unwrap();
@@ -155,7 +161,7 @@ async fn apply_an_answer_only_to_what_the_question_described() {
         ("token rotate acme", &replace_tenant),
     ] {
         let (_, is_success) =
-            answer_question(&fixture, arguments, interfere(commands), "y\n").await;
+            answer_question(&fixture, token, arguments, interfere(commands), "y\n").await;
         assert!(!is_success, "{arguments} after {commands:?}");
         fixture.admin.get_branch("acme", "a").await.unwrap();
     }
@@ -163,11 +169,13 @@ async fn apply_an_answer_only_to_what_the_question_described() {
     interfere(&["branch delete acme a"]).await;
     let create_successor = interfere(&["branch create acme a --ttl 1h"]);
     assert!(
-        answer_question(&fixture, "branch delete acme a --purge", create_successor, "y\n").await.1
+        answer_question(&fixture, token, "branch delete acme a --purge", create_successor, "y\n")
+            .await
+            .1
     );
     assert_eq!(fixture.list_branch_names(true).await, [""; 0]);
     let (question, is_success) =
-        answer_question(&fixture, "branch delete acme a", async {}, "y\n").await;
+        answer_question(&fixture, token, "branch delete acme a", async {}, "y\n").await;
     assert_contains(&question, "cannot be undone");
     assert!(is_success);
 }

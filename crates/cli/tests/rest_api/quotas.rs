@@ -1,6 +1,8 @@
 //! Each quota, through REST and Hrana on two query nodes.
 
-use futures_util::future::join_all;
+use std::time::Duration;
+
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagefork_sdk::{ApiError, CreateBranchRequest, Method};
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use serde_json::{Value, json};
@@ -136,12 +138,22 @@ async fn limit_sql_cpu_and_connections() {
     retry_until_success(run_query, TEST_TIMEOUT).await;
 
     set_quota(&fixture, json!({ "max_connections": 1_000, "sql_cpu_millis_per_second": 20 })).await;
-    let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) \
-               SELECT count(*) FROM n";
-    exceed_quota("sql_cpu_millis_per_second", async |index| {
-        fixture.owners[index].execute_sql(TENANT, "main", sql).await
-    })
-    .await;
+    // A request is refused only while others are in debt, and a statement pays its debt before it ends.
+    let run_sql =
+        async |index: usize, sql| fixture.owners[index].execute_sql(TENANT, "main", sql).await;
+    let sql =
+        "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
+    let run_endless_query = async |index: usize| {
+        assert_sql_rejected(run_sql(index % 2, sql).await, "sql_cpu_millis_per_second")
+    };
+    // An admitted statement never ends, so each attempt adds one until a node refuses the next.
+    let mut queries = FuturesUnordered::new();
+    let is_refused = async || {
+        queries.push(run_endless_query(queries.len()));
+        tokio::time::timeout(Duration::from_millis(50), queries.next()).await.is_ok()
+    };
+    wait_until(is_refused, TEST_TIMEOUT).await;
+    drop(queries);
     assert!(fixture.owners[0].get_usage(TENANT).await.unwrap().sql_cpu_millis >= 20);
 }
 
