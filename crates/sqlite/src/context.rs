@@ -11,7 +11,6 @@ use pagefork_types::TenantId;
 use crate::{
     SqlError, arena::Arena, database_file::DatabaseFile, engine::EngineState,
     memory::MemoryAccount, sandbox::AuthorizerState, spill_file::ScratchSpace,
-    written_blocks::WrittenBlocks,
 };
 
 pub(crate) struct Context {
@@ -19,7 +18,6 @@ pub(crate) struct Context {
     pub scratch_space: Arc<ScratchSpace>,
     /// Borrowed only during one VFS callback, or between SQLite calls.
     pub file: RefCell<DatabaseFile>,
-    pub written_blocks: RefCell<WrittenBlocks>,
     pub authorizer: AuthorizerState,
     pub memory: MemoryAccount,
     pub arena: Arena,
@@ -57,7 +55,6 @@ impl ContextPointer {
             tenant_id,
             scratch_space: engine.scratch_space.clone(),
             file: RefCell::default(),
-            written_blocks: RefCell::default(),
             authorizer: AuthorizerState::default(),
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
             arena: Arena::new(),
