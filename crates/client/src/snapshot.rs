@@ -10,6 +10,7 @@ use pagefork_protocol::{
 };
 use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, PageNumber, PageRange, Result, SegmentKey, TenantId};
+use smallvec::SmallVec;
 
 use crate::{
     Client, TenantQuota, change_index::Resolution, storage_reader::get_zero_page,
@@ -134,7 +135,7 @@ impl Snapshot {
                 .admit_work_within(Rate::ReadPages, page_count, self.get_priority(), max_delay)
                 .await?;
         }
-        let reads: Vec<_> = missing_keys
+        let mut reads: SmallVec<[_; 1]> = missing_keys
             .chunk_by(|(_, left), (_, right)| {
                 left.page_number < right.page_number
                     && layout.get_segment_index(left.page_number)
@@ -144,11 +145,14 @@ impl Snapshot {
             .map(|keys| {
                 let last_change_lsn =
                     keys.iter().map(|(_, position)| position.lsn).max().unwrap_or_default();
-                let page_numbers = keys.iter().map(|(_, position)| position.page_number).collect();
-                self.read_from_storage(page_numbers, last_change_lsn)
+                (keys.iter().map(|(_, position)| position.page_number).collect(), last_change_lsn)
             })
             .collect();
-        let read_pages = try_join_all(reads).await?.into_iter().flatten();
+        let read = |(page_numbers, lsn)| self.read_from_storage(page_numbers, lsn);
+        let read_pages = match reads.len() {
+            1 => read(reads.remove(0)).await?,
+            _ => try_join_all(reads.into_iter().map(read)).await?.into_iter().flatten().collect(),
+        };
         for ((index, key), page) in missing_indexes.into_iter().zip(missing_keys).zip(read_pages) {
             self.0.client.0.cache.insert(key, page.clone());
             pages[index] = page;

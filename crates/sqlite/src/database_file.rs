@@ -19,7 +19,7 @@ use pagefork_client::{BranchAddress, BranchLock, Client, CommitBuilder, Snapshot
 use pagefork_protocol::{lookup::SnapshotInfo, tenant::TimelineAttributes};
 use pagefork_types::{
     Error, ErrorCode, Lsn, PageNumber, TenantId, TimelineId, error, split_by_page,
-    sqlite_header::HEADER_BYTES,
+    sqlite_header::{CACHE_CHECK_READ, HEADER_BYTES},
 };
 use rusqlite::ffi;
 
@@ -40,6 +40,9 @@ pub(crate) struct DatabaseFile {
     pub transaction: Option<Transaction>,
     /// The position whose pages SQLite's pager may have cached, if it is known.
     pub pager_position: Option<(TimelineId, Lsn)>,
+    /// The header bytes by which the pager validates its cache, as it last read or wrote them. The
+    /// snapshot has older ones after a commit that left the first page out.
+    pub pager_version: [u8; CACHE_CHECK_READ.1],
 }
 
 impl DatabaseFile {
@@ -47,6 +50,14 @@ impl DatabaseFile {
         self.transaction.as_mut().ok_or_else(|| {
             error!(Internal, "SQLite accessed the database without a snapshot").into()
         })
+    }
+
+    /// Observes a transfer of `bytes` between the pager and the file.
+    pub fn update_pager_version(&mut self, bytes: &[u8], offset: u64) {
+        if offset == 0 && bytes.len() > HEADER_BYTES {
+            let (start, length) = CACHE_CHECK_READ;
+            self.pager_version.copy_from_slice(&bytes[start as usize..][..length]);
+        }
     }
 
     /// Returns whether the pager must discard its cache, which it is then assumed to do.

@@ -43,6 +43,8 @@ pub(crate) struct AuthorizerState {
     pub source: Cell<SqlSource>,
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
     pub calls_expensive_function: Cell<bool>,
+    /// SQLite edits the definition with `printf`, in linear time.
+    pub alters_table: Cell<bool>,
     pub defines_table_or_index: Cell<bool>,
     /// The tag bits of every definition that this connection has compiled.
     pub expensive_schema_bits: Cell<u64>,
@@ -131,6 +133,7 @@ unsafe extern "C" fn authorize_action(
         | ffi::SQLITE_CREATE_TEMP_INDEX
         | ffi::SQLITE_ALTER_TABLE => {
             state.defines_table_or_index.set(true);
+            state.alters_table.update(|is_set| is_set || action == ffi::SQLITE_ALTER_TABLE);
             Ok(ffi::SQLITE_OK)
         }
         // Planner statistics are loaded with the schema.
@@ -155,7 +158,8 @@ unsafe extern "C" fn authorize_action(
 }
 
 fn authorize_function(state: &AuthorizerState, name: &[u8]) -> Result<c_int, String> {
-    if is_expensive_function(name) {
+    let edits_definition = state.alters_table.get() && state.source.get() == SqlSource::Tenant;
+    if is_expensive_function(name) && !edits_definition {
         state.calls_expensive_function.set(true);
         if state.source.get() == SqlSource::Nested {
             coroutine::leave_runtime_thread().map_err(|error| error.to_string())?;

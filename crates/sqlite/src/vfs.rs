@@ -193,10 +193,11 @@ unsafe extern "C" fn read_file(
         let mut database = context.file.borrow_mut();
         let size_bytes = match &temporary_file {
             Some(file) => file.get_size_bytes(),
-            None if (offset, buffer.len()) == CACHE_CHECK_READ
-                && database.update_pager_position()? =>
-            {
-                buffer.fill(INVALID_HEADER_BYTE);
+            None if (offset, buffer.len()) == CACHE_CHECK_READ => {
+                match database.update_pager_position()? {
+                    true => buffer.fill(INVALID_HEADER_BYTE),
+                    false => buffer.copy_from_slice(&database.pager_version),
+                }
                 return Ok(ffi::SQLITE_OK);
             }
             None => database.get_transaction()?.get_size_bytes(),
@@ -205,7 +206,10 @@ unsafe extern "C" fn read_file(
         let (available, missing) = buffer.split_at_mut(available_bytes as usize);
         match temporary_file {
             Some(file) => file.read_at(available, offset.min(size_bytes))?,
-            None => database.get_transaction()?.read_at(available, offset)?,
+            None => {
+                database.get_transaction()?.read_at(available, offset)?;
+                database.update_pager_version(available, offset);
+            }
         }
         missing.fill(0);
         Ok(if missing.is_empty() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
@@ -228,7 +232,9 @@ unsafe extern "C" fn write_file(
             match temporary_file {
                 Some(file) => file.write_at(bytes, offset as u64)?,
                 None => {
-                    context.file.borrow_mut().get_transaction()?.write_at(bytes, offset as u64)?
+                    let mut database = context.file.borrow_mut();
+                    database.get_transaction()?.write_at(bytes, offset as u64)?;
+                    database.update_pager_version(bytes, offset as u64);
                 }
             }
             Ok(ffi::SQLITE_OK)

@@ -48,6 +48,7 @@ impl Connection {
         let authorizer = &self.get_context().authorizer;
         authorizer.source.set(source);
         authorizer.calls_expensive_function.set(false);
+        authorizer.alters_table.set(false);
         authorizer.intercepted_pragma.set(None);
         let (database, text) = (self.database, text.as_c_str());
         // SAFETY: the connection is open, and `text` outlives the call.

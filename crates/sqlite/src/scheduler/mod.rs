@@ -1,7 +1,7 @@
 //! Divides CPU time between tenants. A *task* is one request, with its decoding and encoding.
 //!
-//! A task is polled on its runtime's own thread while each poll is short. A poll that uses up its time
-//! slice continues on a SQL thread, where the kernel prefers the runtime's threads to it. Both kinds of
+//! A task is polled on its runtime's own threads while it is short. After it has used up a few time
+//! slices, it continues on a SQL thread, where the kernel prefers the runtime's threads to it. Both kinds of
 //! poll queue by their tenant's cost. journal/sql-isolation.md has the alternatives.
 //!
 //! Invariant: a runtime's thread never waits for a SQL thread, not even to cancel a task.
@@ -35,6 +35,9 @@ use self::{
 };
 
 const RUNTIME_SLICE: Duration = Duration::from_millis(1);
+/// A task whose polls have taken this long moves to a SQL thread when its slice expires. For a typical
+/// migration or schema parse, the two thread switches would cost more than they protect.
+const MAX_RUNTIME_DURATION: Duration = Duration::from_millis(4);
 const SHORT_QUEUE_LENGTH: usize = 2;
 
 pub(crate) struct Scheduler {
@@ -99,6 +102,7 @@ async fn run_slices<F: Future<Output: Send> + Send + 'static>(
 ) -> F::Output {
     let mut account = CpuAccount { quota: &quota, uncharged_time: Duration::ZERO };
     let (mut uses_sql_thread, mut needs_sql_thread) = (false, false);
+    let mut runtime_duration = Duration::ZERO;
     loop {
         let priority = owner.get_priority();
         if uses_sql_thread || account.uncharged_time >= RUNTIME_SLICE {
@@ -117,7 +121,9 @@ async fn run_slices<F: Future<Output: Send> + Send + 'static>(
                 Poll::Ready(run_slice(start + RUNTIME_SLICE, true, poll_task))
             })
             .await;
-            account.uncharged_time += start.elapsed();
+            let duration = start.elapsed();
+            account.uncharged_time += duration;
+            runtime_duration += duration;
             (slice, None)
         };
         if let Poll::Ready(output) = slice.output {
@@ -125,9 +131,10 @@ async fn run_slices<F: Future<Output: Send> + Send + 'static>(
         }
         owner.set_priority(slice.priority.unwrap_or(priority));
         needs_sql_thread |= slice.needs_sql_thread;
-        uses_sql_thread = needs_sql_thread || slice.has_yielded;
+        uses_sql_thread =
+            needs_sql_thread || slice.has_yielded && runtime_duration >= MAX_RUNTIME_DURATION;
         match wakeup {
-            _ if slice.has_yielded => {}
+            _ if slice.has_yielded && uses_sql_thread => {}
             Some(wakeup) => wakeup.wait_for_wake().await,
             None => futures_util::pending!(),
         }

@@ -63,13 +63,13 @@ impl RunQueue {
         queue
     }
 
-    /// Dropping the result cancels the task. Awaiting it resumes a panic of the task.
+    /// Dropping the result cancels the task.
     pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
         self: Arc<Self>,
         owner: Arc<TaskOwner>,
         future: F,
     ) -> impl Future<Output = F::Output> {
-        let builder = Builder::new().metadata(owner).propagate_panic(true);
+        let builder = Builder::new().metadata(owner);
         let (runnable, task) = builder.spawn(|_| future, move |runnable| self.add_task(runnable));
         runnable.schedule();
         task
