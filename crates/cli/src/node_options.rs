@@ -5,7 +5,7 @@ use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Du
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
 use clap::builder::{NonEmptyStringValueParser, PossibleValuesParser, TypedValueParser};
-use pagefork_controller::ControllerConfig;
+use pagefork_controller::{ControllerConfig, PartitionCount};
 use pagefork_launcher::create_mark_directory;
 use pagefork_log::LogConfig;
 use pagefork_node::{NODE_ROLES, NodeConfig, get_role_name};
@@ -106,9 +106,10 @@ struct ControllerOptions {
     /// The replicas of each segment. Fixed when the cluster is created.
     #[arg(long, value_name = "N", default_value_t = ControllerConfig::default().storage_replica_count)]
     storage_replicas: u32,
-    /// The number of log partitions. Fixed when the cluster is created [default: one per log node]
-    #[arg(long, value_name = "N")]
-    partitions: Option<u32>,
+    /// The number of log partitions, or per-node or per-replica-set for one that grows with the log
+    /// nodes. Fixed when the cluster is created.
+    #[arg(long, value_name = "N", default_value = "per-node")]
+    partitions: PartitionCount,
     /// The size of a new tenant's segments, a multiple of 4KiB [default: 256MiB]
     #[arg(long, value_name = "SIZE")]
     segment_size: Option<ByteSize>,

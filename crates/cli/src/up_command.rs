@@ -8,7 +8,10 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use pagefork_launcher::{ClusterDescription, LocalCluster, LocalClusterConfig, RoleConfig};
+use futures_util::future::join_all;
+use pagefork_launcher::{
+    ClusterDescription, LocalCluster, LocalClusterConfig, NodeRole, RoleConfig,
+};
 use pagefork_node::{NODE_ROLES, get_role_name};
 
 use crate::{node_options::parse_memory_budget, process, tls_options::TlsOptions};
@@ -80,6 +83,12 @@ impl UpCommand {
                 exit.node.log_file.display(),
                 command.join(" ")
             );
+        }
+        // They stop their PostgreSQL instances cleanly, which needs the other nodes.
+        let query_node_ids = cluster.list_node_ids(NodeRole::Query);
+        tokio::select! {
+            _ = join_all(query_node_ids.into_iter().map(|node_id| cluster.stop_node(node_id))) => {}
+            () = process::listen_for_stop_signal()? => {}
         }
         cluster.stop().await;
         Ok(())

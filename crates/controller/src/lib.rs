@@ -10,6 +10,7 @@ mod access_service;
 mod directory_service;
 mod load_tracker;
 mod membership_service;
+mod partition_count;
 mod partition_moves;
 mod state;
 mod state_machine;
@@ -24,6 +25,7 @@ use pagefork_types::{NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
+pub use crate::partition_count::PartitionCount;
 use crate::{
     load_tracker::LoadTracker, state::ClusterSettings, state_machine::ControllerStateMachine,
 };
@@ -43,8 +45,8 @@ pub struct ControllerConfig {
     pub log_replica_count: u32,
     /// Fixed when the cluster is created.
     pub storage_replica_count: u32,
-    /// `None` creates one partition per log node, also for those that join later. Fixed when the cluster is created.
-    pub partition_count: Option<u32>,
+    /// Also counts the log nodes that join later. Fixed when the cluster is created.
+    pub partition_count: PartitionCount,
     /// Applies to new tenants.
     pub tenant_layout: TenantLayout,
     /// A node is unreachable after this long without a heartbeat. It grows with the heartbeat interval.
@@ -63,7 +65,7 @@ impl Default for ControllerConfig {
             data_directory: PathBuf::new(),
             log_replica_count: 3,
             storage_replica_count: 3,
-            partition_count: None,
+            partition_count: PartitionCount::default(),
             tenant_layout: TenantLayout {
                 page_size: PAGE_SIZE,
                 pages_per_segment: (256 << 20) / PAGE_SIZE,

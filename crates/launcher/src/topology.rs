@@ -176,12 +176,6 @@ impl Topology {
         Ok((role_core_count / self.nodes.iter().filter(|node| node.role == role).count()).max(1))
     }
 
-    /// Gives each log node one replica. More leaders on one machine would only make smaller batches.
-    fn compute_partition_count(&self) -> usize {
-        let log_node_count = self.nodes.iter().filter(|node| node.role == NodeRole::Log).count();
-        log_node_count.div_ceil(self.log_replica_count)
-    }
-
     fn describe_node(
         &self,
         node: &TopologyNode,
@@ -205,7 +199,8 @@ impl Topology {
             ("--worker-threads", Some(self.compute_worker_thread_count(node.role)?.to_string())),
             ("--http-listen", node.http_address.map(|address| address.to_string())),
             ("--log-replicas", is_controller.then(|| self.log_replica_count.to_string())),
-            ("--partitions", is_controller.then(|| self.compute_partition_count().to_string())),
+            // More leaders on one machine would only make smaller batches.
+            ("--partitions", is_controller.then(|| "per-replica-set".to_owned())),
             ("--storage-replicas", is_controller.then(|| self.storage_replica_count.to_string())),
         ];
         let mut command = vec![convert_path(&config.binary_path)?, "node".to_owned()];

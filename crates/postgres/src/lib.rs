@@ -145,6 +145,11 @@ impl PostgresService {
         Self(service)
     }
 
+    /// Stops the running instances cleanly, so that their unlogged tables keep their rows.
+    pub async fn stop_instances(&self) {
+        self.0.registry.stop_instances().await;
+    }
+
     /// Serves a client until its connection ends. `has_tls` is whether `stream` is already encrypted.
     /// `set_tenant` is called once the client has authenticated.
     pub async fn serve_connection(

@@ -229,6 +229,17 @@ impl Registry {
         self.0.lock().instances.get(&key)?.0.borrow().server.clone()
     }
 
+    /// Stops every instance with a fast shutdown, and waits until each has been removed.
+    pub async fn stop_instances(&self) {
+        let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
+        for instance in &instances {
+            instance.set_stop_reason(error!(Unavailable, "the query node is stopping"));
+        }
+        for instance in instances {
+            instance.wait_until(|state| state.is_removed).await;
+        }
+    }
+
     fn remove_instance(&self, key: InstanceKey) {
         let registry = &mut *self.0.lock();
         registry.instances.remove(&key);

@@ -131,7 +131,7 @@ pub async fn start_query_node(
         authenticator,
         audit_queue,
         engine,
-        postgres,
+        postgres: postgres.clone(),
         public_url,
         url_prefix,
         registry,
@@ -139,7 +139,7 @@ pub async fn start_query_node(
     };
     let routes = rest::create_router(Arc::new(state));
     tokio::spawn(server.serve_http(http_listener, tls_acceptor, routes, shutdown.clone()));
-    Ok(QueryNode { cluster, shutdown })
+    Ok(QueryNode { cluster, shutdown, postgres })
 }
 
 /// Returns `url` without a trailing slash.

@@ -1,10 +1,12 @@
 //! Stops a query node without failing the requests that it can finish soon.
 //!
-//! Nothing depends on it for safety: a node that is killed instead loses only its open transactions.
+//! Nothing depends on it for safety: a node that is killed instead loses only its open transactions,
+//! and the rows of PostgreSQL's unlogged tables.
 
 use std::time::Duration;
 
 use pagefork_membership::Cluster;
+use pagefork_postgres::PostgresService;
 use tokio::time;
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -12,6 +14,7 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 /// A transaction's next request may arrive on a new connection, so the listener stays open this long.
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
+const INSTANCE_STOP_TIMEOUT: Duration = Duration::from_secs(30);
 /// Lets the last responses reach WebSockets, and the query nodes that forwarded their requests.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
 
@@ -30,10 +33,11 @@ pub(crate) struct ShutdownState {
 pub struct QueryNode {
     pub(crate) cluster: Cluster,
     pub(crate) shutdown: ShutdownState,
+    pub(crate) postgres: PostgresService,
 }
 
 impl QueryNode {
-    /// Returns when the process can exit, after at most about 25 s.
+    /// Returns when the process can exit, after at most about 55 s.
     pub async fn finish_requests(self) {
         let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
         stopping.cancel();
@@ -52,6 +56,9 @@ impl QueryNode {
         if time::timeout(REQUEST_TIMEOUT, wait_until_idle).await.is_err() {
             let (connection_count, transaction_count) = (connections.len(), sql_work.len());
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
+        }
+        if time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()).await.is_err() {
+            tracing::warn!("stopping before every PostgreSQL instance has shut down");
         }
         time::sleep(FLUSH_DELAY).await;
     }

@@ -4,7 +4,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_controller::ControllerConfig;
+use pagefork_controller::{ControllerConfig, PartitionCount};
 use pagefork_log::LogConfig;
 use pagefork_platform::DIRECT_IO_ALIGNMENT;
 use pagefork_replication::ReplicationConfig;
@@ -42,7 +42,9 @@ pub fn create_controller_config(
 ) -> ControllerConfig {
     ControllerConfig {
         log_replica_count: scenario.log_replica_count,
-        partition_count: scenario.partition_count,
+        partition_count: scenario
+            .partition_count
+            .map_or(PartitionCount::PerNode, PartitionCount::Fixed),
         tenant_layout: scenario.layout,
         failure_timeout: choose_duration(&[2000, 5000], random),
         replacement_timeout: scenario.replacement_timeout.unwrap_or(RUN_TIMEOUT),

@@ -41,7 +41,7 @@ async fn start_process(host: &Host, role: NodeRole) -> Option<NodeContext> {
         if role == NodeRole::Controller {
             let controller_config = ControllerConfig {
                 log_replica_count: 1,
-                partition_count: Some(1),
+                partition_count: pagefork_controller::PartitionCount::Fixed(1),
                 ..ControllerConfig::default()
             };
             start_controller_node(environment, listener, config, controller_config).await.unwrap();

@@ -47,6 +47,8 @@ impl TestCluster {
         for role_config in [&mut config.log, &mut config.storage, &mut config.query] {
             role_config.memory_budget_bytes = Some(MEMORY_BUDGET_BYTES);
         }
+        // Several partitions, as on separate machines.
+        config.controller.extra_arguments.push("--partitions=per-node".into());
         modify_config(&mut config);
         let cluster = LocalCluster::start(config).await.expect("cannot start the cluster");
         let description = cluster.get_description();

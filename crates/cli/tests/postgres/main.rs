@@ -91,6 +91,7 @@ fn main() -> ExitCode {
         storage::keep_commits_after_a_clean_stop: [15, 18],
         storage::empty_unlogged_tables_in_a_fork_of_a_stopped_parent: [15, 18],
         storage::keep_unlogged_tables_of_an_idle_fork: [15, 18],
+        storage::keep_unlogged_tables_of_a_stopped_node: [15],
         storage::rebuild_indexes_for_other_collation_libraries: [15, 18],
         storage::checkpoint_idle_and_busy_branches: [15],
         storage::keep_temporary_files_out_of_the_log: [15],

@@ -208,6 +208,17 @@ pub async fn keep_unlogged_tables_of_an_idle_fork(major_version: u8) -> TestResu
     Ok(())
 }
 
+pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    fixture.fork_branch("main", "fork", None).await;
+    let sql = "CREATE UNLOGGED TABLE cache AS SELECT generate_series(1, 1000)";
+    run_query(&fixture.connect(0, "fork").await, sql).await;
+    fixture.cluster.stop_node(fixture.get_node_id(0)).await?;
+    let client = fixture.connect(1, "fork").await;
+    assert_eq!(run_query(&client, "SELECT count(*) FROM cache").await, "1000");
+    Ok(())
+}
+
 /// A redefined function stands in for another sort order: both leave an index with the wrong order.
 pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) -> TestResult {
     const SCHEMA: &str = r#"CREATE TABLE words (word text); INSERT INTO words VALUES ('ab');

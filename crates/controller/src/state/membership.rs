@@ -20,6 +20,7 @@ use super::{
     cells::{UNASSIGNED_CELL_ID, plan_cells},
     placement::{get_max_replicas_per_domain, place_partition},
 };
+use crate::PartitionCount;
 
 const MAX_REPLICA_COUNT: u32 = 7;
 const MAX_PARTITION_COUNT: u32 = 4096;
@@ -33,8 +34,8 @@ pub(crate) struct ClusterSettings {
     pub controller_addresses: Vec<String>,
     pub log_replica_count: u32,
     pub storage_replica_count: u32,
-    /// `None` means one per log node that is neither lost nor draining.
-    pub partition_count: Option<u32>,
+    /// Counts the log nodes that are neither lost nor draining.
+    pub partition_count: PartitionCount,
 }
 
 impl ClusterSettings {
@@ -42,7 +43,11 @@ impl ClusterSettings {
         for (name, count, max_count) in [
             ("log_replica_count", self.log_replica_count, MAX_REPLICA_COUNT),
             ("storage_replica_count", self.storage_replica_count, MAX_REPLICA_COUNT),
-            ("partition_count", self.partition_count.unwrap_or(1), MAX_PARTITION_COUNT),
+            (
+                "partition_count",
+                self.partition_count.compute_count(1, 1) as u32,
+                MAX_PARTITION_COUNT,
+            ),
         ] {
             ensure!(
                 (1..=max_count).contains(&count),
@@ -314,11 +319,12 @@ impl Membership {
         let Some(settings) = self.settings.clone() else { return };
         let is_counted = |it: &&NodeInfo| it.state != NodeState::Lost && !it.assignment.is_draining;
         let log_node_count = self.map.list_nodes(NodeRole::Log).filter(is_counted).count();
-        let partition_count = settings.partition_count.map_or(log_node_count, |it| it as usize);
+        let partition_count =
+            settings.partition_count.compute_count(log_node_count, settings.log_replica_count);
         // The first node of the last failure domain to join must not receive every partition.
         let max_replicas_per_node = match settings.partition_count {
-            Some(_) => usize::MAX,
-            None => 2 * settings.log_replica_count as usize,
+            PartitionCount::Fixed(_) => usize::MAX,
+            _ => 2 * settings.log_replica_count as usize,
         };
         while self.map.partitions.len() < partition_count
             && let Some(replicas) = place_partition(&self.map, max_replicas_per_node)

@@ -36,7 +36,8 @@ impl Fixture {
             controller_addresses: vec!["controller:1".to_owned()],
             log_replica_count,
             storage_replica_count: 1,
-            partition_count,
+            partition_count: partition_count
+                .map_or_else(Default::default, crate::PartitionCount::Fixed),
         };
         fixture.apply_command(Command::InitializeCluster(settings)).unwrap();
         fixture
