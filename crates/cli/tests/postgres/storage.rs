@@ -213,7 +213,7 @@ pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestRe
     fixture.fork_branch("main", "fork", None).await;
     let sql = "CREATE UNLOGGED TABLE cache AS SELECT generate_series(1, 1000)";
     run_query(&fixture.connect(0, "fork").await, sql).await;
-    fixture.cluster.stop_node(fixture.get_node_id(0)).await?;
+    fixture.cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
     let client = fixture.connect(1, "fork").await;
     assert_eq!(run_query(&client, "SELECT count(*) FROM cache").await, "1000");
     Ok(())
