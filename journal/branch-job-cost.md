@@ -118,3 +118,5 @@ core-second, side by side.
 2. A shorter path for the first attempt of each RPC, without the retry and hedging state and its timers.
 3. Fewer Raft entries and confirmation rounds under load. The log uses about 4 cores at any rate.
 4. Sending a small commit's deltas in the change feed.
+
+[The request path](request-path.md) continues from here.

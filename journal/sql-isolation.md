@@ -91,3 +91,5 @@ Accepting is not scheduled by tenant, because the token follows it. One tenant o
 A light tenant's slowest query took 13 and 46 ms on an open connection, against 6 and 8 ms without the flood, and 40 and 194 ms
 on new connections, against 21 and 7 ms. Pacing the accept loop was only reasoned about: it would help open connections, and
 lengthen the backlog in which a light tenant's new connection waits.
+
+The gate later proved to cap a node's throughput, and a run queue replaced it; see [the request path](request-path.md#the-two-ceilings).
