@@ -17,7 +17,7 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_QUOTED_BODY_BYTES: usize = 200;
 
 /// A client of one query node. Clones, and the results of the `with_` methods, share the
-/// connections, which belong to the Tokio runtime that opened them.
+/// connections. Each is used only on the Tokio runtime that opened it.
 #[derive(Clone)]
 pub struct ApiClient(Arc<ClientState>);
 
@@ -49,7 +49,12 @@ impl RawResponse {
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
-        serde_json::from_slice(&self.body).map_err(|cause| {
+        // Validating the whole body as UTF-8 is cheaper than validating each of its strings.
+        let result = match str::from_utf8(&self.body) {
+            Ok(text) => serde_json::from_str(text),
+            Err(_) => serde_json::from_slice(&self.body),
+        };
+        result.map_err(|cause| {
             let prefix = &self.body[..self.body.len().min(MAX_QUOTED_BODY_BYTES)];
             let prefix = String::from_utf8_lossy(prefix);
             ApiError::InvalidResponse(format!("HTTP {} with body {prefix:?}: {cause}", self.status))
@@ -91,6 +96,11 @@ impl ApiClient {
     /// `timeout` bounds a whole request, or each wait for a cursor's data.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self(Arc::new(ClientState { timeout, ..(*self.0).clone() }))
+    }
+
+    /// For a caller that applies a timeout of its own, and so saves a second timer for each request.
+    pub fn without_timeout(&self) -> Self {
+        self.with_timeout(Duration::MAX)
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -234,6 +244,9 @@ impl ApiClient {
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let timeout = self.0.timeout;
+        if timeout == Duration::MAX {
+            return future.await;
+        }
         tokio::time::timeout(timeout, future).await.unwrap_or(Err(ApiError::Timeout(timeout)))
     }
 }

@@ -19,8 +19,12 @@ use http_body_util::{BodyExt, Full};
 use hyper::{body::Incoming, client::conn::http1};
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use rustls::{ClientConfig, RootCertStore, crypto::aws_lc_rs, pki_types::ServerName};
-use tokio::net::TcpStream;
+use tokio::{
+    net::TcpStream,
+    runtime::{self, Handle},
+};
 use tokio_rustls::{TlsConnector, client::TlsStream};
 use tokio_util::either::Either;
 
@@ -53,6 +57,7 @@ struct Connection {
     sender: http1::SendRequest<RequestBody>,
     driver: Driver,
     last_used: Instant,
+    runtime_id: runtime::Id,
 }
 
 pub(crate) struct ConnectionPool {
@@ -65,9 +70,10 @@ pub(crate) struct ConnectionPool {
     pub port: u16,
     pub tls_connector: Option<TlsConnector>,
     pub ca_file: Option<PathBuf>,
-    /// The most recently used is last. Boxed, because a connection is large and moves on each use.
+    /// By the runtime that polls their sockets. The most recently used is last. Boxed, because a
+    /// connection is large and moves on each use.
     #[expect(clippy::vec_box)]
-    idle_connections: Mutex<Vec<Box<Connection>>>,
+    idle_connections: Mutex<FxHashMap<runtime::Id, Vec<Box<Connection>>>>,
 }
 
 impl ConnectionPool {
@@ -115,11 +121,12 @@ impl ConnectionPool {
     }
 
     async fn acquire_connection(&self) -> Result<Box<Connection>> {
-        loop {
-            let Some(mut connection) = self.idle_connections.lock().pop() else { break };
-            let Connection { sender, driver, last_used } = &mut *connection;
+        let runtime_id = Handle::current().id();
+        let pop_connection = || self.idle_connections.lock().get_mut(&runtime_id)?.pop();
+        while let Some(mut connection) = pop_connection() {
+            let Connection { sender, driver, last_used, .. } = &mut *connection;
             if last_used.elapsed() > MAX_IDLE_DURATION {
-                self.idle_connections.lock().clear();
+                self.idle_connections.lock().remove(&runtime_id);
             } else if driver.run_until(sender.ready()).await.is_ok() && driver.0.is_some() {
                 return Ok(connection);
             }
@@ -143,12 +150,18 @@ impl ConnectionPool {
         let handshake = http1::Builder::new().writev(false).handshake(TokioIo::new(socket));
         let (sender, connection) = handshake.await.map_err(io::Error::other)?;
         let driver = Driver(Some(connection));
-        Ok(Box::new(Connection { sender, driver, last_used: Instant::now() }))
+        Ok(Box::new(Connection {
+            sender,
+            driver,
+            last_used: Instant::now(),
+            runtime_id: Handle::current().id(),
+        }))
     }
 
     fn release_connection(&self, mut connection: Box<Connection>) {
         connection.last_used = Instant::now();
         let mut idle_connections = self.idle_connections.lock();
+        let idle_connections = idle_connections.entry(connection.runtime_id).or_default();
         if idle_connections.len() < MAX_IDLE_CONNECTIONS {
             idle_connections.push(connection);
         }

@@ -171,7 +171,12 @@ impl Backend for ClusterBackend {
             ..CreateTenantRequest::new(name)
         };
         let token = self.admin_clients[0].create_tenant(&request).await?.token;
-        let clients = self.admin_clients.iter().map(|client| client.with_token(&token));
+        // The job and the loader apply timeouts of their own.
+        let create_client = |client: &ApiClient| match self.engine {
+            Engine::Sqlite => client.without_timeout().with_token(&token),
+            Engine::Postgres => client.with_token(&token),
+        };
+        let clients = self.admin_clients.iter().map(create_client);
         let clients = clients.collect::<Result<_, _>>()?;
         self.tenant_clients.write().insert(name.to_owned(), clients);
         Ok(())

@@ -146,7 +146,7 @@ pub async fn run_failover(options: FailoverOptions) -> Result<TargetReport<Failo
         active_jobs: Arc::new(Semaphore::new(max_active_jobs)),
         early_end,
     };
-    let generator = LoadGenerator::new(Arc::new(context), seed);
+    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;
     let FailoverOptions { rate, fault_seconds, .. } = options;
     let mut failover = Failover { cluster, client, probes, generator, rate, fault_seconds };
     eprintln!("Warming up");

@@ -14,9 +14,11 @@ use tokio_util::task::{AbortOnDropHandle, TaskTracker};
 use super::{
     backend::{BranchRef, JobError, apply_timeout},
     job::{Job, JobContext},
+    job_threads::JobThreads,
     statistics::{SharedStatistics, Statistics, Step},
 };
 use crate::{
+    harness::GeneratorOptions,
     process_tree::read_machine_cpu_seconds,
     random::{Random, compute_power_law_shares, create_random},
     usage::{UsageSample, read_own_usage},
@@ -55,18 +57,20 @@ pub struct LoadGenerator {
     seed: u64,
     next_job_number: u64,
     jobs: TaskTracker,
+    threads: Arc<JobThreads>,
     all_statistics: Vec<SharedStatistics>,
 }
 
 impl LoadGenerator {
-    pub fn new(context: Arc<JobContext>, seed: u64) -> Self {
-        Self {
+    pub fn new(context: Arc<JobContext>, options: &GeneratorOptions) -> Result<Self> {
+        Ok(Self {
             context,
-            seed,
+            seed: options.seed,
             next_job_number: 0,
             jobs: TaskTracker::new(),
+            threads: Arc::new(JobThreads::start(options.get_thread_count()?)?),
             all_statistics: Vec::new(),
-        }
+        })
     }
 
     /// Runs the phases without a gap, and returns when their jobs have reached their lifetimes.
@@ -79,6 +83,7 @@ impl LoadGenerator {
         let arrivals = Arrivals {
             context: self.context.clone(),
             jobs: self.jobs.clone(),
+            threads: self.threads.clone(),
             seed: self.seed,
             next_job_number: self.next_job_number,
             schedule: schedule.clone(),
@@ -153,6 +158,7 @@ impl Window {
 struct Arrivals {
     context: Arc<JobContext>,
     jobs: TaskTracker,
+    threads: Arc<JobThreads>,
     seed: u64,
     next_job_number: u64,
     schedule: Vec<(Phase, SharedStatistics)>,
@@ -207,10 +213,11 @@ impl Arrivals {
             return statistics.lock().record_refusal();
         };
         let context = self.context.clone();
-        self.jobs.spawn(async move {
+        let job = async move {
             let job = Job::new(&context, tenant_index, number, &statistics, &mut random);
             job.run_job(arrival, permit, random).await;
-        });
+        };
+        self.jobs.spawn_on(job, self.threads.choose_thread(number));
     }
 }
 

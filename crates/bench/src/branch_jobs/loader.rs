@@ -77,7 +77,8 @@ async fn load_tenant(
     for (level, parent) in tenant.parents.iter().enumerate() {
         let branch = BranchRef { name: &parent.name, ..main };
         if level > 0 {
-            backend.fork_branch(branch, &tenant.parents[level - 1].name, None).await?;
+            let request = backend.fork_branch(branch, &tenant.parents[level - 1].name, None);
+            apply_timeout(TRANSACTION_TIMEOUT, request).await?;
         }
         let updates = parent.level_rows.map(|key| Query::Update(key, get_level_version(level)));
         let statements = updates.map(|update| update.build_statement(&tenant.data));

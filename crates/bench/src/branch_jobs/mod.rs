@@ -8,6 +8,7 @@ mod data_set;
 pub mod failover;
 mod faults;
 mod job;
+mod job_threads;
 mod load_generator;
 mod loader;
 mod model;
@@ -162,7 +163,7 @@ async fn measure_backend(options: &BranchJobsOptions, backend: Arc<dyn Backend>)
         active_jobs: Arc::new(Semaphore::new(options.max_active_jobs as usize)),
         early_end: early_end.clone(),
     };
-    let generator = LoadGenerator::new(Arc::new(context), options.generator.seed);
+    let generator = LoadGenerator::new(Arc::new(context), &options.generator)?;
     let mut run = Run { options, generator, trials: Vec::new() };
     let windows = match (options.profile, options.rate) {
         (Profile::Peak, rate) => {
