@@ -45,7 +45,7 @@ mkdir -p "$profile_directory"
 # Symbol names depend on the Cargo profile, so both builds use the same. Thin LTO only saves time.
 build_binary instrumented -Cprofile-generate -fprofile-generate -Clto=thin -Clink-arg=-lgcov
 
-run_training_benchmark branch-jobs --rate 150 --warm-up 5 --duration 45 --retention-seconds 10 \
+run_training_benchmark branch-jobs --rate 100 --warm-up 5 --duration 60 --retention-seconds 10 \
   --lifetime-scale 0.3 --tenants 40 --tables 50 --data-megabytes 300
 # One for each of the 11 nodes, and one for the load generator.
 profile_count=$(find "$profile_directory" -name '*.profraw' -size +0 | wc -l)
