@@ -1,6 +1,7 @@
 //! Turns the load reports of heartbeats into the few changes that the map publishes.
 //!
-//! Invariant: a steady load causes no change. Every threshold has hysteresis.
+//! Invariant: a steady load causes no change, also while partitions move. Every threshold has
+//! hysteresis.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -16,6 +17,9 @@ use crate::{
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const CHECKS_PER_PARTITION_UPDATE: u64 = 5;
+/// A partition keeps its published rate through a shorter pause in its load, so that a load in bursts
+/// does not move replicas back and forth.
+const UPDATES_BEFORE_RATE_DECREASE: u32 = 60;
 /// Leaves time to move segments and to delete their old replicas between two steps.
 const CHECKS_PER_OFFLOAD_STEP: u64 = 30;
 const OFFLOAD_STEP_PERCENT: u8 = 10;
@@ -62,6 +66,8 @@ impl<K: Copy + Ord> Counters<K> {
 #[derive(Default)]
 pub(crate) struct LoadTracker {
     request_counts: Counters<(PartitionId, NodeId)>,
+    /// The consecutive updates in which a partition had less than half of its published rate.
+    low_rate_update_counts: BTreeMap<PartitionId, u32>,
     page_read_counts: Counters<NodeId>,
     disk_shares: BTreeMap<NodeId, f64>,
 }
@@ -108,13 +114,17 @@ impl LoadTracker {
     fn list_partition_changes(&mut self, map: &ClusterMap) -> Vec<LoadChange> {
         let mut rates = BTreeMap::<PartitionId, f64>::new();
         for ((partition_id, _), rate) in self.request_counts.take_rates() {
-            *rates.entry(partition_id).or_default() += rate;
+            // Successive leaders measure the same load, each in its part of the window.
+            let max_rate = rates.entry(partition_id).or_default();
+            *max_rate = max_rate.max(rate);
         }
         let create_change = |(partition_id, rate): (PartitionId, f64)| {
             let old_rate = f64::from(map.get_partition(partition_id)?.requests_per_second);
             let new_rate = if rate < MIN_PUBLISHED_REQUEST_RATE { 0.0 } else { rate };
             let requests_per_second = new_rate as u32;
-            (new_rate > old_rate * 1.5 || rate < old_rate / 2.0)
+            let low_count = self.low_rate_update_counts.entry(partition_id).or_default();
+            *low_count = if rate < old_rate / 2.0 { *low_count + 1 } else { 0 };
+            (new_rate > old_rate * 1.5 || *low_count >= UPDATES_BEFORE_RATE_DECREASE)
                 .then_some(LoadChange::Partition { partition_id, requests_per_second })
         };
         rates.into_iter().filter_map(create_change).collect()
@@ -183,6 +193,8 @@ mod tests {
         start: Instant,
         check_count: u64,
         counts: [u64; 2],
+        /// Returns the node that reports the partition in a check.
+        get_leader_id: fn(u64) -> u32,
     }
 
     impl Trial {
@@ -193,7 +205,7 @@ mod tests {
                 fixture.register_node(NodeRole::Storage, name, name).unwrap();
             }
             let (tracker, start) = (LoadTracker::default(), Instant::now());
-            Self { fixture, tracker, start, check_count: 0, counts: [0; 2] }
+            Self { fixture, tracker, start, check_count: 0, counts: [0; 2], get_leader_id: |_| 1 }
         }
 
         /// The arguments apply to the partition and to node 2. Returns the number of changes.
@@ -204,7 +216,8 @@ mod tests {
                 self.counts = [self.counts[0] + request_rate, self.counts[1] + read_rate];
                 let now = self.start + CHECK_INTERVAL * self.check_count as u32;
                 let request_counts = vec![(PartitionId(1), self.counts[0])];
-                self.tracker.record_load(NodeId(1), NodeLoad::Log { request_counts }, now);
+                let leader_id = NodeId((self.get_leader_id)(self.check_count));
+                self.tracker.record_load(leader_id, NodeLoad::Log { request_counts }, now);
                 for id in 2..=5 {
                     let (used_bytes, page_read_count) =
                         if id == 2 { (used_bytes, self.counts[1]) } else { (30, 0) };
@@ -231,8 +244,25 @@ mod tests {
     #[test]
     fn publish_only_large_changes_of_a_partition() {
         let mut trial = Trial::new();
-        let change_counts = [1500, 9000, 11_000, 6000, 100].map(|it| trial.run_minute(it, 100, 30));
-        assert_eq!(change_counts, [0, 1, 0, 0, 1]);
+        let change_counts = [1500, 9000, 11_000, 6000].map(|it| trial.run_minute(it, 100, 30));
+        assert_eq!(change_counts, [0, 1, 0, 0]);
+        assert_eq!([100; 5].map(|it| trial.run_minute(it, 100, 30)), [0, 0, 0, 0, 1]);
+        assert_eq!(trial.get_published_load().0, 0);
+    }
+
+    #[test]
+    fn keep_the_rate_of_a_partition_whose_leader_changes() {
+        let mut trial = Trial::new();
+        trial.get_leader_id = |check_count| [1, 6, 7][(check_count / 13 % 3) as usize];
+        assert_eq!([9000; 10].map(|it| trial.run_minute(it, 100, 30)).iter().sum::<usize>(), 1);
+        assert_eq!(trial.get_published_load().0, 9000);
+    }
+
+    #[test]
+    fn keep_the_rate_of_a_partition_between_bursts() {
+        let mut trial = Trial::new();
+        let change_counts = [9000, 0, 0, 0, 9000, 0, 0, 0].map(|it| trial.run_minute(it, 100, 30));
+        assert_eq!(change_counts, [1, 0, 0, 0, 0, 0, 0, 0]);
     }
 
     #[test]
