@@ -28,6 +28,10 @@ pub struct StatusCommand {
     /// wait for that too.
     #[arg(long, value_name = "NODE")]
     safe_to_stop: Option<String>,
+    /// Exit with 1 unless at least this many nodes, of all roles, have joined. With --wait, wait
+    /// for that too.
+    #[arg(long, value_name = "N")]
+    min_nodes: Option<usize>,
     /// The longest wait, such as 90s or 15m.
     #[arg(long, value_name = "DURATION", value_parser = parse_seconds, default_value = "10m", requires = "wait")]
     timeout: u64,
@@ -72,8 +76,12 @@ pub struct RemoveCommand {
 
 impl StatusCommand {
     pub async fn run(self) -> Result<ExitCode> {
-        let Self { wait, safe_to_stop, timeout, options } = self;
+        let Self { wait, safe_to_stop, min_nodes, timeout, options } = self;
         let find_blocker = |status: &ClusterStatus| {
+            let node_count = status.nodes.len();
+            if let Some(min_nodes) = min_nodes.filter(|&min_nodes| node_count < min_nodes) {
+                return Ok(Some(format!("{node_count} of {min_nodes} nodes have joined")));
+            }
             let problem = status.problems.first().filter(|_| wait.is_some()).cloned();
             let moves = (wait == Some(Condition::Balanced) && status.moving_count > 0)
                 .then(|| format!("{} segments and partitions are moving", status.moving_count));

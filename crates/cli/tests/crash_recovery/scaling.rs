@@ -119,5 +119,15 @@ async fn restart_each_node_once_it_is_safe_to_stop() {
     let controller_id = cluster.list_node_ids(NodeRole::Controller)[0];
     assert_refusal(&cluster, &format!("drain {controller_id}"), "add a controller first").await;
     assert_refusal(&cluster, "drain 999", "no node has the ID or address").await;
+    let node_count = list_all_node_ids(&cluster).len();
+    run_cluster_command(&cluster, &format!("status --wait --min-nodes {node_count}"))
+        .await
+        .unwrap();
+    assert_refusal(
+        &cluster,
+        "status --wait --timeout 1s --min-nodes 99",
+        "of 99 nodes have joined",
+    )
+    .await;
     finish_workload(&cluster, workload).await;
 }
