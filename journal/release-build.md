@@ -19,6 +19,9 @@ schema size and seed 7. No run had a wrong answer.
 With the profile, CPU per job fell by 18% on query nodes, 11% on storage nodes and 9% on log nodes. The C code's part of the gain was not
 measured by itself. Most of the build time is one thread's.
 
+In two side-by-side runs of `bench sql` with 400 MB, the cold scan went from 145 to 159 and from 131 to 141 MB/s, and the load from 47 to 46
+and from 38 to 32 MB/s. The disk was shared, so the load needs a quiet run.
+
 ## Decisions
 
 | Question | Choice |
