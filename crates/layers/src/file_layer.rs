@@ -22,6 +22,7 @@ use crate::{
     data_file::{BlockHandle, DataFiles, Object},
     discard::{Discard, DiscardSet},
     lineage::{Ancestry, AncestryStep},
+    search::find_partition_point,
     version::{Version, VersionKey},
 };
 
@@ -191,7 +192,7 @@ impl FileLayer {
         let mut loaded_block: Option<(usize, Arc<[IndexEntry]>)> = None;
         ancestry.find_visible(max_lsn, |step| {
             let bound = VersionKey::new(page_number, step.timeline_id, step.max_lsn);
-            let block_count = root.index_blocks.partition_point(|block| block.first_key <= bound);
+            let block_count = find_partition_point(&root.index_blocks, |block| block.first_key <= bound);
             let has_page =
                 |&index: &usize| root.index_blocks[index].last_page_number >= page_number;
             let Some(index) = block_count.checked_sub(1).filter(has_page) else { return Ok(None) };
@@ -215,7 +216,7 @@ impl FileLayer {
 
 /// Returns the last of the sorted `entries` that is at or before `bound` on the same page.
 pub(crate) fn find_last_entry(entries: &[IndexEntry], bound: VersionKey) -> Option<IndexEntry> {
-    let entry = entries[..entries.partition_point(|entry| entry.key <= bound)].last()?;
+    let entry = entries[..find_partition_point(entries, |entry| entry.key <= bound)].last()?;
     (entry.key.page_number == bound.page_number).then_some(*entry)
 }
 

@@ -34,6 +34,7 @@ mod retained_set;
 mod retention_rules;
 mod rewrite;
 mod scan;
+mod search;
 mod segment;
 mod segment_rewrite;
 mod store;

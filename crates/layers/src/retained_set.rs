@@ -14,6 +14,7 @@ use crate::{
     has_fault,
     lineage::Ancestry,
     memory::{MemoryAccount, MemoryCharge},
+    search::find_partition_point,
 };
 
 #[derive(Serialize, Deserialize)]
@@ -44,10 +45,11 @@ impl RetainedSet {
     pub fn check_read(&self, ancestry: &Ancestry, lsn: Lsn) -> Result<()> {
         let Some(step) = ancestry.find_step(TimelineId(self.lsn.0), lsn) else { return Ok(()) };
         let (timeline_id, lsn) = (step.timeline_id, step.max_lsn);
-        let interval = self.intervals.binary_search_by_key(&timeline_id, |&(id, _)| id);
+        let index = find_partition_point(&self.intervals, |&(id, _)| id < timeline_id);
+        let interval = self.intervals.get(index).filter(|&&(id, _)| id == timeline_id);
         let is_fork_point = lsn.0 <= timeline_id.0;
         ensure!(
-            interval.is_ok_and(|index| is_fork_point || lsn >= self.intervals[index].1)
+            interval.is_some_and(|&(_, min_lsn)| is_fork_point || lsn >= min_lsn)
                 || self.points.binary_search(&(timeline_id, lsn)).is_ok()
                 || has_fault!(SkipRetainedSetCheck),
             PositionNotRetained,
