@@ -24,6 +24,8 @@ struct Search {
     stack: Arc<LayerStack>,
     /// Each page's chain, after the number of its versions that are from the active layer.
     chains: Vec<(usize, Chain)>,
+    /// Whether the stack's retained set has admitted the read.
+    is_retained: bool,
 }
 
 pub struct PageRead<'a> {
@@ -56,10 +58,11 @@ impl<'a> PageRead<'a> {
                 self.begin_search(ancestry)?
             }
         };
-        let Search { ancestry, stack, chains } = self.search.insert(search);
+        let Search { ancestry, stack, chains, is_retained } = self.search.insert(search);
         let (files, reader) = (&self.segment.files, &mut self.reader);
-        if let Some(stored_set) = &stack.retained_set {
+        if !*is_retained && let Some(stored_set) = &stack.retained_set {
             stored_set.load_set(files, reader)?.check_read(ancestry, self.request.lsn)?;
+            *is_retained = true;
         }
         let mut status = Ok(());
         for (_, chain) in chains.iter_mut() {
@@ -140,7 +143,7 @@ impl<'a> PageRead<'a> {
             (chain.versions.len(), chain)
         };
         let chains = page_numbers.iter().map(search_active_layer).collect();
-        Ok(Search { ancestry, stack: state.stack.clone(), chains })
+        Ok(Search { ancestry, stack: state.stack.clone(), chains, is_retained: false })
     }
 }
 
