@@ -34,6 +34,8 @@ const DRAIN_DURATION: Duration = Duration::from_millis(30);
 const RECOVERY_DURATION: Duration = Duration::from_secs(4);
 /// After this long without congestion, the rate has no limit.
 const LIMIT_DURATION: Duration = Duration::from_secs(20);
+/// A standing queue at the disk is shortened by this factor.
+const QUEUE_REDUCTION_FACTOR: u32 = 8;
 
 struct RateLimit {
     congestion_time: Instant,
@@ -55,6 +57,8 @@ pub(crate) struct CongestionControl {
     average_bytes_per_second: f64,
     peak_bytes_per_second: f64,
     limit: Option<RateLimit>,
+    /// When a read last ended so fast that it would not have been slow in a queue of full depth.
+    fast_read_time: Option<Instant>,
     pub congestion_count: u64,
 }
 
@@ -72,17 +76,24 @@ impl CongestionControl {
             average_bytes_per_second: 0.0,
             peak_bytes_per_second: 0.0,
             limit: None,
+            fast_read_time: None,
             congestion_count: 0,
         }
     }
 
-    pub fn is_limiting(&self) -> bool {
-        self.limit.is_some()
+    /// Returns the permits that one disk read takes. A saturated disk delays every read, whereas a
+    /// stall of the process or a sync delays only some, and a shorter queue would not prevent that.
+    pub fn get_read_weight(&self, now: Instant) -> u64 {
+        let is_saturated = self.fast_read_time.is_none_or(|time| now - time > INTERVAL);
+        if self.limit.is_some() && is_saturated { QUEUE_REDUCTION_FACTOR.into() } else { 1 }
     }
 
     /// Records concurrent disk reads of a small page read, which began at `start`.
     pub fn record_reads(&mut self, tenant_id: TenantId, count: u64, start: Instant, now: Instant) {
         self.advance_interval(now);
+        if now - start < self.slow_read_duration / QUEUE_REDUCTION_FACTOR {
+            self.fast_read_time = Some(now);
+        }
         if self.add_cost(tenant_id, count * OPERATION_COST_BYTES) > MAX_LIGHT_COST_BYTES {
             return;
         }
@@ -211,6 +222,24 @@ mod tests {
             let (utilization, slow_ratio) = run_on_capped_disk(disk_bytes_per_second, 1000);
             assert!(utilization > 0.75 && slow_ratio < 0.01, "{utilization} and {slow_ratio}");
         }
+    }
+
+    #[test]
+    fn shorten_the_queue_only_while_every_read_is_delayed() {
+        let (config, start) = (StorageConfig::default(), Instant::now());
+        let mut control = CongestionControl::new(&config, start);
+        let mut record_read = |tick: u32, duration| {
+            let now = start + TICK * tick;
+            control.record_reads(TenantId(tick.into()), 1, now - duration, now);
+            control.get_read_weight(now)
+        };
+        for tick in 100..1000 {
+            let duration = if tick % 10 > 6 { 20 * TICK } else { TICK / 4 };
+            assert_eq!(record_read(tick, duration), 1, "tick={tick}");
+        }
+        let weights: Vec<_> = (1000..1200).map(|tick| record_read(tick, 4 * TICK)).collect();
+        assert_eq!(weights[100..], [8; 100]);
+        assert!(control.congestion_count > 0);
     }
 
     #[test]

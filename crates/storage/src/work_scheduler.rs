@@ -23,8 +23,6 @@ const MAX_WAITING_SMALL_READS: usize = 16_384;
 const MAX_WAITING_BULK_READS: usize = 1024;
 /// A tenant that is at most this many disk reads ahead of its share needs no free permit.
 const MAX_LIGHT_READ_COUNT: u64 = 8;
-/// While the disk is congested, a disk read takes this many permits, which shortens the disk's queue.
-const CONGESTED_PERMIT_COUNT: u64 = 8;
 const RESERVED_BULK_SLOT_COUNT: u64 = 2;
 /// A tenant that is at most this far ahead of its share may take a reserved slot.
 const MAX_LIGHT_BULK_BYTES: u64 = 256 << 10;
@@ -87,7 +85,7 @@ impl WorkScheduler {
         read_count: u64,
         reads: impl Future<Output = T>,
     ) -> Result<T> {
-        let weight = if self.congestion.lock().is_limiting() { CONGESTED_PERMIT_COUNT } else { 1 };
+        let weight = self.congestion.lock().get_read_weight(Instant::now());
         let request = PermitRequest::new(tenant_id, Priority::High, read_count);
         let request = PermitRequest { permit_count: read_count * weight, ..request };
         let _permit = self.disk_permits.acquire_permit(request).await?;
