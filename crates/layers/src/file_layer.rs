@@ -192,7 +192,8 @@ impl FileLayer {
         let mut loaded_block: Option<(usize, Arc<[IndexEntry]>)> = None;
         ancestry.find_visible(max_lsn, |step| {
             let bound = VersionKey::new(page_number, step.timeline_id, step.max_lsn);
-            let block_count = find_partition_point(&root.index_blocks, |block| block.first_key <= bound);
+            let block_count =
+                find_partition_point(&root.index_blocks, |block| block.first_key <= bound);
             let has_page =
                 |&index: &usize| root.index_blocks[index].last_page_number >= page_number;
             let Some(index) = block_count.checked_sub(1).filter(has_page) else { return Ok(None) };

@@ -1,14 +1,16 @@
 //! Direct reads through Linux native AIO, which unlike io_uring is allowed by Docker's default
 //! seccomp profile.
 //!
-//! One task owns the kernel context. It submits all waiting reads with one system call and learns of
-//! completions through an eventfd, so a read puts no thread to sleep.
+//! A read yields once, and then submits all waiting reads with one system call. Handing it to another
+//! task instead would wake a second thread. One task learns of completions through an eventfd, so a read
+//! puts no thread to sleep.
 //!
-//! Invariant: a submitted read's buffer stays in `Driver::slots` until its completion is reaped or the
+//! Invariant: a submitted read's buffer stays in `Queue::slots` until its completion is reaped or the
 //! context is destroyed.
 
 use std::{
     any::Any,
+    collections::VecDeque,
     io,
     os::fd::{AsRawFd, OwnedFd},
     ptr,
@@ -17,10 +19,12 @@ use std::{
 
 use async_trait::async_trait;
 use libc::{c_long, c_ulong};
+use parking_lot::Mutex;
 use rustix::event::{EventfdFlags, eventfd};
 use tokio::{
     io::{Interest, unix::AsyncFd},
-    sync::{mpsc, oneshot},
+    sync::oneshot,
+    task::AbortHandle,
 };
 
 use crate::{
@@ -31,7 +35,6 @@ use crate::{
 /// From `linux/aio_abi.h`.
 const IOCB_CMD_PREAD: u16 = 0;
 const IOCB_FLAG_RESFD: u32 = 1;
-const MAX_WAITING_READS: usize = 4096;
 
 /// `struct io_event` of `linux/aio_abi.h`.
 #[repr(C)]
@@ -50,15 +53,23 @@ struct Read {
     sender: oneshot::Sender<io::Result<AlignedBuffer>>,
 }
 
-pub(crate) struct OsAsyncReader(mpsc::Sender<Read>);
+pub(crate) struct OsAsyncReader {
+    driver: Arc<Driver>,
+    completion_task: AbortHandle,
+}
 
 impl OsAsyncReader {
-    /// Spawns the task that drives the reads. It ends when the reader is dropped.
+    /// Spawns the task that reaps completions. It ends when the reader is dropped.
     pub fn new(queue_depth: usize) -> io::Result<Self> {
-        let driver = Driver::new(queue_depth)?;
-        let (sender, receiver) = mpsc::channel(MAX_WAITING_READS);
-        tokio::spawn(driver.run_reads(receiver));
-        Ok(Self(sender))
+        let driver = Arc::new(Driver::new(queue_depth)?);
+        let completion_task = tokio::spawn(driver.clone().run_completions()).abort_handle();
+        Ok(Self { driver, completion_task })
+    }
+}
+
+impl Drop for OsAsyncReader {
+    fn drop(&mut self) {
+        self.completion_task.abort();
     }
 }
 
@@ -73,12 +84,11 @@ impl AsyncReader for OsAsyncReader {
         let file: Arc<dyn Any + Send + Sync> = file;
         let file = file.downcast().expect("the file is from the reader's file system");
         let (sender, receiver) = oneshot::channel();
-        let _ = self.0.send(Read { file, buffer, offset, sender }).await;
-        match receiver.await {
-            Ok(result) => result,
-            // The driver ends early only while the runtime shuts down, which cancels this task.
-            Err(_) => std::future::pending().await,
-        }
+        self.driver.queue.lock().waiting_reads.push_back(Read { file, buffer, offset, sender });
+        // Lets the requests that are ready add their reads to this submission.
+        tokio::task::yield_now().await;
+        self.driver.submit_reads();
+        receiver.await.expect("the driver outlives its reads")
     }
 }
 
@@ -86,12 +96,17 @@ fn check_result(result: c_long) -> io::Result<usize> {
     usize::try_from(result).map_err(|_| io::Error::last_os_error())
 }
 
+struct Queue {
+    waiting_reads: VecDeque<Read>,
+    slots: Vec<Option<Read>>,
+    free_indexes: Vec<usize>,
+}
+
 struct Driver {
     context: c_ulong,
     completion_signal: AsyncFd<OwnedFd>,
-    slots: Vec<Option<Read>>,
-    free_indexes: Vec<usize>,
-    events: Vec<IoEvent>,
+    /// Is not locked during a system call.
+    queue: Mutex<Queue>,
 }
 
 impl Driver {
@@ -107,41 +122,31 @@ impl Driver {
             let message = format!("cannot reserve {queue_depth} of sysctl fs.aio-max-nr: {error}");
             io::Error::new(error.kind(), message)
         })?;
-        Ok(Self {
-            context,
-            completion_signal,
+        let queue = Queue {
+            waiting_reads: VecDeque::new(),
             slots: (0..queue_depth).map(|_| None).collect(),
             free_indexes: (0..queue_depth).collect(),
-            events: vec![IoEvent::default(); queue_depth],
-        })
+        };
+        Ok(Self { context, completion_signal, queue: Mutex::new(queue) })
     }
 
-    async fn run_reads(mut self, mut receiver: mpsc::Receiver<Read>) {
-        let mut reads = Vec::new();
-        loop {
-            let free_count = self.free_indexes.len();
-            tokio::select! {
-                biased;
-                readiness = self.completion_signal.readable() => {
-                    // Readiness is edge-triggered, so the eventfd's counter never has to be reset.
-                    let Ok(mut readiness) = readiness else { return };
-                    readiness.clear_ready();
-                    self.reap_completions();
-                }
-                count = receiver.recv_many(&mut reads, free_count), if free_count > 0 => {
-                    if count == 0 {
-                        return;
-                    }
-                    self.submit_reads(&mut reads);
-                }
-            }
+    async fn run_completions(self: Arc<Self>) {
+        let mut events = vec![IoEvent::default(); self.queue.lock().slots.len()];
+        while let Ok(mut readiness) = self.completion_signal.readable().await {
+            // Readiness is edge-triggered, so the eventfd's counter never has to be reset.
+            readiness.clear_ready();
+            self.reap_completions(&mut events);
+            self.submit_reads();
         }
     }
 
-    fn submit_reads(&mut self, reads: &mut Vec<Read>) {
+    /// Moves waiting reads to the free slots, and returns their control blocks.
+    fn assign_slots(&self) -> Vec<libc::iocb> {
+        let Queue { waiting_reads, slots, free_indexes } = &mut *self.queue.lock();
+        let read_count = waiting_reads.len().min(free_indexes.len());
         let create_control_block = |read: Read| {
-            let index = self.free_indexes.pop().expect("a slot is free for each received read");
-            let read = self.slots[index].insert(read);
+            let index = free_indexes.pop().expect("a slot is free for each of read_count reads");
+            let read = slots[index].insert(read);
             // SAFETY: the structure holds only integers, and zero is the default of each.
             let mut block: libc::iocb = unsafe { std::mem::zeroed() };
             (block.aio_data, block.aio_lio_opcode) = (index as u64, IOCB_CMD_PREAD);
@@ -153,7 +158,19 @@ impl Driver {
                 (IOCB_FLAG_RESFD, self.completion_signal.as_raw_fd() as u32);
             block
         };
-        let mut blocks: Vec<_> = reads.drain(..).map(create_control_block).collect();
+        waiting_reads.drain(..read_count).map(create_control_block).collect()
+    }
+
+    fn submit_reads(&self) {
+        // A refused read frees its slot without a completion, so one pass may not be enough.
+        while let mut blocks = self.assign_slots()
+            && !blocks.is_empty()
+        {
+            self.submit_control_blocks(&mut blocks);
+        }
+    }
+
+    fn submit_control_blocks(&self, blocks: &mut [libc::iocb]) {
         let pointers: Vec<_> = blocks.iter_mut().map(ptr::from_mut).collect();
         let mut submitted_count = 0;
         while submitted_count < pointers.len() {
@@ -176,17 +193,16 @@ impl Driver {
         }
     }
 
-    fn reap_completions(&mut self) {
-        let (events, capacity) = (self.events.as_mut_ptr(), self.events.len());
+    fn reap_completions(&self, events: &mut [IoEvent]) {
         let (min_count, timeout): (c_long, _) = (0, &libc::timespec::default());
-        // SAFETY: `events` has room for `capacity` entries, and `timeout` outlives the call.
+        // SAFETY: the length is that of `events`, and `timeout` outlives the call.
         let result = unsafe {
             libc::syscall(
                 libc::SYS_io_getevents,
                 self.context,
                 min_count,
-                capacity,
-                events,
+                events.len(),
+                events.as_mut_ptr(),
                 timeout,
             )
         };
@@ -195,18 +211,19 @@ impl Driver {
             Err(error) if error.kind() == io::ErrorKind::Interrupted => 0,
             result => result.expect("the arguments of io_getevents are valid"),
         };
-        for index in 0..event_count {
-            let IoEvent { data, result, .. } = self.events[index];
+        for &IoEvent { data, result, .. } in &events[..event_count] {
             let length =
                 usize::try_from(result).map_err(|_| io::Error::from_raw_os_error(-result as i32));
             self.finish_read(data as usize, length);
         }
     }
 
-    fn finish_read(&mut self, index: usize, length: io::Result<usize>) {
+    fn finish_read(&self, index: usize, length: io::Result<usize>) {
+        let mut queue = self.queue.lock();
         let Read { file, buffer, sender, .. } =
-            self.slots[index].take().expect("the slot is in use");
-        self.free_indexes.push(index);
+            queue.slots[index].take().expect("the slot is in use");
+        queue.free_indexes.push(index);
+        drop(queue);
         let result = match length {
             Ok(length) if length == buffer.len() => Ok(buffer),
             Ok(_) => Err(io::ErrorKind::UnexpectedEof.into()),
@@ -277,7 +294,7 @@ mod tests {
             libc::signal(libc::SIGURG, ignore_signal as *const () as libc::sighandler_t);
             libc::pthread_self()
         };
-        let mut driver = Driver::new(4).unwrap();
+        let driver = Driver::new(4).unwrap();
         std::thread::scope(|scope| {
             let sender = scope.spawn(|| {
                 for _ in 0..100_000 {
@@ -286,9 +303,9 @@ mod tests {
                 }
             });
             while !sender.is_finished() {
-                driver.reap_completions();
+                driver.reap_completions(&mut [IoEvent::default(); 4]);
             }
         });
-        assert_eq!(driver.free_indexes.len(), 4);
+        assert_eq!(driver.queue.lock().free_indexes.len(), 4);
     }
 }
