@@ -7,12 +7,13 @@
 use std::{
     any::Any,
     io,
-    ops::{Deref, DerefMut},
+    ops::{Deref, DerefMut, Range},
     path::Path,
     sync::Arc,
 };
 
 use async_trait::async_trait;
+use parking_lot::Mutex;
 
 /// The alignment of offsets, lengths and buffers under [`IoMode::Direct`].
 pub const DIRECT_IO_ALIGNMENT: usize = 4096;
@@ -63,20 +64,51 @@ pub trait File: Any + Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
 }
 
-/// A zero-initialized buffer whose address and length are multiples of [`DIRECT_IO_ALIGNMENT`].
+/// A buffer for a read of up to this size is reused, which saves zeroing it.
+const MAX_POOLED_BYTES: usize = 4 * DIRECT_IO_ALIGNMENT;
+const MAX_POOLED_COUNT: usize = 128;
+
+static POOLED_ALLOCATIONS: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
+
+/// A buffer whose address and length are multiples of [`DIRECT_IO_ALIGNMENT`].
 pub struct AlignedBuffer {
     allocation: Vec<u8>,
-    start: usize,
+    range: Range<usize>,
+    is_pooled: bool,
 }
 
 impl AlignedBuffer {
-    /// Allocates `min_length` bytes, rounded up to the alignment.
+    /// Allocates `min_length` zeros, rounded up to the alignment.
     pub fn new(min_length: usize) -> Self {
         let length = min_length.next_multiple_of(DIRECT_IO_ALIGNMENT);
-        let mut allocation = vec![0; length + DIRECT_IO_ALIGNMENT];
+        Self::from_allocation(vec![0; length + DIRECT_IO_ALIGNMENT], length, false)
+    }
+
+    /// Like [`Self::new`], but may hold the bytes of an earlier read, so the caller must overwrite it.
+    pub fn new_for_read(min_length: usize) -> Self {
+        if min_length > MAX_POOLED_BYTES {
+            return Self::new(min_length);
+        }
+        let allocation = POOLED_ALLOCATIONS.lock().pop();
+        let allocation =
+            allocation.unwrap_or_else(|| vec![0; MAX_POOLED_BYTES + DIRECT_IO_ALIGNMENT]);
+        Self::from_allocation(allocation, min_length.next_multiple_of(DIRECT_IO_ALIGNMENT), true)
+    }
+
+    fn from_allocation(allocation: Vec<u8>, length: usize, is_pooled: bool) -> Self {
         let start = allocation.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
-        allocation.truncate(start + length);
-        Self { allocation, start }
+        Self { allocation, range: start..start + length, is_pooled }
+    }
+}
+
+impl Drop for AlignedBuffer {
+    fn drop(&mut self) {
+        if self.is_pooled
+            && let mut allocations = POOLED_ALLOCATIONS.lock()
+            && allocations.len() < MAX_POOLED_COUNT
+        {
+            allocations.push(std::mem::take(&mut self.allocation));
+        }
     }
 }
 
@@ -84,12 +116,12 @@ impl Deref for AlignedBuffer {
     type Target = [u8];
 
     fn deref(&self) -> &[u8] {
-        &self.allocation[self.start..]
+        &self.allocation[self.range.clone()]
     }
 }
 
 impl DerefMut for AlignedBuffer {
     fn deref_mut(&mut self) -> &mut [u8] {
-        &mut self.allocation[self.start..]
+        &mut self.allocation[self.range.clone()]
     }
 }

@@ -113,6 +113,10 @@ impl Node {
     }
 
     async fn read_ranges(&self, read: &mut PageRead<'_>, ranges: &[FileRange]) -> Result<()> {
+        if let &[range] = ranges {
+            read.add_content(range, self.read_range(range).await?);
+            return Ok(());
+        }
         let buffers = join_all(ranges.iter().map(|&range| self.read_range(range))).await;
         for (&range, buffer) in ranges.iter().zip(buffers) {
             read.add_content(range, buffer?);
@@ -128,7 +132,7 @@ impl Node {
                 self.environment.run_blocking(move || store.open_file(range.file_id)).await?
             }
         };
-        let buffer = AlignedBuffer::new(range.length as usize);
+        let buffer = AlignedBuffer::new_for_read(range.length as usize);
         let result = self.disk_reader.read_exact_at(file, buffer, range.offset).await;
         result.map_err(convert_read_error)
     }
