@@ -48,7 +48,7 @@ pub(crate) enum BlockKind {
 pub(crate) struct BlockWeighter;
 
 /// A file and an offset in it.
-type BlockKey = (FileId, u64);
+pub(crate) type BlockKey = (FileId, u64);
 type WeightedCache = Cache<BlockKey, CachedBlock, BlockWeighter, FxBuildHasher>;
 
 impl Weighter<BlockKey, CachedBlock> for BlockWeighter {

@@ -118,7 +118,7 @@ impl BlockReader {
             ReadPurpose::Lookup(tenant_id) => (tenant_id, true),
             ReadPurpose::Scan => return Ok(decode(self.read_block(files, object, handle)?)?),
         };
-        let key = (object.location.file_id, object.location.offset.wrapping_add(handle.offset));
+        let key = object.location.get_block_key(handle);
         if let Some(block) = files.cache.get_block(key, kind) {
             return Ok(block);
         }

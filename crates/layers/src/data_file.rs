@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     StoreOptions,
-    block_cache::BlockCache,
+    block_cache::{BlockCache, BlockKey},
     memory::{MemoryAccount, TenantAccounts},
 };
 
@@ -84,6 +84,12 @@ pub(crate) struct Location {
     pub offset: u64,
     pub length: u64,
     pub root: BlockHandle,
+}
+
+impl Location {
+    pub fn get_block_key(&self, handle: BlockHandle) -> BlockKey {
+        (self.file_id, self.offset.wrapping_add(handle.offset))
+    }
 }
 
 /// Keeps its file from being removed.

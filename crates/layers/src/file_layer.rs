@@ -128,6 +128,16 @@ impl FileLayer {
         }
     }
 
+    /// Removes the root and index blocks of a replaced layer from the cache. Only other index blocks
+    /// would evict them, so until then they would take the space of runs.
+    pub fn evict_index(&self, files: &DataFiles) {
+        let location = self.object.location;
+        let remove_block = |handle| files.cache.indexes.remove(&location.get_block_key(handle));
+        if let Some((_, CachedBlock::Root(root))) = remove_block(location.root) {
+            root.index_blocks.iter().for_each(|block| drop(remove_block(block.handle)));
+        }
+    }
+
     pub fn read_links(
         &self,
         files: &DataFiles,

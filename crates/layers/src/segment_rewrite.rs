@@ -255,8 +255,16 @@ impl SegmentRewrite {
         for object in objects.chain(stack.retained_set.as_mut().map(|set| &mut set.object)) {
             *object = self.get_current_object(object).clone();
         }
-        (state.stack, state.durable_lsn) = (Arc::new(stack), self.lsn);
+        let stack = Arc::new(stack);
+        let old_stack = std::mem::replace(&mut state.stack, stack.clone());
+        state.durable_lsn = self.lsn;
         drop(state);
+        for layer in old_stack.layers.iter().filter_map(Layer::as_file) {
+            let location = Some(layer.object.location);
+            if stack.layers.iter().all(|new_layer| new_layer.get_location() != location) {
+                layer.evict_index(&segment.files);
+            }
+        }
         if let Some(rules) = self.request.rules.as_ref().filter(|_| self.request.is_collecting) {
             segment.lineage.write().remove_garbage(rules);
         }

@@ -354,3 +354,17 @@ fn never_return_wrong_pages_from_a_corrupt_file() {
         }
     }
 }
+
+#[test]
+fn remove_the_indexes_of_replaced_layers_from_the_cache() {
+    let (mut model, replica) = create_tenant(256);
+    let mut block_counts = Vec::new();
+    for _ in 0..5 {
+        let position = model.edit_pages(ROOT_ID, 0..256);
+        drop_history(&mut model, ROOT_ID);
+        replica.collect_all(&model).unwrap();
+        replica.check_position(&model, position).unwrap();
+        block_counts.push(replica.store.files.cache.indexes.len());
+    }
+    assert_eq!(block_counts, [3; 5], "one root and two index blocks");
+}
