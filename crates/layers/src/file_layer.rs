@@ -22,6 +22,7 @@ use crate::{
     data_file::{BlockHandle, DataFiles, Object},
     discard::{Discard, DiscardSet},
     lineage::{Ancestry, AncestryStep},
+    search::find_partition_point,
     version::{Version, VersionKey},
 };
 
@@ -127,6 +128,16 @@ impl FileLayer {
         }
     }
 
+    /// Removes the root and index blocks of a replaced layer from the cache. Only other index blocks
+    /// would evict them, so until then they would take the space of runs.
+    pub fn evict_index(&self, files: &DataFiles) {
+        let location = self.object.location;
+        let remove_block = |handle| files.cache.indexes.remove(&location.get_block_key(handle));
+        if let Some((_, CachedBlock::Root(root))) = remove_block(location.root) {
+            root.index_blocks.iter().for_each(|block| drop(remove_block(block.handle)));
+        }
+    }
+
     pub fn read_links(
         &self,
         files: &DataFiles,
@@ -191,7 +202,8 @@ impl FileLayer {
         let mut loaded_block: Option<(usize, Arc<[IndexEntry]>)> = None;
         ancestry.find_visible(max_lsn, |step| {
             let bound = VersionKey::new(page_number, step.timeline_id, step.max_lsn);
-            let block_count = root.index_blocks.partition_point(|block| block.first_key <= bound);
+            let block_count =
+                find_partition_point(&root.index_blocks, |block| block.first_key <= bound);
             let has_page =
                 |&index: &usize| root.index_blocks[index].last_page_number >= page_number;
             let Some(index) = block_count.checked_sub(1).filter(has_page) else { return Ok(None) };
@@ -215,7 +227,7 @@ impl FileLayer {
 
 /// Returns the last of the sorted `entries` that is at or before `bound` on the same page.
 pub(crate) fn find_last_entry(entries: &[IndexEntry], bound: VersionKey) -> Option<IndexEntry> {
-    let entry = entries[..entries.partition_point(|entry| entry.key <= bound)].last()?;
+    let entry = entries[..find_partition_point(entries, |entry| entry.key <= bound)].last()?;
     (entry.key.page_number == bound.page_number).then_some(*entry)
 }
 
