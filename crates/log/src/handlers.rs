@@ -15,7 +15,7 @@ use pagefork_protocol::{
     tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
+use pagefork_types::{Lsn, Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{GetPartitionStatistics, PartitionStatistics, node::LogNode, partition::Partition};
@@ -218,7 +218,9 @@ async fn open_heads(
         let OpenSnapshot { tenant_id, principal, known_lsn, .. } = *request;
         let snapshot = (state.catalog.find_tenant(tenant_id, principal))
             .and_then(|tenant| tenant.open_snapshot(request, state.catalog.get_time()));
-        let update = (state.catalog.get_tenant(tenant_id))
+        let update = (known_lsn != Lsn::MAX)
+            .then(|| state.catalog.get_tenant(tenant_id))
+            .flatten()
             .map(|tenant| state.create_update(tenant_id, tenant, known_lsn));
         (snapshot, update.unwrap_or_default())
     };

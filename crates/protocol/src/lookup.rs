@@ -42,7 +42,7 @@ pub struct OpenSnapshot {
 define_request!(210, OpenSnapshot => SnapshotResponse);
 
 /// Opens snapshots of heads in one partition, without locks, at one state of its catalog. Each result
-/// has the tenant's update, also if the lookup failed.
+/// has the tenant's update, also if the lookup failed. It is empty for a `known_lsn` of `Lsn::MAX`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenHeads {
     pub partition_id: PartitionId,

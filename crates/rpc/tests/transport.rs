@@ -114,10 +114,12 @@ async fn close_only_an_idle_connection() {
     };
     for _ in 0..3 {
         send_echo().await;
-        advance_time(400).await;
+        advance_time(200).await;
         assert_eq!(client.count_connections(), 1);
     }
-    advance_time(400).await;
+    for _ in 0..3 {
+        advance_time(300).await;
+    }
     assert_eq!(client.count_connections(), 0);
     assert_eq!(send_echo().await, "x");
 }

@@ -27,7 +27,7 @@ const ACTIVITY_INTERVAL: Duration = Duration::from_secs(60);
 /// Protected entries are examined only while less than this fraction of the bytes is on probation.
 const PROBATION_DIVISOR: u64 = 8;
 const MAX_READ_COUNT: u8 = 3;
-/// A read in this first fraction of an entry's probation belongs to the use that inserted it.
+/// Once space is contended, a read in this first fraction of an entry's probation belongs to the use that inserted it.
 const FIRST_USE_DIVISOR: usize = 8;
 const TYPICAL_ENTRY_BYTES: u64 = 4096;
 
@@ -104,7 +104,9 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
         // Reads first, so that the readers of a popular entry share its cache line.
         let read_count = entry.read_count.load(Relaxed);
         let age = shard.insertion_count.wrapping_sub(entry.insertion_number) as usize;
-        let is_new_use = entry.is_protected || age >= shard.queues[0].len() / FIRST_USE_DIVISOR;
+        let is_new_use = entry.is_protected
+            || shard.size_bytes < shard.capacity_bytes / 2
+            || age >= shard.queues[0].len() / FIRST_USE_DIVISOR;
         if read_count < MAX_READ_COUNT && is_new_use {
             entry.read_count.store(read_count + 1, Relaxed);
         }
@@ -251,6 +253,26 @@ mod tests {
             read_keys(&cache, 1, scan_index * CAPACITY..(scan_index + 1) * CAPACITY);
             assert_eq!(read_keys(&cache, 1, 0..2000), 0);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn keep_keys_that_return_after_an_eviction_and_not_those_of_one_use() {
+        let cache = create_cache();
+        let mut next_key = 1000;
+        let mut read_new_keys_twice = |count| {
+            for key in next_key..next_key + count {
+                read_keys(&cache, 1, key..key + 1);
+                read_keys(&cache, 1, key..key + 1);
+            }
+            next_key += count;
+        };
+        read_new_keys_twice(2 * CAPACITY);
+        for _ in 0..5 {
+            read_keys(&cache, 1, 0..1000);
+            read_new_keys_twice(CAPACITY * 2 / 3);
+        }
+        read_new_keys_twice(4 * CAPACITY);
+        assert!(read_keys(&cache, 1, 0..1000) < 100);
     }
 
     #[tokio::test(start_paused = true)]

@@ -16,7 +16,7 @@ use rusqlite::ffi;
 
 use crate::{
     SqlError, SqlResult,
-    arena::{CLASS_STEP_BYTES, MAX_BLOCK_BYTES},
+    arena::CLASS_STEP_BYTES,
     context::Context,
     coroutine::{get_active_context, yield_before_allocation},
 };
@@ -24,7 +24,8 @@ use crate::{
 /// Precedes every block.
 #[repr(C)]
 struct Header {
-    size_bytes: usize,
+    size_bytes: u32,
+    is_in_arena: bool,
     /// Null for a block allocated outside a coroutine.
     owner: *const Context,
 }
@@ -47,16 +48,12 @@ fn get_layout(size_bytes: usize) -> Layout {
         .expect("SQLite allocates less than 2 GiB")
 }
 
-/// Returns the arena's owner if a block of `size_bytes` belongs in an arena.
-fn get_arena_owner(owner: Option<&Context>, size_bytes: usize) -> Option<&Context> {
-    owner.filter(|_| size_of::<Header>() + size_bytes <= MAX_BLOCK_BYTES)
-}
-
 /// Runs `allocate` for a block of `size_bytes`. Returns null, and records the reason, if the running
 /// call may not allocate.
 fn run_allocation(
     owner: Option<&Context>,
     size_bytes: usize,
+    is_in_arena: bool,
     is_too_deep: bool,
     allocate: impl FnOnce() -> SqlResult<*mut u8>,
 ) -> *mut c_void {
@@ -69,7 +66,8 @@ fn run_allocation(
     };
     match start {
         Ok(start) if !start.is_null() => {
-            let header = Header { size_bytes, owner: owner.map_or(ptr::null(), ptr::from_ref) };
+            let owner = owner.map_or(ptr::null(), ptr::from_ref);
+            let header = Header { size_bytes: size_bytes as u32, is_in_arena, owner };
             // SAFETY: `allocate` returns room for the header and `size_bytes`.
             unsafe {
                 start.cast::<Header>().write(header);
@@ -77,10 +75,9 @@ fn run_allocation(
             }
         }
         result => {
-            owner
-                .zip(result.err())
-                .into_iter()
-                .for_each(|(owner, error)| owner.record_error(error));
+            if let (Some(owner), Err(error)) = (owner, result) {
+                owner.record_error(error);
+            }
             ptr::null_mut()
         }
     }
@@ -104,8 +101,9 @@ fn allocate_globally(
 fn allocate_for_owner(owner: Option<&Context>, size: c_int, is_too_deep: bool) -> *mut c_void {
     let size_bytes = round_size(size.max(1)) as usize;
     let layout = get_layout(size_bytes);
-    let block = run_allocation(owner, size_bytes, is_too_deep, || {
-        match get_arena_owner(owner, size_bytes) {
+    let arena_owner = owner.filter(|owner| owner.arena.has_room(layout.size()));
+    let block = run_allocation(owner, size_bytes, arena_owner.is_some(), is_too_deep, || {
+        match arena_owner {
             Some(owner) => owner.arena.allocate_block(layout.size(), &owner.memory),
             // SAFETY: the layout is not empty.
             None => allocate_globally(owner, size_bytes, || unsafe { alloc::alloc(layout) }),
@@ -122,21 +120,22 @@ extern "C" fn allocate_block(size: c_int) -> *mut c_void {
     allocate_for_owner(owner, size, is_too_deep == Some(true))
 }
 
-/// Returns the start of the block's allocation, its size and its owner.
-unsafe fn read_header<'a>(block: *mut c_void) -> (*mut u8, usize, Option<&'a Context>) {
+/// Returns the start of the block's allocation, its size, its owner, and whether it is in the arena.
+unsafe fn read_header<'a>(block: *mut c_void) -> (*mut u8, usize, Option<&'a Context>, bool) {
     // SAFETY: the caller passes a live block. The owner is live by the invariant of this module.
     unsafe {
         let header = block.cast::<Header>().sub(1);
-        (header.cast(), (*header).size_bytes, (*header).owner.as_ref())
+        let Header { size_bytes, is_in_arena, owner } = header.read();
+        (header.cast(), size_bytes as usize, owner.as_ref(), is_in_arena)
     }
 }
 
 unsafe extern "C" fn free_block(block: *mut c_void) {
     // SAFETY: SQLite passes only live blocks of this allocator.
     unsafe {
-        let (start, size_bytes, owner) = read_header(block);
+        let (start, size_bytes, owner, is_in_arena) = read_header(block);
         owner.inspect(|owner| owner.block_count.update(|count| count - 1));
-        match get_arena_owner(owner, size_bytes) {
+        match owner.filter(|_| is_in_arena) {
             Some(owner) => owner.arena.free_block(start, get_layout(size_bytes).size()),
             None => {
                 owner.inspect(|owner| owner.memory.refund_bytes(size_bytes));
@@ -151,9 +150,9 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
     let is_too_deep = get_active_context().is_some_and(|(_, is_too_deep)| is_too_deep);
     // SAFETY: SQLite passes only live blocks of this allocator.
     unsafe {
-        let (start, previous_bytes, owner) = read_header(block);
+        let (start, previous_bytes, owner, is_in_arena) = read_header(block);
         let common_bytes = size_bytes.min(previous_bytes);
-        if get_arena_owner(owner, common_bytes).is_some() {
+        if is_in_arena {
             let new_block = allocate_for_owner(owner, size, is_too_deep);
             if !new_block.is_null() {
                 new_block.copy_from_nonoverlapping(block, common_bytes);
@@ -164,7 +163,7 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
         let resize =
             || alloc::realloc(start, get_layout(previous_bytes), get_layout(size_bytes).size());
         let allocate = || allocate_globally(owner, size_bytes - common_bytes, resize);
-        let new_block = run_allocation(owner, size_bytes, is_too_deep, allocate);
+        let new_block = run_allocation(owner, size_bytes, false, is_too_deep, allocate);
         if let Some(owner) = owner.filter(|_| !new_block.is_null()) {
             owner.memory.refund_bytes(previous_bytes - common_bytes);
         }

@@ -11,10 +11,12 @@ use std::{
 
 use crate::{SqlResult, memory::MemoryAccount};
 
-pub(crate) const MAX_BLOCK_BYTES: usize = 1024;
+const MAX_BLOCK_BYTES: usize = 1024;
 /// Block sizes are multiples of this.
 pub(crate) const CLASS_STEP_BYTES: usize = 16;
 const CHUNK_BYTES: usize = 16 << 10;
+/// Bounds what one large statement leaves charged to its connection.
+const MAX_CHUNK_COUNT: usize = 128;
 
 type Chunk = [MaybeUninit<u64>; CHUNK_BYTES / size_of::<u64>()];
 
@@ -46,8 +48,15 @@ impl Arena {
         }
     }
 
+    pub fn has_room(&self, size_bytes: usize) -> bool {
+        size_bytes <= MAX_BLOCK_BYTES
+            && (!self.free_lists[size_bytes / CLASS_STEP_BYTES].get().is_null()
+                || size_bytes <= self.remaining_bytes.get()
+                || self.chunks.borrow().len() < MAX_CHUNK_COUNT)
+    }
+
     /// Returns a block aligned to 8 bytes. `size_bytes` must be a nonzero multiple of
-    /// [`CLASS_STEP_BYTES`] up to [`MAX_BLOCK_BYTES`]. Charges each new chunk to `account`.
+    /// [`CLASS_STEP_BYTES`] for which the arena has room. Charges each new chunk to `account`.
     pub fn allocate_block(&self, size_bytes: usize, account: &MemoryAccount) -> SqlResult<*mut u8> {
         let free_list = &self.free_lists[size_bytes / CLASS_STEP_BYTES];
         let block = free_list.get();

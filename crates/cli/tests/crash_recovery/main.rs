@@ -14,7 +14,7 @@ use crate::workload::{TenantModel, Workload};
 /// A database spans several segments, and kills interrupt flushes and the trimming of the log.
 async fn start_cluster() -> TestCluster {
     TestCluster::start_with_config(env!("CARGO_BIN_EXE_pagefork"), |config| {
-        config.controller.extra_arguments = vec!["--segment-size=64KiB".to_owned()];
+        config.controller.extra_arguments.push("--segment-size=64KiB".to_owned());
         config.storage.extra_arguments = vec!["--flush-age-ms=300".to_owned()];
     })
     .await

@@ -141,6 +141,12 @@ async fn limit_sql_cpu_and_connections() {
     // A request is refused only while others are in debt, and a statement pays its debt before it ends.
     let run_sql =
         async |index: usize, sql| fixture.owners[index].execute_sql(TENANT, "main", sql).await;
+    // Each takes several slices. One sequential client is only slowed.
+    let sql = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n WHERE i < 20000) \
+               SELECT count(*) FROM n";
+    for _ in 0..8 {
+        assert_eq!(run_sql(0, sql).await.unwrap().rows, [[pagefork_sdk::Value::Integer(20_000)]]);
+    }
     let sql =
         "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n) SELECT count(*) FROM n";
     let run_endless_query = async |index: usize| {

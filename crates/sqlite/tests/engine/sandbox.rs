@@ -188,3 +188,14 @@ async fn survive_deeply_nested_sql() {
     assert_eq!(query(&mut session, &pattern).await, "1");
     assert_eq!(query(&mut session, &format!("SELECT 0{}", " + 1".repeat(900))).await, "900");
 }
+
+#[tokio::test]
+async fn release_the_small_blocks_of_a_large_statement() {
+    let store = TestStore::start().await;
+    let mut session = store.engine.open_session(create_address("main"), Position::Head);
+    run_script(&mut session, "CREATE TABLE t(a)").await;
+    let sql = format!("SELECT 1 IN (0{})", ",1".repeat(200_000));
+    assert_eq!(query(&mut session, &sql).await, "1");
+    let pool_bytes = store.engine.get_pool_bytes();
+    assert!((1..3 << 20).contains(&pool_bytes), "pool_bytes={pool_bytes}");
+}

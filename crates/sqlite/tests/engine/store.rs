@@ -156,6 +156,24 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
     Ok(SnapshotResponse { snapshot, update: state.get_update(request.known_lsn) })
 }
 
+async fn open_heads(
+    state: SharedState,
+    request: OpenHeads,
+) -> Result<Vec<(Result<SnapshotInfo>, TenantUpdate)>> {
+    let mut results = Vec::new();
+    for request in request.requests {
+        let known_lsn = request.known_lsn;
+        results
+            .push((open_snapshot(state.clone(), request).await.map(|it| it.snapshot), known_lsn));
+    }
+    let state = state.lock();
+    let get_update = |known_lsn| match known_lsn {
+        Lsn::MAX => TenantUpdate::default(),
+        _ => state.get_update(known_lsn),
+    };
+    Ok(results.into_iter().map(|(snapshot, lsn)| (snapshot, get_update(lsn))).collect())
+}
+
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {
     let mut state = state.lock();
     let outcome = match request.record {
@@ -212,6 +230,7 @@ impl TestStore {
         state.lock().create_branch("main", None);
         let mut router = Router::default();
         router.add_route(state.clone(), open_snapshot);
+        router.add_route(state.clone(), open_heads);
         router.add_route(state.clone(), append_record);
         router.add_route(state.clone(), lock_and_append);
         router.add_route(state.clone(), read_pages);
