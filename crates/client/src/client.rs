@@ -73,10 +73,10 @@ impl Client {
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
-        let cluster = Cluster::new(paced_rpc, Vec::new(), cluster.subscribe_to_map());
+        let cluster = cluster.with_rpc_client(paced_rpc);
         Self(Arc::new(ClientState {
             head_lookups: HeadLookups::default(),
-            bulk_cluster: Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map()),
+            bulk_cluster: cluster.with_rpc_client(bulk_rpc),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
             storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),

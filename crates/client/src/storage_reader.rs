@@ -58,7 +58,7 @@ impl StorageReader {
     pub fn new(cluster: Cluster, metrics: ClientMetrics) -> Self {
         let metrics = Arc::new(metrics);
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
-        let bulk_cluster = Cluster::new(bulk_rpc, Vec::new(), cluster.subscribe_to_map());
+        let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
         let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| ReadChannel {
             cluster,
             metrics: metrics.clone(),

@@ -29,7 +29,7 @@ pub(crate) struct ClusterState {
     join_addresses: Vec<String>,
     map: watch::Receiver<Arc<ClusterMap>>,
     controller_route: Arc<LeaderRoute>,
-    partition_routes: RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>,
+    partition_routes: Arc<RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>>,
     pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
     /// The node's address and heartbeat task, once it has joined.
     pub heartbeat: OnceLock<(String, AbortHandle)>,
@@ -48,7 +48,22 @@ impl Cluster {
             join_addresses,
             map,
             controller_route: Arc::default(),
-            partition_routes: RwLock::default(),
+            partition_routes: Arc::default(),
+            load_source: OnceLock::new(),
+            heartbeat: OnceLock::new(),
+        }))
+    }
+
+    /// Returns a handle that sends its requests through `rpc`. Both handles learn of a new leader when
+    /// either finds it.
+    pub fn with_rpc_client(&self, rpc: RpcClient) -> Self {
+        Self(Arc::new(ClusterState {
+            rpc,
+            probe_rpc: self.0.probe_rpc.clone(),
+            join_addresses: self.0.join_addresses.clone(),
+            map: self.0.map.clone(),
+            controller_route: self.0.controller_route.clone(),
+            partition_routes: self.0.partition_routes.clone(),
             load_source: OnceLock::new(),
             heartbeat: OnceLock::new(),
         }))
