@@ -59,6 +59,27 @@ I chose the third. No design splits one tenant, which has one LSN sequence, so a
 neighbours, and fair admission already protects them. The hot partition gets its nodes to itself, new tenants avoid it, and its tenants get more
 query nodes. The limit is a cluster whose log nodes multiply under the same tenants. `--partitions` covers that if it is foreseen.
 
+## The oscillation
+
+Under a steady load, partitions kept moving. The planner always ends for fixed weights, so the weights had to be changing, and the moves changed them:
+
+1. Each leader of a partition reports a counter. After a change of leader, the old one had a rate for the start of the 5 s window and the new one
+   for its end. The controller added them, which doubled the partition's weight and caused more moves.
+2. A later window had less than half of that rate, so the weight fell at once, and the planner moved replicas back. A pause in the load did the same.
+
+The rate is now the maximum over the leaders, and a decrease is published only after 5 minutes. An increase still takes one window, because a tenant's query
+nodes depend on it. The price is that one burst keeps a partition hot for 5 minutes.
+
+One run each, with 12 log nodes on machines of 4 and 8 cores, 120 tenants, and 1,400 jobs/s for 70 s:
+
+| | Moves | After the first 15 s | Most of one partition | Published rates that fell again | p99 first row; commit |
+|---|---|---|---|---|---|
+| Before | 14 | 6 | 4 | 3, such as 4,137 to 2,047 | 103 to 109; 73 to 78 ms |
+| After | 9 | 1 | 2 | 0 | 96 to 99; 67 to 70 ms |
+
+I also tried planning the lightest partitions first, so that a hot one stays. Its test passed without it in every balanced cluster, so I removed it.
+A rate below 2,000 counts as 0, so a partition that crosses that value still causes a move of little use, once.
+
 ## Status
 
 The status used the map and the leader's delivery cursors, which is not enough for "safe to stop". Both lag: a killed node is healthy in the map for 5 s,
