@@ -61,9 +61,13 @@ smaller batches, and could not balance their load.
 | An arena for each SQLite connection | Side by side: query CPU -3.4%. Parsing and closing fell from 16% to between 7% and 12% of the profile |
 | No lookaside and no preallocated pages | No CPU gain. By SQLite's defaults, they take about 130 kB per connection |
 | Each thread reuses the blocks that it freed last | Side by side: query CPU -3.1% and -3.7%. Quiet: 74.7 to 78.7 jobs per core-second. Lists of 8 and 128 blocks tied |
-| Migrations stay on the runtime; the pager's cache survives a commit | GAIN_MIGRATIONS |
+| Migrations stay on the runtime; the pager's cache survives a commit | Not timed by themselves. With migrations on threads of low priority, their p99 had reached 9 s on a saturated node |
 
-The arena had been tried before and judged to gain nothing, on a machine whose noise was larger than its gain.
+A task first kept the queue that it chose at its start. It now chooses at each wake-up, because a batch of lookups wakes many tasks that
+all found the first queues empty. Side by side on a busy machine the two tied, so this rests on reasoning alone.
+
+The arena is limited to 2 MiB, because a review showed that one large statement would otherwise leave its peak charged to the connection.
+It had been tried before and judged to gain nothing, on a machine whose noise was larger than its gain.
 
 A batch of lookups replaces the design's pushed head changes. It costs the leader one catalog lookup per read, about 8 µs in a profile, but needs no
 cache of heads to invalidate, and sends a node nothing about tenants that it does not serve. The next batch leaves when the previous one

@@ -170,7 +170,7 @@ impl Topology {
         let role_core_count = match role {
             NodeRole::Controller => 0,
             NodeRole::Log => core_count / 5,
-            NodeRole::Storage => core_count * 3 / 10,
+            NodeRole::Storage => core_count / 5,
             NodeRole::Query => core_count * 5 / 8,
         };
         Ok((role_core_count / self.nodes.iter().filter(|node| node.role == role).count()).max(1))

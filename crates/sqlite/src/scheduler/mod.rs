@@ -22,14 +22,13 @@ use pagefork_client::TenantQuota;
 use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Isolation;
 use pagefork_types::TenantId;
-use tokio::runtime::Handle;
 
 pub use self::time_slice::yield_before_work;
 pub(crate) use self::time_slice::{
     check_expiry, leave_runtime_thread, request_sql_thread, set_task_priority,
 };
 use self::{
-    run_queue::{RunQueue, TaskOwner},
+    run_queue::{RunQueues, TaskOwner},
     sql_threads::SqlThreads,
     time_slice::run_slice,
 };
@@ -38,11 +37,9 @@ const RUNTIME_SLICE: Duration = Duration::from_millis(1);
 /// A task whose polls have taken this long moves to a SQL thread when its slice expires. For a typical
 /// migration or schema parse, the two thread switches would cost more than they protect.
 const MAX_RUNTIME_DURATION: Duration = Duration::from_millis(4);
-const SHORT_QUEUE_LENGTH: usize = 2;
 
 pub(crate) struct Scheduler {
-    /// One for each thread of the runtime.
-    run_queues: Vec<Arc<RunQueue>>,
+    run_queues: RunQueues,
     sql_threads: Arc<SqlThreads>,
 }
 
@@ -67,19 +64,10 @@ impl Drop for CpuAccount<'_> {
 impl Scheduler {
     /// Requires a Tokio runtime.
     pub fn new(isolation: Isolation, core_count: usize) -> Self {
-        let thread_count = Handle::current().metrics().num_workers();
         Self {
-            run_queues: (0..thread_count).map(|_| RunQueue::start(isolation)).collect(),
+            run_queues: RunQueues::start(isolation),
             sql_threads: Arc::new(SqlThreads::new(isolation, core_count)),
         }
-    }
-
-    /// Prefers the first queues, so that a light load keeps few threads awake.
-    fn select_queue(&self) -> &Arc<RunQueue> {
-        let short_queue =
-            self.run_queues.iter().find(|queue| queue.get_length() < SHORT_QUEUE_LENGTH);
-        let find_shortest = || self.run_queues.iter().min_by_key(|queue| queue.get_length());
-        short_queue.or_else(find_shortest).expect("a runtime has a thread")
     }
 
     pub async fn run_task<F: Future<Output: Send> + Send + 'static>(
@@ -90,7 +78,7 @@ impl Scheduler {
     ) -> F::Output {
         let owner = TaskOwner::new(tenant_id);
         let future = run_slices(self.sql_threads.clone(), owner.clone(), quota.clone(), task);
-        self.select_queue().clone().spawn_task(owner, future).await
+        self.run_queues.spawn_task(owner, future).await
     }
 }
 

@@ -1,6 +1,6 @@
-//! Polls tasks on one runtime thread at a time, in the order of their tenants' cost.
+//! Polls tasks on the runtime's threads, in the order of their tenants' cost.
 //!
-//! One task of the runtime polls them all, and lets the runtime poll its sockets after each
+//! Each queue has one task of the runtime, which lets the runtime poll its sockets after each
 //! [`IO_INTERVAL`]. I/O and a light tenant therefore wait for one slice, however many tasks are runnable.
 //! A task that waits for the log or for a page resumes here, without a poll of its HTTP connection.
 
@@ -16,9 +16,11 @@ use async_task::{Builder, Runnable};
 use pagefork_scheduler::{FairQueue, Isolation, Priority, QueueLimits};
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
-use tokio::sync::Notify;
+use tokio::{runtime::Handle, sync::Notify};
 
 const IO_INTERVAL: Duration = Duration::from_micros(500);
+/// A shorter queue takes a task before an empty one does, so that a light load keeps few threads awake.
+const SHORT_QUEUE_LENGTH: usize = 3;
 
 /// The part of a task's state that its wakers need.
 pub(super) struct TaskOwner {
@@ -41,7 +43,36 @@ impl TaskOwner {
     }
 }
 
-pub(super) struct RunQueue {
+/// One queue for each thread of the runtime. A task chooses one whenever it is woken, because a batch of
+/// responses wakes many at once.
+pub(super) struct RunQueues(Arc<[Arc<RunQueue>]>);
+
+impl RunQueues {
+    /// Requires a Tokio runtime, on which the tasks then run.
+    pub fn start(isolation: Isolation) -> Self {
+        let thread_count = Handle::current().metrics().num_workers();
+        Self((0..thread_count).map(|_| RunQueue::start(isolation)).collect())
+    }
+
+    /// Dropping the result cancels the task.
+    pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        owner: Arc<TaskOwner>,
+        future: F,
+    ) -> impl Future<Output = F::Output> + use<F> {
+        let queues = self.0.clone();
+        let schedule_task = move |task| {
+            let short_queue = queues.iter().find(|queue| queue.get_length() < SHORT_QUEUE_LENGTH);
+            let find_shortest = || queues.iter().min_by_key(|queue| queue.get_length());
+            short_queue.or_else(find_shortest).expect("a runtime has a thread").add_task(task);
+        };
+        let (runnable, task) = Builder::new().metadata(owner).spawn(|_| future, schedule_task);
+        runnable.schedule();
+        task
+    }
+}
+
+struct RunQueue {
     tasks: Mutex<FairQueue<Runnable<Arc<TaskOwner>>>>,
     /// Counts the running task too.
     length: AtomicUsize,
@@ -49,8 +80,7 @@ pub(super) struct RunQueue {
 }
 
 impl RunQueue {
-    /// Requires a Tokio runtime, on which the queue's tasks then run.
-    pub fn start(isolation: Isolation) -> Arc<Self> {
+    fn start(isolation: Isolation) -> Arc<Self> {
         // Requests are charged to their tenant's memory, which bounds the queue.
         let tasks = FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX));
         let queue = Arc::new(Self {
@@ -63,19 +93,7 @@ impl RunQueue {
         queue
     }
 
-    /// Dropping the result cancels the task.
-    pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
-        self: Arc<Self>,
-        owner: Arc<TaskOwner>,
-        future: F,
-    ) -> impl Future<Output = F::Output> {
-        let builder = Builder::new().metadata(owner);
-        let (runnable, task) = builder.spawn(|_| future, move |runnable| self.add_task(runnable));
-        runnable.schedule();
-        task
-    }
-
-    pub fn get_length(&self) -> usize {
+    fn get_length(&self) -> usize {
         self.length.load(Relaxed)
     }
 

@@ -147,7 +147,9 @@ async fn keep_a_setting_when_a_value_only_queries_it() {
 #[tokio::test(flavor = "multi_thread")]
 async fn share_connections_between_branches_but_not_tenants() {
     let store = TestStore::start().await;
-    run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
+    // The schema outweighs the pages and statements that a migration adds to its connection.
+    let schema: String = (0..500).map(|index| format!("CREATE TABLE t{index}(a);")).collect();
+    run_script(&mut store.open_session("main"), &format!("{schema} CREATE TABLE t(a)")).await;
     let engine = store.create_engine(|_| {});
     let measure_pool = async |branch, tenant_id, sql| {
         let address = pagefork_client::BranchAddress { tenant_id, ..create_address(branch) };
