@@ -1,6 +1,14 @@
 //! One replica's Raft log, stored in the shared WAL.
 
-use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc};
+use std::{
+    fmt::Debug,
+    io,
+    ops::RangeBounds,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use openraft::{
     LogIdOptionExt, LogState, RaftLogReader,
@@ -23,6 +31,8 @@ pub(crate) struct LogStore {
     node: Arc<Node>,
     replica_id: ReplicaId,
     content: Mutex<LogContent>,
+    /// `openraft`'s state machine worker outlives its shutdown, and must not take a discarded log for a short one.
+    is_discarded: AtomicBool,
     /// Set when an entry that is read back fails its checksum.
     pub corruption: Mutex<Option<Error>>,
     /// Notified when the vote changes, and when the first entry of a term is applied.
@@ -32,7 +42,8 @@ pub(crate) struct LogStore {
 impl LogStore {
     pub fn new(node: Arc<Node>, replica_id: ReplicaId, content: LogContent) -> Arc<Self> {
         let (content, corruption) = (Mutex::new(content), Mutex::default());
-        Arc::new(Self { node, replica_id, content, corruption, term_changed: Notify::new() })
+        let (is_discarded, term_changed) = Default::default();
+        Arc::new(Self { node, replica_id, content, is_discarded, corruption, term_changed })
     }
 
     /// Returns the latest vote, which changes before any peer learns of the change.
@@ -124,6 +135,7 @@ impl LogStore {
     }
 
     pub fn discard_entries(&self) {
+        self.is_discarded.store(true, Ordering::Relaxed);
         self.node.wal.discard_log(self.replica_id, &mut self.content.lock());
     }
 
@@ -141,6 +153,9 @@ impl LogStore {
                 total_bytes - entry.size < max_bytes
             })
             .collect();
+        if self.is_discarded.load(Ordering::Relaxed) {
+            return Err(io::Error::other(format!("replica_id={} was removed", self.replica_id)));
+        }
         if let Some(entries) = stored_entries.iter().map(|entry| entry.get_cached_entry()).collect()
         {
             return Ok(entries);
