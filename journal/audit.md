@@ -156,3 +156,85 @@ None lost data or gave a wrong answer.
 Not audited: promise 5, import, export, backup, more than one cell, PostgreSQL 18, a full or failed disk on a query node, a
 suspended virtual machine, rolled-back or corrupt disks, and what the first audit omitted. Promise 4 was checked only by markers in
 rows and pages and by foreign tokens, not by attacks on the sandboxes.
+
+## The third audit: the batched request path
+
+Since the second, head lookups, log entries and socket writes had gained batching, and the query node a run queue and two allocators.
+A model that wrote none of the system read those changes, and ran the unchanged checker against b5ee99a, built with the dev profile.
+
+### Review
+
+| Finding, by reading | Outcome |
+|---|---|
+| A connection's arena kept the peak of one large statement charged until the connection closed | Fixed in d8e8ffc. After `SQLITE_NOMEM`, the session's next large statement succeeds, as in 0.1.0 |
+| The rewritten `limit_sql_cpu_and_connections` no longer required a throttled statement to finish | Restored in d8e8ffc. The test is now as strict as before |
+| A search that resumes at a missing run could skip its layer's discards | Its author had already dropped that change |
+
+I found no defect in the batched lookups, the paced proposer, the run queue, the thread cache or the close of idle connections.
+
+### Simulator
+
+12 machines of 8 cores ran `faults` seeds 0 to 10,007 and `model` seeds 0 to 503, in about 8 minutes.
+
+| Commit | `faults` | `model` |
+|---|---|---|
+| b5ee99a | Seed 849 failed | All passed |
+| 820d4d8, which fixes it | All passed | All passed |
+
+In seed 849, a replica was removed while `openraft`'s state machine worker, which outlives the shutdown, waited for a slow disk. The
+worker's next read found the discarded log empty, and a debug assertion failed. No data was affected. Such a read now fails.
+
+### Real processes
+
+14 virtual machines (AMD EPYC, a round trip of 3 ms): 5 for log nodes and controllers, 4 for storage and 2 for the clients, of 4 cores
+each, and 3 query nodes of 8 cores with PostgreSQL 15. Two clusters shared them: one partition with three log replicas, and five
+partitions with five. The other settings were those of the second audit, without cgroups for PostgreSQL. Each cluster ran:
+
+- `fault-test --url` with 96 clients on 8 SQLite tenants, and with 16 clients on `--engine sqlite,postgres`;
+- for the last 8 minutes of faults, another with 128 clients on 48 tenants, which contend less for locks;
+- `bench branch-jobs --url` at 20 jobs a second, and a probe that commits on each of 12 tenants every 30 ms.
+
+No metric shows the size of a batch, so I infer batching from this concurrency. The clients ran for 6 more minutes after the faults.
+Each cell gives three replicas / five replicas.
+
+| Seconds of faults | Operations | Commits | Forks | Verified jobs | `unexpected_error` | Other violations, wrong answers, crashes |
+|---|---|---|---|---|---|---|
+| 731 | 351,642 / 351,072 | 45,409 / 45,662 | 4,900 / 4,878 | 14,429 / 14,462 | 1 / 6 | 0 |
+
+| Fault | Count | Details |
+|---|---|---|
+| Power loss of all 12 servers; of a role; of one machine | 3; 3; 3 | Also twice within 12 s, on slow disks and during a partition |
+| Partition | 14 | Four one-way. Six cut query nodes off from one or all log nodes, the leader among them |
+| Pause of 2 to 12 s | 5 | A log leader, all log nodes, a storage node or a query node |
+| `SIGKILL`; `SIGTERM` | 4; 2 | Nodes of each role |
+| Lost disk | 2 | A log leader's machine was destroyed and replaced. A storage node was emptied |
+| Slow disks; a clock a year ahead; loss, reordering and duplication of packets | 1 each | The clock was a log leader's |
+
+Commits resumed within 3.6 s of the last power loss, of all log nodes. With the clients paused, `cluster verify` took 27 s and found
+the replicas of all 292 / 293 segments equal. Jobs that met an outage failed: 1,317 / 1,288 of 15,673 arrivals.
+
+| Event | The probe's longest time between two commits of a tenant, in seconds |
+|---|---|
+| No fault | 0.12 / 0.12 |
+| A log leader is cut off or destroyed | 0.70 / 0.67 |
+| A log node's partition heals (three times; formerly 3 to 7) | 0.14 / 0.50 |
+| A replacement joins (once; formerly 4) | 0.22 / 0.16 |
+| A query node is cut off from a leader (three links) | 0.48 / 0.48, and once 1.65 from 2 s after the link healed, which I did not explain |
+
+### Findings
+
+None lost data or gave a wrong answer. Three of the six histories nevertheless fail the checker, and were not run again.
+
+1. **Six operations at a branch's head failed with `position_not_retained`.** Each began before its branch was deleted without a
+   purge, and ended 5.2 to 7.0 s after that, when the retention of 5 s had passed. A lease ends with its branch, so I take the error
+   to be right. The checker and the manual allow it only for an explicit purge. Open: both should include the expiry of a deleted
+   branch. All six went to one query node, and I did not establish why they took that long there.
+2. **One PostgreSQL read failed with `57P01`**, 0.1 s after `SIGTERM` reached every process of its query node's machine, the backends
+   too. That is PostgreSQL's own code for a shutdown, but neither the manual nor the checker lists it. Open.
+3. `cluster verify` did not finish within 110 s under this load. The storage nodes had caches of 8 MiB. Open.
+
+Checked: promises 1 to 4, strict serializability, that a refusal applies nothing, idempotency keys, retained positions, and recovery
+without an operator. Only the simulator checked timestamps and TTLs. Promise 4 was checked only by markers and foreign tokens.
+
+Not checked: promise 5, a release build, 820d4d8 on real processes, the idle timeouts of connections and views, full, rolled-back or
+corrupt disks on real processes, drains, WebSockets, TLS for clients, PostgreSQL 18, import, export, backup and more than one cell.
