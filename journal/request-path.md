@@ -77,6 +77,13 @@ Pacing by a fixed interval would slow a few clients that each wait for their pre
 interval. The group instead waits for as many commands as it last saw at once. Such clients supply that number immediately, while
 independent arrivals raise it until the interval ends the wait.
 
+## The standard data set
+
+We tuned on 2 GB because it loads in 12 s, and that misled us. At full length on 8 GB, storage cost 5 ms per job instead of 2.4, and the one
+disk served about 28,000 reads a second at 1,000 jobs/s. The p99 of a fork was then 32 ms, probably because the log's syncs share that disk.
+On that VM, in one 20 s run each at 800 jobs/s, 1f8eafa completed 689 jobs/s with a first-row p99 of 172 ms at 36.3 per core-second, and b5ee99a
+798 with 30 ms at 52.7. Storage threads were sized on the small data set, and two per node may be too few for the standard one.
+
 ## What is left
 
 One log thread and seven query threads per node, instead of two and nine, gave 86.7 jobs per core-second, but a first-row p99 of 34 ms.
