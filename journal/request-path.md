@@ -79,10 +79,18 @@ independent arrivals raise it until the interval ends the wait.
 
 ## The standard data set
 
-We tuned on 2 GB because it loads in 12 s, and that misled us. At full length on 8 GB, storage cost 5 ms per job instead of 2.4, and the one
+We tuned on 2 GB because it loads in 12 s, and that misled us. At full length on 8 GB, storage cost 3.6 ms per job on the idle VM instead of 2.4.
+On a shared VM it cost 5 ms. There, 1,000 jobs/s with four storage threads gave 55.2 jobs per core-second and a first-row p99 of 41 ms, and
+1,200 with two gave 59.5 and 64 ms, with 0.3% of the jobs refused and disk use rising by 11%. The one
 disk served about 28,000 reads a second at 1,000 jobs/s. The p99 of a fork was then 32 ms, probably because the log's syncs share that disk.
 On that VM, in one 20 s run each at 800 jobs/s, 1f8eafa completed 689 jobs/s with a first-row p99 of 172 ms at 36.3 per core-second, and b5ee99a
 798 with 30 ms at 52.7. Storage threads were sized on the small data set, and two per node may be too few for the standard one.
+
+## What it cost
+
+In one run each on the shared VM, `bench fork` fell from 81,000 to 39,000 forks a second over 100 tenants, and its p99 rose from 4.3 to 6.9 ms.
+On one parent, which always had one partition, it fell only from 60,000 to 54,000, so the single partition is the likely cause of the lower rate.
+`bench sql` lost 9% of its load rate and 14% of its scan rate, which may be noise. Neither was investigated.
 
 ## What is left
 
