@@ -49,22 +49,26 @@ impl RawResponse {
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
-        // Validating the whole body as UTF-8 is cheaper than validating each of its strings.
-        let result = match str::from_utf8(&self.body) {
-            Ok(text) => serde_json::from_str(text),
-            Err(_) => serde_json::from_slice(&self.body),
-        };
-        result.map_err(|cause| {
-            let prefix = &self.body[..self.body.len().min(MAX_QUOTED_BODY_BYTES)];
-            let prefix = String::from_utf8_lossy(prefix);
-            ApiError::InvalidResponse(format!("HTTP {} with body {prefix:?}: {cause}", self.status))
-        })
+        parse_json_body(self.status, &self.body)
     }
 
     /// Returns the `Pagefork-Lsn` header.
     pub fn get_lsn(&self) -> Option<u64> {
         self.headers.get(LSN_HEADER)?.to_str().ok()?.parse().ok()
     }
+}
+
+/// An error quotes `status` and the start of `body`.
+pub fn parse_json_body<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> Result<T> {
+    // Validating the whole body as UTF-8 is cheaper than validating each of its strings.
+    let result = match str::from_utf8(body) {
+        Ok(text) => serde_json::from_str(text),
+        Err(_) => serde_json::from_slice(body),
+    };
+    result.map_err(|cause| {
+        let prefix = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BODY_BYTES)]);
+        ApiError::InvalidResponse(format!("HTTP {status} with body {prefix:?}: {cause}"))
+    })
 }
 
 impl ApiClient {
@@ -96,11 +100,6 @@ impl ApiClient {
     /// `timeout` bounds a whole request, or each wait for a cursor's data.
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self(Arc::new(ClientState { timeout, ..(*self.0).clone() }))
-    }
-
-    /// For a caller that applies a timeout of its own, and so saves a second timer for each request.
-    pub fn without_timeout(&self) -> Self {
-        self.with_timeout(Duration::MAX)
     }
 
     pub fn get_timeout(&self) -> Duration {
@@ -244,9 +243,6 @@ impl ApiClient {
         future: impl Future<Output = Result<T>>,
     ) -> Result<T> {
         let timeout = self.0.timeout;
-        if timeout == Duration::MAX {
-            return future.await;
-        }
         tokio::time::timeout(timeout, future).await.unwrap_or(Err(ApiError::Timeout(timeout)))
     }
 }

@@ -122,9 +122,9 @@ pub struct SqlError {
 // enum, which would allocate once more for each value of each row.
 
 #[derive(Deserialize)]
-pub(crate) struct EncodedPipelineResponse {
+pub struct EncodedPipelineResponse {
     pub baton: Option<String>,
-    pub results: Vec<EncodedStreamResult>,
+    pub(crate) results: Vec<EncodedStreamResult>,
 }
 
 #[derive(Deserialize)]

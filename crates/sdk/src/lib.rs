@@ -15,17 +15,17 @@ mod stream;
 mod transfer;
 mod value;
 
-pub use client::{ApiClient, RawResponse};
+pub use client::{ApiClient, RawResponse, parse_json_body};
 pub use connection::create_tls_config;
 pub use cursor::{Cursor, CursorEntry};
 pub use error::{ApiError, Result};
 pub use hrana::{
-    Batch, BatchCondition, BatchStep, Column, SqlError, Statement, StatementResult, StreamRequest,
-    StreamResponse,
+    Batch, BatchCondition, BatchStep, Column, EncodedPipelineResponse, SqlError, Statement,
+    StatementResult, StreamRequest, StreamResponse,
 };
 pub use http::{self, Method, StatusCode};
 pub use pagefork_api::*;
 pub use postgres::is_postgres_url;
-pub use stream::{PipelineResponse, SqlStream};
+pub use stream::{PipelineRequest, PipelineResponse, SqlStream};
 pub use transfer::DatabaseExport;
 pub use value::Value;

@@ -20,12 +20,35 @@ pub struct SqlStream {
     baton: Option<String>,
 }
 
+#[derive(Serialize)]
+pub struct PipelineRequest<'a> {
+    pub baton: Option<&'a str>,
+    pub requests: &'a [StreamRequest],
+}
+
 #[derive(Debug)]
 pub struct PipelineResponse {
     /// One for each request, in order.
     pub results: Vec<Result<StreamResponse, SqlError>>,
     /// The position of the pipeline's last commit, else of the snapshot that it read.
     pub lsn: Option<u64>,
+}
+
+impl EncodedPipelineResponse {
+    /// `lsn` is the response's `Pagefork-Lsn`.
+    pub fn decode_results(
+        self,
+        requests: &[StreamRequest],
+        lsn: Option<u64>,
+    ) -> Result<PipelineResponse> {
+        if self.results.len() != requests.len() {
+            let message = format!("{} results for {} requests", self.results.len(), requests.len());
+            return Err(ApiError::InvalidResponse(message));
+        }
+        let results = self.results.into_iter().zip(requests);
+        let results = results.map(|(result, request)| result.decode_for_request(request, lsn));
+        Ok(PipelineResponse { results: results.collect::<Result<_>>()?, lsn })
+    }
 }
 
 impl ApiClient {
@@ -83,28 +106,16 @@ impl SqlStream {
     }
 
     pub async fn send_pipeline(&mut self, requests: &[StreamRequest]) -> Result<PipelineResponse> {
-        #[derive(Serialize)]
-        struct Body<'a> {
-            baton: Option<&'a str>,
-            requests: &'a [StreamRequest],
-        }
         let uri = match &self.pipeline_uri {
             Some(uri) => uri,
             None => self.pipeline_uri.insert(self.create_uri("v3/pipeline")?),
         };
-        let body = Body { baton: self.baton.as_deref(), requests };
+        let body = PipelineRequest { baton: self.baton.as_deref(), requests };
         let request = self.client.create_json_request(Method::POST, uri, &body);
         let response = self.client.send_request(request).await?.check_status()?;
-        let EncodedPipelineResponse { baton, results } = response.parse_json()?;
-        self.baton = baton;
-        if results.len() != requests.len() {
-            let message = format!("{} results for {} requests", results.len(), requests.len());
-            return Err(ApiError::InvalidResponse(message));
-        }
-        let lsn = response.get_lsn();
-        let results = results.into_iter().zip(requests);
-        let results = results.map(|(result, request)| result.decode_for_request(request, lsn));
-        Ok(PipelineResponse { results: results.collect::<Result<_>>()?, lsn })
+        let mut encoded: EncodedPipelineResponse = response.parse_json()?;
+        self.baton = encoded.baton.take();
+        encoded.decode_results(requests, response.get_lsn())
     }
 
     /// Runs one statement and leaves the stream open.

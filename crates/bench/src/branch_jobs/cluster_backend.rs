@@ -11,15 +11,18 @@ use futures_util::{
     stream,
 };
 use pagefork_sdk::{
-    ApiClient, ApiError, Batch, CreateBranchRequest, CreateTenantRequest, Engine, StreamRequest,
-    StreamResponse,
+    ApiClient, ApiError, Batch, Branch, CreateBranchRequest, CreateTenantRequest,
+    EncodedPipelineResponse, Engine, PipelineRequest, StreamRequest, StreamResponse,
+    parse_json_body,
 };
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 use tokio_postgres::error::SqlState;
 
 use super::{
     backend::{Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement},
+    http_client::{HttpClient, HttpRequest, HttpResponse},
     postgres_backend::PostgresBackend,
 };
 use crate::postgres;
@@ -39,7 +42,10 @@ const MAX_CONCURRENT_DELETION_COUNT: usize = 16;
 pub struct ClusterBackend {
     /// One for each query node.
     admin_clients: Vec<ApiClient>,
-    tenant_clients: RwLock<FxHashMap<String, Vec<ApiClient>>>,
+    /// In the same order.
+    http_clients: Vec<HttpClient>,
+    /// The names of tenants and branches need no percent-encoding.
+    tenants: RwLock<FxHashMap<String, TenantAccess>>,
     retention_seconds: u64,
     engine: Engine,
     postgres_version: Option<u8>,
@@ -49,6 +55,12 @@ pub struct ClusterBackend {
     cluster: Option<Arc<TemporaryCluster>>,
     /// By the name of the role.
     operation_counters: Vec<(&'static str, OperationCounter)>,
+}
+
+struct TenantAccess {
+    token: Arc<str>,
+    /// The query nodes that [`BranchRef::node_index`] selects from. It only grows.
+    node_indexes: Vec<usize>,
 }
 
 impl ClusterBackend {
@@ -62,7 +74,8 @@ impl ClusterBackend {
         let admin_clients = admin_clients.collect::<Result<_, _>>()?;
         Ok(Self {
             admin_clients,
-            tenant_clients: RwLock::default(),
+            http_clients: urls.iter().map(|url| HttpClient::new(url)).collect::<Result<_, _>>()?,
+            tenants: RwLock::default(),
             retention_seconds,
             engine: Engine::Sqlite,
             postgres_version: None,
@@ -99,7 +112,7 @@ impl ClusterBackend {
 
     /// Purges the tenants that this backend created.
     pub async fn delete_tenants(&self) -> anyhow::Result<()> {
-        let names: Vec<_> = self.tenant_clients.read().keys().cloned().collect();
+        let names: Vec<_> = self.tenants.read().keys().cloned().collect();
         let check_health = |client| {
             Box::pin(async move { ApiClient::check_health(client).await.map(|()| client) })
         };
@@ -112,7 +125,7 @@ impl ClusterBackend {
         deletions.buffer_unordered(MAX_CONCURRENT_DELETION_COUNT).try_collect().await
     }
 
-    /// Returns the index of the query node that `url`, which is the URL of `branch`, names.
+    /// Returns the [`BranchRef::node_index`] of the query node that `url`, the URL of `branch`, names.
     fn find_node_index(&self, branch: BranchRef, url: &str) -> Result<usize, JobError> {
         let is_named = |client: &ApiClient| match self.engine {
             Engine::Sqlite => {
@@ -120,9 +133,21 @@ impl ClusterBackend {
             }
             Engine::Postgres => url == client.format_postgres_url(branch.tenant, branch.name),
         };
-        self.admin_clients.iter().position(is_named).ok_or_else(|| {
+        let find_in = |indexes: &[usize]| {
+            indexes.iter().position(|&index| is_named(&self.admin_clients[index]))
+        };
+        if let Some(position) = find_in(&self.tenants.read()[branch.tenant].node_indexes) {
+            return Ok(position);
+        }
+        let node_index = self.admin_clients.iter().position(is_named).ok_or_else(|| {
             JobError::Failure(format!("--follow-urls needs the query node of url={url} in --url"))
-        })
+        })?;
+        let mut tenants = self.tenants.write();
+        let indexes = &mut tenants.get_mut(branch.tenant).expect("it was found above").node_indexes;
+        Ok(find_in(indexes).unwrap_or_else(|| {
+            indexes.push(node_index);
+            indexes.len() - 1
+        }))
     }
 
     /// A query node that does not respond is left out, unless the benchmark has started it.
@@ -152,9 +177,29 @@ impl ClusterBackend {
         Ok(())
     }
 
+    /// Returns the index of the branch's query node, and the tenant's token.
+    fn get_access(&self, branch: BranchRef) -> (usize, Arc<str>) {
+        let TenantAccess { token, node_indexes } = &self.tenants.read()[branch.tenant];
+        (node_indexes[branch.node_index % node_indexes.len()], token.clone())
+    }
+
     fn get_client(&self, branch: BranchRef) -> ApiClient {
-        let clients = &self.tenant_clients.read()[branch.tenant];
-        clients[branch.node_index % clients.len()].clone()
+        let (node_index, token) = self.get_access(branch);
+        self.admin_clients[node_index].with_token(&token).expect("a token is ASCII")
+    }
+
+    /// The job and the loader apply timeouts of their own.
+    async fn send_request<T>(
+        &self,
+        branch: BranchRef<'_>,
+        method: &'static str,
+        path: &[&str],
+        json: Option<&(impl Serialize + Sync)>,
+        decode_response: impl FnOnce(HttpResponse) -> Result<T, ApiError>,
+    ) -> Result<T, ApiError> {
+        let (node_index, token) = self.get_access(branch);
+        let request = HttpRequest { method, path, token: &token, json };
+        self.http_clients[node_index].send_request(request, decode_response).await
     }
 }
 
@@ -170,15 +215,18 @@ impl Backend for ClusterBackend {
             quota,
             ..CreateTenantRequest::new(name)
         };
-        let token = self.admin_clients[0].create_tenant(&request).await?.token;
-        // The job and the loader apply timeouts of their own.
-        let create_client = |client: &ApiClient| match self.engine {
-            Engine::Sqlite => client.without_timeout().with_token(&token),
-            Engine::Postgres => client.with_token(&token),
+        let created = self.admin_clients[0].create_tenant(&request).await?;
+        let all_indexes = 0..self.admin_clients.len();
+        let is_preferred = |&index: &usize| {
+            created.tenant.query_urls.iter().any(|url| url == self.admin_clients[index].get_url())
         };
-        let clients = self.admin_clients.iter().map(create_client);
-        let clients = clients.collect::<Result<_, _>>()?;
-        self.tenant_clients.write().insert(name.to_owned(), clients);
+        let mut node_indexes: Vec<_> = all_indexes.clone().filter(is_preferred).collect();
+        // The last read of a job needs a second node.
+        if !self.follows_urls || node_indexes.len() < 2 {
+            node_indexes = all_indexes.collect();
+        }
+        let access = TenantAccess { token: created.token.into(), node_indexes };
+        self.tenants.write().insert(name.to_owned(), access);
         Ok(())
     }
 
@@ -194,7 +242,9 @@ impl Backend for ClusterBackend {
             ttl_seconds: ttl.map(|ttl| ttl.as_secs()),
             ..CreateBranchRequest::default()
         };
-        let fork = self.get_client(branch).create_branch(branch.tenant, &request).await?;
+        let path = ["/v1/tenants/", branch.tenant, "/branches"];
+        let decode_fork = |it: HttpResponse| parse_json_body::<Branch>(it.status, it.body);
+        let fork = self.send_request(branch, "POST", &path, Some(&request), decode_fork).await?;
         let node_index = match self.follows_urls {
             true => self.find_node_index(branch, &fork.url)?,
             false => branch.node_index,
@@ -203,7 +253,8 @@ impl Backend for ClusterBackend {
     }
 
     async fn delete_branch(&self, branch: BranchRef<'_>) -> Result<(), JobError> {
-        Ok(self.get_client(branch).delete_branch(branch.tenant, branch.name, false).await?)
+        let path = ["/v1/tenants/", branch.tenant, "/branches/", branch.name];
+        Ok(self.send_request(branch, "DELETE", &path, None::<&()>, |_| Ok(())).await?)
     }
 
     async fn execute_statements(
@@ -212,18 +263,25 @@ impl Backend for ClusterBackend {
         mut statements: Vec<Statement>,
         mut session: Option<&mut Session>,
     ) -> Result<Answer, JobError> {
-        let mut stream = self.get_client(branch).open_stream(branch.tenant, branch.name);
-        stream.set_baton(session.as_mut().and_then(|session| session.baton.take()));
+        let baton = session.as_mut().and_then(|session| session.baton.take());
         let request = match statements.len() {
             1 => StreamRequest::Execute { statement: statements.remove(0) },
             _ => StreamRequest::Batch { batch: Batch::from_statements(statements) },
         };
         let requests = [request, StreamRequest::Close];
         let is_ending = session.as_ref().is_none_or(|session| session.is_ending);
-        let mut response = stream.send_pipeline(&requests[..if is_ending { 2 } else { 1 }]).await?;
-        if let Some(session) = session {
-            session.baton = stream.get_baton().map(str::to_owned);
-        }
+        let requests = &requests[..if is_ending { 2 } else { 1 }];
+        let body = PipelineRequest { baton: baton.as_deref(), requests };
+        let path = ["/db/", branch.tenant, "/", branch.name, "/v3/pipeline"];
+        let decode_response = |it: HttpResponse| {
+            let mut encoded: EncodedPipelineResponse = parse_json_body(it.status, it.body)?;
+            if let Some(session) = session {
+                session.baton = encoded.baton.take();
+            }
+            encoded.decode_results(requests, it.lsn)
+        };
+        let mut response =
+            self.send_request(branch, "POST", &path, Some(&body), decode_response).await?;
         let results = match response.results.swap_remove(0).map_err(ApiError::from)? {
             StreamResponse::Execute(result) => vec![result],
             StreamResponse::Batch(steps) => {

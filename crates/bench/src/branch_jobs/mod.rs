@@ -7,6 +7,7 @@ mod copy_backend;
 mod data_set;
 pub mod failover;
 mod faults;
+mod http_client;
 mod job;
 mod job_threads;
 mod load_generator;

@@ -65,7 +65,7 @@ pub struct BranchJobsOptions {
     /// Use the cluster with these query nodes instead of a temporary one. PAGEFORK_TOKEN holds its admin token.
     #[arg(long, value_delimiter = ',', conflicts_with = "backend")]
     pub url: Vec<String>,
-    /// Send a fork's requests to the query node in its `url`, instead of the one that created it.
+    /// Send a fork's requests to the query node in its `url`, and a tenant's other requests to its `query_urls`.
     // Off by default, so that results compare with earlier ones. It saves storage reads when there
     // are more query nodes than a tenant's share. See journal/load-generator.md.
     #[arg(long, conflicts_with = "backend")]
