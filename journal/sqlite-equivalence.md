@@ -49,5 +49,18 @@ of a stream can pay this round trip, and only if it leaves such state.
 
 A setting that one statement has used is still dropped by the close without an error. That is what a script expects.
 
-Python's `Connection.executescript()` discards every error, so a lone pragma sent that way is still lost unnoticed. Only refusing
-a cascading `DROP TABLE` would help, and that would break every test teardown that drops a parent table first.
+## A refusal that the client discards
+
+Python's `Connection.executescript()` discards every error, so a lone pragma sent that way was still lost unnoticed, and the rebuild
+deleted the child rows. No response can reach that caller. Only the later statement can fail.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Turn foreign keys off by default | Programs that rely on the released default would silently keep orphans |
+| Remember the refused pragma for the token or the branch | The next statement can reach another node, and a token is shared by unrelated connections |
+| Refuse at `COMMIT` if the child table still exists | It spares a teardown in one transaction, but needs the same check in autocommit, and more state |
+| Refuse a `DROP TABLE` that would change another table's rows, unless the session has set `foreign_keys` | Chosen. It was rejected above as the only fix, and completes the first one |
+
+It also catches the pragma inside a transaction, which SQLite ignores. The price is that a teardown must drop a child with rows before
+its parent, as it already must without `ON DELETE`, or set the pragma. The check is one query of the schema for each `DROP TABLE`, and
+no other statement runs it. A `DELETE` after a discarded refusal still cascades, because nothing distinguishes it from an intended one.

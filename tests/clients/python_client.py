@@ -48,6 +48,17 @@ checks.assertEqual(query_balances(first), [100, 100])
 with checks.assertRaisesRegex(ValueError, "would have no effect"):
     first.execute("PRAGMA foreign_keys = OFF")
 
+# Connection.executescript() discards that error, so the DROP must not cascade.
+first.cursor().executescript("""
+    CREATE TABLE cards (account_id REFERENCES accounts ON DELETE CASCADE);
+    INSERT INTO cards VALUES (1);
+""")
+first.executescript("PRAGMA foreign_keys = OFF")
+with checks.assertRaisesRegex(ValueError, "would delete or change rows"):
+    first.execute("DROP TABLE accounts")
+first.rollback()
+checks.assertEqual(first.execute("SELECT * FROM cards").fetchall(), [(1,)])
+
 values = (None, -(2**63), 0.1 + 0.2, "a\0分支😀", b"\x00\xff")
 checks.assertEqual(second.execute("SELECT ?, ?, ?, ?, ?", values).fetchone(), values)
 

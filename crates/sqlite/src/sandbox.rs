@@ -42,6 +42,8 @@ pub(crate) enum SqlSource {
 pub(crate) struct AuthorizerState {
     pub source: Cell<SqlSource>,
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
+    /// The table of the last `DROP TABLE` that the tenant has compiled.
+    pub dropped_table: Cell<Option<String>>,
     pub calls_expensive_function: Cell<bool>,
     /// SQLite edits the definition with `printf`, in linear time.
     pub alters_table: Cell<bool>,
@@ -134,6 +136,11 @@ unsafe extern "C" fn authorize_action(
         | ffi::SQLITE_ALTER_TABLE => {
             state.defines_table_or_index.set(true);
             state.alters_table.update(|is_set| is_set || action == ffi::SQLITE_ALTER_TABLE);
+            Ok(ffi::SQLITE_OK)
+        }
+        ffi::SQLITE_DROP_TABLE if source == SqlSource::Tenant => {
+            let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());
+            state.dropped_table.set(Some(name.into_owned()));
             Ok(ffi::SQLITE_OK)
         }
         // Planner statistics are loaded with the schema.

@@ -50,6 +50,7 @@ impl Connection {
         authorizer.calls_expensive_function.set(false);
         authorizer.alters_table.set(false);
         authorizer.intercepted_pragma.set(None);
+        authorizer.dropped_table.set(None);
         let (database, text) = (self.database, text.as_c_str());
         // SAFETY: the connection is open, and `text` outlives the call.
         let (code, statement, length) = unsafe {

@@ -1,6 +1,7 @@
 //! One SQLite connection and its prepared statements. It belongs to no branch: each transaction
 //! gives it a snapshot.
 
+mod cascading_drop;
 mod execution;
 mod statement_cache;
 

@@ -12,6 +12,33 @@ use crate::{
 };
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_cascading_drop_unless_the_session_has_set_foreign_keys() {
+    for (action, setting, expected_rows) in
+        [("CASCADE", "OFF", "1"), ("CASCADE", "ON", ""), ("SET NULL", "ON", "none")]
+    {
+        let store = TestStore::start().await;
+        let mut session = store.open_session("main");
+        let schema = format!(
+            r#"CREATE TABLE "P""1"(id PRIMARY KEY); CREATE TABLE unused(id PRIMARY KEY);
+            CREATE TABLE tree(id PRIMARY KEY, parent REFERENCES tree ON DELETE CASCADE);
+            CREATE TABLE child(a REFERENCES "p""1" on delete {action}, b REFERENCES unused ON DELETE CASCADE);
+            INSERT INTO "P""1" VALUES (1); INSERT INTO unused VALUES (1); INSERT INTO child VALUES (1, NULL);
+            INSERT INTO tree VALUES (1, NULL), (2, 1); DROP TABLE tree; DROP TABLE unused;
+            ALTER TABLE child DROP COLUMN b"#
+        );
+        run_script(&mut session, &schema).await;
+        let drop_sql = r#"DROP TABLE IF EXISTS main.[p"1]"#;
+        assert_eq!(get_error_code(&mut session, drop_sql).await, "SQLITE_CONSTRAINT_FOREIGNKEY");
+        // SQLite ignores this pragma in a transaction.
+        run_script(&mut session, "BEGIN; PRAGMA foreign_keys = OFF").await;
+        assert_eq!(get_error_code(&mut session, drop_sql).await, "SQLITE_CONSTRAINT_FOREIGNKEY");
+        run_script(&mut session, &format!("COMMIT; PRAGMA foreign_keys = {setting}; {drop_sql}"))
+            .await;
+        assert_eq!(query(&mut session, "SELECT ifnull(a, 'none') FROM child").await, expected_rows);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn refuse_files_extensions_and_process_settings() {
     let store = TestStore::start().await;
     let directory = tempfile::tempdir().unwrap();
