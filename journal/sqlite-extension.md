@@ -59,9 +59,10 @@ statement, so the tag counts imports, and only that count or a new timeline chan
 ## A second database in the connection
 
 SQLite ignores errors in the second phase of a commit with a super-journal, and the branch committed there. A failed commit
-therefore reported success after the local file had committed. With a super-journal the branch now commits in the first
-phase, at the `SQLITE_FCNTL_SYNC` that carries the super-journal's name. Other commits cannot use that call, because a
-rollback makes it too, without a name.
+therefore reported success after the local file had committed. The branch now commits in the first phase, at
+`SQLITE_FCNTL_SYNC`. A rollback makes that call too, so at first only a call that named a super-journal committed. That let a file
+with a journal in memory, or an attached file in WAL mode, commit before the branch. A commit is now recognized by the header's
+incremented change counter.
 
 A super-journal is named after the main database. Named after a URL it does not exist for recovery, which then takes the
 attached file's journal for committed and keeps a partial write.
@@ -73,11 +74,25 @@ attached file's journal for committed and keeps a partial write.
 | `synchronous = off` on a main branch, so that SQLite needs no super-journal for one other file | Chosen. The branch commits first, and its error rolls the file back. Two other files are refused |
 
 `PRAGMA locking_mode = exclusive` on a local main database changes attached databases without calling their VFS, and an
-exclusive pager makes no call between transactions. The only point at which the extension can act is the attachment and each
+exclusive pager makes no call between transactions. The extension acts at the attachment and at each
 shared lock. There it reads the connection's default mode, and sets it back while it keeps the mode of local files.
 
-Two cases remain, because SQLite makes no call in which the extension could act. A main database in WAL mode commits before
-the attached branch has received its pages. The branch is therefore validated at its exclusive lock, which SQLite takes for
-every database before it commits any. That catches a reset, a deletion, a displaced lock and a lost node, for one round trip
-per commit of an attached branch, and leaves a window. The second case is that pragma inside a transaction that already holds
-the branch's shared lock.
+Inside a transaction that holds the branch's shared lock, no further lock follows that pragma. All options but the last were only reasoned.
+
+| Option | Verdict |
+|---|---|
+| An authorizer | It replaces the application's, which may be a security boundary, and SQLite has no getter |
+| Wrap the main file's `xFileControl` | An in-memory database has no file |
+| Check in `xFetch`, or set `cache_size = 0` to see each transaction's first read | A cost for each page, and another pragma undoes it |
+| A callback at the end of each statement | Chosen. The deprecated `sqlite3_profile` coexists with a trace callback. `better-sqlite3` omits it, and gets a trace callback |
+
+## A database that commits before an attached branch
+
+A file in WAL mode commits in the first phase, in the order of attachment, so a main one commits before the branch has received its
+pages. The first fix validated the branch at its exclusive lock. That cost a round trip, and left a window and every refusal by a quota.
+No order is safe, so such a transaction is now refused at the branch's write locks, and the validation is gone. The check reads the
+other file's header, because a pragma that names the journal mode would start a commit of its own inside SQLite's.
+
+One case remains. A cache spill takes the exclusive lock early, and SQLite makes no further call before a file that is first written
+after that has committed. A commit hook would see it, but would replace the application's. Disabling spills would hold every large copy
+from a WAL file in memory. `COMMIT` reports the error then, as SQLite does for two local files.

@@ -45,3 +45,10 @@ second.transaction((transaction) => {
   assert.deepEqual(queryBalances(first), [100, 100]);
 });
 assert.deepEqual(queryBalances(first), [70, 130]);
+
+// This build of SQLite has no sqlite3_profile(), by which the extension otherwise notices the pragma.
+const local = new Database(":memory:");
+local.exec(`ATTACH '${name}' AS branch; BEGIN; SELECT * FROM accounts;
+  PRAGMA locking_mode = exclusive; COMMIT`);
+first.update(accounts).set({ owner: "eve" }).where(eq(accounts.id, 1)).run();
+assert.deepEqual(local.prepare("SELECT owner FROM accounts WHERE id = 1").pluck().all(), ["eve"]);

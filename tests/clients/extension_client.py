@@ -14,6 +14,7 @@ import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from typing import Any
 
 from extension_loader import load_extension
@@ -250,7 +251,7 @@ def displace_idle_writer() -> None:
 
 def commit_with_attached_files() -> None:
     """A reset makes the branch's commit fail, with the branch as the main or an attached database."""
-    for is_main, mode in [(True, "delete"), (False, "delete"), (False, "wal"), (False, "memory")]:
+    for is_main, mode in [(True, "delete"), (True, "wal"), (False, "delete"), (False, "memory")]:
         name = f"{mode}-{is_main}"
         fork_branch(name)
         directory = tempfile.TemporaryDirectory()
@@ -269,38 +270,66 @@ def commit_with_attached_files() -> None:
             "BEGIN; DELETE FROM orders; INSERT INTO orders SELECT * FROM outbox; DELETE FROM outbox"
         )
         counts = "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM outbox)"
-        # An exclusive transaction has its locks already, so only the commit itself can fail.
-        for kind in ["DEFERRED", "EXCLUSIVE"] if mode == "delete" else ["DEFERRED"]:
+        for kind in ["DEFERRED", "EXCLUSIVE"]:
             connection.executescript(move.replace("BEGIN", f"BEGIN {kind}"))
             call_api("POST", f"{BRANCHES_PATH}/{name}/reset", {"source": name})
-            is_validated = not is_main and kind == "DEFERRED"
-            expected_error = "SQLITE_IOERR_LOCK" if is_validated else "SQLITE_IOERR"
-            assert get_error_name(connection.commit) == expected_error, (name, kind)
+            assert get_error_name(connection.commit) == "SQLITE_IOERR", (name, kind)
             assert connection.execute(counts).fetchall() == [(1, 3)], (name, kind)
         connection.executescript(f"{move}; COMMIT")
         assert connection.execute(counts).fetchall() == [(3, 0)], name
         assert query_hrana("SELECT sum(id) FROM orders", name) == [["6"]]
         assert call_api("GET", f"{BRANCHES_PATH}/{name}")["logical_bytes"] == 3 * 4096
 
-        if is_main:
+        if is_main and mode == "delete":
             connection.execute("ATTACH ? AS third", [f"{directory.name}/third.db"])
             connection.executescript("BEGIN; CREATE TABLE third.t(a); DROP TABLE outbox")
             assert get_error_name(connection.commit) == "SQLITE_CANTOPEN"
             assert connection.execute(counts).fetchall() == [(3, 0)]
 
 
+def refuse_earlier_commits() -> None:
+    """A WAL file or a branch would commit before the attached branch."""
+    query_hrana("CREATE TABLE orders(id)")
+    fork_branch("first")
+    directory, url = tempfile.TemporaryDirectory(), os.environ["DATABASE_URL"]
+    for path in [
+        f"{directory.name}/wal.db",
+        f"file:{url.replace('/main/', '/first/')}?vfs=pagefork",
+    ]:
+        connection = sqlite3.connect(path, uri=True, isolation_level=None)
+        connection.executescript(f"""
+            PRAGMA journal_mode = wal; CREATE TABLE outbox AS VALUES (1), (2);
+            ATTACH 'file:{url}?vfs=pagefork' AS branch; DELETE FROM branch.orders
+        """)
+        copy, delete = "INSERT INTO branch.orders SELECT * FROM outbox", "DELETE FROM outbox"
+        counts = "SELECT (SELECT count(*) FROM branch.orders), (SELECT count(*) FROM outbox)"
+        for script in [f"BEGIN; {copy}; {delete}", f"BEGIN; {delete}; {copy}", "BEGIN EXCLUSIVE"]:
+            assert get_error_name(partial(connection.executescript, f"{script}; COMMIT")), script
+            connection.rollback()
+            (message,) = connection.execute("PRAGMA branch.pagefork_error").fetchone()
+            assert "separate transactions" in message, message
+            assert connection.execute(counts).fetchall() == [(0, 2)], script
+        connection.executescript(f"BEGIN; {copy}; COMMIT; {delete}")
+        assert connection.execute(counts).fetchall() == [(2, 0)]
+
+
 def attach_in_exclusive_mode() -> None:
     query_hrana("CREATE TABLE t(a)")
     attach = f"ATTACH 'file:{os.environ['DATABASE_URL']}?vfs=pagefork' AS branch"
     pragma = "PRAGMA locking_mode = exclusive"
-    for statements in [(pragma, attach), (attach, pragma)]:
+    transaction = f"BEGIN; SELECT * FROM t; {pragma}; COMMIT"
+    for first, second in [(pragma, attach), (attach, pragma), (attach, transaction)]:
         with tempfile.NamedTemporaryFile() as file:
             connection = sqlite3.connect(file.name, uri=True, isolation_level=None)
-            connection.executescript(";".join(statements))
+            connection.executescript(first)
+            traced_statements: list[str] = []
+            connection.set_trace_callback(traced_statements.append)
+            connection.executescript(second)
             for _ in range(3):
                 (row_id,) = query_hrana("INSERT INTO t VALUES (0) RETURNING rowid")[0]
                 assert connection.execute("SELECT count(*) FROM t").fetchall() == [(int(row_id),)]
             assert connection.execute("PRAGMA main.locking_mode").fetchall() == [("exclusive",)]
+            assert traced_statements.count("SELECT count(*) FROM t") == 3
 
 
 def recreate_tenant() -> None:

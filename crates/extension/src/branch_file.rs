@@ -21,6 +21,7 @@ use crate::{
     error::{FileError, Result},
 };
 
+const CHANGE_COUNTER: Range<usize> = 24..28;
 const MAX_WRITE_BYTES: usize = 65_536;
 /// A commit gets another second for this many bytes.
 const MIN_COMMIT_BYTES_PER_SECOND: u64 = 1 << 20;
@@ -47,6 +48,7 @@ struct Writer {
     unsent_bytes: usize,
     written_bytes: u64,
     has_changes: bool,
+    has_incremented_change_counter: bool,
     base_size_bytes: u64,
 }
 
@@ -160,14 +162,6 @@ impl BranchFile {
         Ok(true)
     }
 
-    /// Fails if the commit is already certain to fail.
-    pub fn validate_write(&mut self) -> Result<()> {
-        match self.send_request(FileOperation::Validate)? {
-            Some(FileResponse::Locked) => Ok(()),
-            _ => Err(self.reject_response()),
-        }
-    }
-
     /// Rolls back what has not been committed.
     pub fn end_write(&mut self) {
         if self.discard_writes() {
@@ -186,8 +180,14 @@ impl BranchFile {
         true
     }
 
+    /// Only a commit increments the header's change counter.
+    pub fn is_committing(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.has_incremented_change_counter)
+    }
+
     pub fn commit(&mut self) -> Result<()> {
         if self.writer.as_ref().is_some_and(|writer| writer.has_changes) {
+            self.truncate_to_header_size()?;
             let Some(FileResponse::Committed { lsn }) = self.send_request(FileOperation::Commit)?
             else {
                 return Err(FileError { code: "outcome_unknown".into(), ..self.reject_response() });
@@ -242,6 +242,12 @@ impl BranchFile {
             let length = (offset - self.size_bytes).min(MAX_WRITE_BYTES as u64);
             self.queue_write(vec![0; length as usize], self.size_bytes)?;
         }
+        if let Some(counter) = bytes.get(CHANGE_COUNTER).filter(|_| offset == 0) {
+            let mut old_counter = [0; 4];
+            self.read_at(&mut old_counter, CHANGE_COUNTER.start as u64)?;
+            self.get_writer()?.has_incremented_change_counter =
+                counter == u32::from_be_bytes(old_counter).wrapping_add(1).to_be_bytes();
+        }
         let mut bytes = bytes.to_vec();
         self.cookie.convert_to_stored(&mut bytes, offset);
         self.queue_write(bytes, offset)
@@ -282,7 +288,7 @@ impl BranchFile {
     }
 
     /// Performs the truncation that SQLite would otherwise perform in the second phase of its commit.
-    pub fn truncate_to_header_size(&mut self) -> Result<()> {
+    fn truncate_to_header_size(&mut self) -> Result<()> {
         let mut bytes = [0; HEADER_BYTES];
         self.read_at(&mut bytes, 0)?;
         let size_bytes = SqliteHeader::parse(&bytes).ok().and_then(|it| it.get_size_bytes());

@@ -1,7 +1,7 @@
 //! The functions of the SQLite library that loaded the extension.
 
 use std::{
-    ffi::{CStr, CString, c_char, c_int, c_void},
+    ffi::{CStr, CString, c_char, c_int, c_uint, c_void},
     mem::transmute_copy,
     ptr,
     sync::OnceLock,
@@ -9,10 +9,11 @@ use std::{
 
 use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt, sqlite3_vfs};
 
-// Indexes in `sqlite3_api_routines`, which only ever grows. All but the last exist in SQLite 3.8.7.
+// Indexes in `sqlite3_api_routines`, which only ever grows. Those up to 192 exist in SQLite 3.8.7.
 const EXEC_INDEX: usize = 55;
 const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
+const PROFILE_INDEX: usize = 74;
 const FILE_CONTROL_INDEX: usize = 127;
 const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
@@ -20,11 +21,16 @@ const NEXT_STATEMENT_INDEX: usize = 152;
 const LOG_INDEX: usize = 167;
 const URI_PARAMETER_INDEX: usize = 189;
 const AUTO_EXTENSION_INDEX: usize = 192;
+const TRACE_INDEX: usize = 214;
+const TRANSACTION_STATE_INDEX: usize = 252;
 const DATABASE_NAME_INDEX: usize = 264;
-const DATABASE_NAME_VERSION: c_int = 3_039_000;
+/// The first version that has all of these.
+const MIN_ATTACH_VERSION: c_int = 3_039_000;
 
 type RowCallback = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut c_void) -> c_int;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut c_void, *const c_void) -> c_int;
+type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
+type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *const c_char) -> c_int;
 
 static HOST: OnceLock<Host> = OnceLock::new();
 
@@ -42,6 +48,12 @@ pub struct Host {
         *mut c_void,
     ) -> c_int,
     file_control: unsafe extern "C" fn(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int,
+    /// Absent from a build with `SQLITE_OMIT_DEPRECATED`.
+    pub profile:
+        Option<unsafe extern "C" fn(*mut sqlite3, ProfileCallback, *mut c_void) -> *mut c_void>,
+    pub trace:
+        Option<unsafe extern "C" fn(*mut sqlite3, c_uint, TraceCallback, *mut c_void) -> c_int>,
+    transaction_state: Option<unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int>,
     database_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char>,
     mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
@@ -61,13 +73,19 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
             transmute_copy(&*api.add(VFS_FIND_INDEX));
         let version_number: unsafe extern "C" fn() -> c_int =
             transmute_copy(&*api.add(VERSION_NUMBER_INDEX));
+        let get_recent_entry = |index| match version_number() >= MIN_ATTACH_VERSION {
+            true => *api.add(index),
+            false => ptr::null(),
+        };
         Host {
             auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
             exec: transmute_copy(&*api.add(EXEC_INDEX)),
             file_control: transmute_copy(&*api.add(FILE_CONTROL_INDEX)),
-            database_name: (version_number() >= DATABASE_NAME_VERSION)
-                .then(|| transmute_copy(&*api.add(DATABASE_NAME_INDEX))),
+            profile: transmute_copy(&*api.add(PROFILE_INDEX)),
+            trace: transmute_copy(&get_recent_entry(TRACE_INDEX)),
+            transaction_state: transmute_copy(&get_recent_entry(TRANSACTION_STATE_INDEX)),
+            database_name: transmute_copy(&get_recent_entry(DATABASE_NAME_INDEX)),
             default_vfs: vfs_find(ptr::null()),
             vfs_register: transmute_copy(&*api.add(VFS_REGISTER_INDEX)),
             mprintf: transmute_copy(&*api.add(MPRINTF_INDEX)),
@@ -121,12 +139,20 @@ impl Host {
         (0..).map_while(|index| unsafe { copy_text(get_name(database, index)) }).collect()
     }
 
+    /// `database` must be open. An older SQLite cannot tell, and gives `true`.
+    pub unsafe fn may_be_writing(&self, database: *mut sqlite3, name: &str) -> bool {
+        // SAFETY: by this function's contract.
+        self.transaction_state.is_none_or(|get_state| unsafe {
+            get_state(database, convert_text(name).as_ptr()) == ffi::SQLITE_TXN_WRITE
+        })
+    }
+
     /// `database` must be open.
-    pub unsafe fn get_main_file(&self, database: *mut sqlite3) -> *mut sqlite3_file {
+    pub unsafe fn get_file(&self, database: *mut sqlite3, name: &str) -> *mut sqlite3_file {
         let mut file: *mut sqlite3_file = ptr::null_mut();
         let (operation, output) = (ffi::SQLITE_FCNTL_FILE_POINTER, (&raw mut file).cast());
         // SAFETY: by this function's contract.
-        unsafe { (self.file_control)(database, c"main".as_ptr(), operation, output) };
+        unsafe { (self.file_control)(database, convert_text(name).as_ptr(), operation, output) };
         file
     }
 

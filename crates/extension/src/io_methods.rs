@@ -12,9 +12,10 @@ use tempfile::SpooledTempFile;
 
 use crate::{
     branch_file::BranchFile,
+    commit_order::check_commit_order,
     error::{FileError, Result},
     host::{copy_text, get_host},
-    settings::restore_normal_locking,
+    settings::{enable_secure_delete, restore_normal_locking, watch_locking_mode},
 };
 
 pub enum FileContent {
@@ -190,25 +191,27 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     let database = unsafe { (*file.cast::<OpenFile>()).attaching_database };
-    let mode_result = match !database.is_null() && level == ffi::SQLITE_LOCK_SHARED {
-        // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
-        true => unsafe { restore_normal_locking(database) },
-        false => Ok(()),
+    // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
+    let attachment_result = unsafe {
+        match level {
+            _ if database.is_null() => Ok(()),
+            ffi::SQLITE_LOCK_SHARED => {
+                enable_secure_delete(database, file);
+                watch_locking_mode(database, false);
+                restore_normal_locking(database)
+            }
+            // SQLite takes every exclusive lock before it commits any database.
+            _ => check_commit_order(database, file),
+        }
     };
     let lock = |content: &mut FileContent| match content {
-        FileContent::Branch(branch) if level == ffi::SQLITE_LOCK_SHARED => {
-            mode_result.and_then(|()| branch.begin_read()).map(|()| ffi::SQLITE_OK)
-        }
         FileContent::Branch(branch) => {
-            if !branch.begin_write()? {
-                return Ok(ffi::SQLITE_BUSY);
+            attachment_result?;
+            match level {
+                ffi::SQLITE_LOCK_SHARED => branch.begin_read().map(|()| ffi::SQLITE_OK),
+                _ if branch.begin_write()? => Ok(ffi::SQLITE_OK),
+                _ => Ok(ffi::SQLITE_BUSY),
             }
-            // Without a super-journal, as in WAL mode, the databases before this one commit first. SQLite
-            // takes every exclusive lock before that.
-            if !database.is_null() && level == ffi::SQLITE_LOCK_EXCLUSIVE {
-                branch.validate_write()?;
-            }
-            Ok(ffi::SQLITE_OK)
         }
         FileContent::Journal(_) => Ok(ffi::SQLITE_OK),
     };
@@ -233,27 +236,25 @@ unsafe extern "C" fn check_reserved_lock(_file: *mut sqlite3_file, is_held: *mut
     ffi::SQLITE_OK
 }
 
-/// Commits at `SQLITE_FCNTL_COMMIT_PHASETWO`. It is the only call that follows every write and
-/// truncation of a commit, and that a rollback never makes. SQLite ignores its error in a commit with a
-/// super-journal, so that one happens at the `SQLITE_FCNTL_SYNC` that names the super-journal.
+/// Commits at `SQLITE_FCNTL_SYNC`, the end of a commit's first phase, where an error still rolls back the
+/// transaction's other databases. In the second phase it does not, and SQLite may even ignore it.
 unsafe extern "C" fn control_file(
     file: *mut sqlite3_file,
     operation: c_int,
     argument: *mut c_void,
 ) -> c_int {
     let commit = |content: &mut FileContent| match content {
-        FileContent::Branch(branch) => {
-            if operation == ffi::SQLITE_FCNTL_SYNC {
-                branch.truncate_to_header_size()?;
-            }
+        // A rollback syncs too.
+        FileContent::Branch(branch)
+            if operation == ffi::SQLITE_FCNTL_COMMIT_PHASETWO || branch.is_committing() =>
+        {
             branch.commit().map(|()| ffi::SQLITE_OK)
         }
-        FileContent::Journal(_) => Ok(ffi::SQLITE_NOTFOUND),
+        _ => Ok(ffi::SQLITE_NOTFOUND),
     };
     // SAFETY: SQLite passes an open file. A pragma's argument is its result, its name and its value.
     unsafe {
         match operation {
-            ffi::SQLITE_FCNTL_SYNC if argument.is_null() => ffi::SQLITE_NOTFOUND,
             ffi::SQLITE_FCNTL_SYNC | ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
                 run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR), commit)
             }
@@ -262,6 +263,7 @@ unsafe extern "C" fn control_file(
                 // No statement exists yet while a connection opens its main database.
                 if !(get_host().next_statement)(database, ptr::null_mut()).is_null() {
                     (*file.cast::<OpenFile>()).attaching_database = database;
+                    watch_locking_mode(database, true);
                     // The first lock tries again, and reports a failure.
                     let _ = restore_normal_locking(database);
                 }
@@ -290,7 +292,7 @@ fn run_pragma(file: &OpenFile, name: &str, value: &str) -> Option<String> {
         ("locking_mode", _) => Some("normal".to_owned()),
         // These keep the values of `configure_connection`.
         ("secure_delete", "" | "on") | ("synchronous", "" | "off") => None,
-        ("secure_delete", _) if file.attaching_database.is_null() => Some("1".to_owned()),
+        ("secure_delete", _) => Some("1".to_owned()),
         ("synchronous", _) if file.attaching_database.is_null() => Some("0".to_owned()),
         ("pagefork_lsn", _) => Some(branch.lsn.to_string()),
         ("pagefork_error", _) => {

@@ -7,6 +7,7 @@
 
 mod block_cache;
 mod branch_file;
+mod commit_order;
 mod connection;
 mod error;
 mod host;

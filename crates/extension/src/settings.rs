@@ -1,8 +1,8 @@
 //! The pragmas that a branch needs on the host's connection. A VFS has no other way to set them.
 
-use std::ffi::{c_int, c_void};
+use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 
-use rusqlite::ffi::{self, sqlite3};
+use rusqlite::ffi::{self, sqlite3, sqlite3_file};
 
 use crate::{
     error::{FileError, Result},
@@ -23,13 +23,68 @@ pub unsafe extern "C" fn configure_connection(
     let host = get_host();
     // SAFETY: SQLite passes an open connection.
     unsafe {
-        if has_branch_methods(host.get_main_file(database)) {
+        if has_branch_methods(host.get_file(database, "main")) {
             // This fails if the schema is corrupt, which must not prevent a repair.
             host.query_text(database, "PRAGMA main.synchronous = off");
             host.query_text(database, "PRAGMA main.secure_delete = on");
         }
     }
     ffi::SQLITE_OK
+}
+
+/// An attached database has the `secure_delete` of the main one. Without it, a new long row can end in
+/// the bytes of a deleted one, which the query node cannot tell from data.
+pub unsafe fn enable_secure_delete(database: *mut sqlite3, branch: *mut sqlite3_file) {
+    let host = get_host();
+    // SAFETY: the caller passes an open connection. This pragma accesses no file.
+    unsafe {
+        let mut names = host.list_database_names(database).into_iter();
+        if let Some(name) = names.find(|name| host.get_file(database, name) == branch) {
+            host.query_text(database, &format!("{} = on", format_pragma(&name, "secure_delete")));
+        }
+    }
+}
+
+fn format_pragma(database_name: &str, name: &str) -> String {
+    format!("PRAGMA \"{}\".{name}", database_name.replace('"', "\"\""))
+}
+
+/// Calls [`restore_normal_locking`] at each statement that selects exclusive locking. Within a transaction
+/// no later lock would do so, and SQLite would not call the VFS again.
+///
+/// The deprecated `sqlite3_profile` leaves the application's trace callback in place, but a new trace
+/// callback disables it, so each transaction registers it again.
+pub unsafe fn watch_locking_mode(database: *mut sqlite3, is_attaching: bool) {
+    unsafe extern "C" fn handle_profile(database: *mut c_void, sql: *const c_char, _nanos: u64) {
+        const KEYWORD: &[u8] = b"exclusive";
+        // SAFETY: SQLite passes the text of a statement of the open connection `database`.
+        unsafe {
+            let mut words = CStr::from_ptr(sql).to_bytes().windows(KEYWORD.len());
+            if words.any(|word| word.eq_ignore_ascii_case(KEYWORD)) {
+                let _ = restore_normal_locking(database.cast());
+            }
+        }
+    }
+    unsafe extern "C" fn handle_trace(
+        _event: c_uint,
+        database: *mut c_void,
+        _statement: *mut c_void,
+        sql: *const c_char,
+    ) -> c_int {
+        // SAFETY: as above.
+        unsafe { handle_profile(database, sql, 0) };
+        0
+    }
+    // SAFETY: the caller passes an open connection, which ends the callbacks when it closes.
+    unsafe {
+        match (get_host().profile, get_host().trace) {
+            (Some(profile), _) => _ = profile(database, handle_profile, database.cast()),
+            (None, Some(trace)) if is_attaching => {
+                trace(database, ffi::SQLITE_TRACE_STMT, handle_trace, database.cast());
+            }
+            _ => {}
+        }
+    }
 }
 
 /// Keeps an attached branch out of exclusive locking mode, in which it would read one snapshot forever.
@@ -47,7 +102,7 @@ pub unsafe fn restore_normal_locking(database: *mut sqlite3) -> Result<()> {
         let mut script = "PRAGMA locking_mode = normal;".to_owned();
         // SAFETY: as above.
         for name in unsafe { host.list_database_names(database) } {
-            let pragma = format!("PRAGMA \"{}\".locking_mode", name.replace('"', "\"\""));
+            let pragma = format_pragma(&name, "locking_mode");
             // A branch always reports `normal`.
             if name != "temp" && run_pragma(&pragma)? == "exclusive" {
                 script += &format!("{pragma} = exclusive;");

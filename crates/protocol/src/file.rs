@@ -43,13 +43,11 @@ pub enum FileOperation {
     Rollback,
     /// Also closes the snapshot. Has no response.
     End,
-    /// Fails if a `Commit` would fail because the branch has changed. Otherwise returns `Locked`.
-    Validate,
 }
 
 impl FileOperation {
     pub fn has_response(self) -> bool {
-        matches!(self, Self::Begin | Self::Read { .. } | Self::Lock | Self::Commit | Self::Validate)
+        matches!(self, Self::Begin | Self::Read { .. } | Self::Lock | Self::Commit)
     }
 }
 

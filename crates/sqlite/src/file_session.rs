@@ -111,7 +111,6 @@ impl FileSession {
             }
             FileOperation::Lock => return Some(self.lock_branch().await),
             FileOperation::Commit => return Some(self.commit().await),
-            FileOperation::Validate => return Some(self.validate_snapshot().await),
             FileOperation::Write => {}
             FileOperation::Truncate { size_bytes } => {
                 self.modify_file(move |transaction| transaction.truncate(size_bytes)).await;
@@ -229,16 +228,6 @@ impl FileSession {
                 Ok(None)
             }
             result => result.map(|(head, lock)| Some((*head.get_info(), lock))),
-        }
-    }
-
-    async fn validate_snapshot(&mut self) -> SqlResult<FileResponse> {
-        let head = self.engine.0.client.open_snapshot(&self.branch, Position::Head).await?;
-        let transaction = self.get_transaction()?;
-        check_timeline(transaction.get_info(), head.get_info())?;
-        match transaction.get_info().lsn == head.get_info().lsn {
-            true => Ok(FileResponse::Locked),
-            false => Err(transaction.record_conflict()),
         }
     }
 

@@ -79,6 +79,11 @@ async fn roll_back_an_attached_file_when_the_branch_commit_fails() {
 }
 
 #[tokio::test]
+async fn refuse_a_database_that_would_commit_before_an_attached_branch() {
+    run_python_scenario("refuse_earlier_commits").await;
+}
+
+#[tokio::test]
 async fn read_an_attached_branch_in_exclusive_locking_mode() {
     run_python_scenario("attach_in_exclusive_mode").await;
 }
