@@ -33,5 +33,12 @@ its size in disk on the query node. Instead the node reads the freelist after th
 `pagefork import` erases before it uploads, so its import stays one commit and its checksums match.
 
 With 512-byte pages two values survived in the unused ends of reused overflow pages. Their length is known only from the
-owning cell, so the command finds them with `dbstat`. The REST route does not, because it would have to read the whole
-database back.
+owning cell. The command first found them with `dbstat`, and the REST route and unchecked imports kept them.
+
+| Option (only the last was built) | Verdict |
+|---|---|
+| Run `dbstat` on the branch after the commit | It reads the whole database back, and finds a row above 64 MiB only after it is committed |
+| Resolve each list of pages as it arrives, in constant memory | A free page keeps its cells, which then claim reused pages before their real owners do |
+| Record cells and links during the upload, and resolve them once the freelist is known | Chosen, for the command too. Runs of consecutive links are a bitmap, and each long row takes up to 64 bytes |
+
+The command tells the node that it has done this, so that a file with very many long rows needs no memory there.

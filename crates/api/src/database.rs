@@ -12,6 +12,9 @@ pub const DATABASE_CONTENT_TYPE: &str = "application/vnd.sqlite3";
 pub struct ImportOptions {
     /// The CRC-64/NVME of the body, as 16 hexadecimal digits. Nothing is committed if it differs.
     pub checksum: Option<String>,
+    /// Set by `pagefork import`, which has checked the sizes of long rows and erased the bytes after them.
+    #[serde(default)]
+    pub inspected: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

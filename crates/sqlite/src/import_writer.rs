@@ -6,6 +6,8 @@ use pagefork_protocol::tenant::Principal;
 use pagefork_types::{Lsn, PageNumber, Result, sqlite_free_space::FreeSpace};
 use roaring::RoaringBitmap;
 
+use crate::{OverflowScan, erase_tails};
+
 /// Writes a file in units of its own or the tenant's page size, whichever is larger.
 pub(crate) struct ImportWriter {
     base: Snapshot,
@@ -42,10 +44,11 @@ impl ImportWriter {
         Ok(())
     }
 
-    /// Returns the LSN of the head, which is that of `base` if its free pages are zeros.
+    /// Returns the LSN of the head, which is that of `base` if its free space is zeros.
     pub async fn erase_free_pages(
         mut self,
         mut nonzero_units: RoaringBitmap,
+        scan: &OverflowScan,
         lock: Option<BranchLock>,
     ) -> Result<Lsn> {
         let unit_bytes = self.unit_bytes as u64;
@@ -56,11 +59,15 @@ impl ImportWriter {
         nonzero_units &= RoaringBitmap::from_iter(
             self.free_space.list_free_offsets().map(|offset| (offset / unit_bytes) as u32),
         );
+        let tails = scan.find_stale_tails(&self.free_space);
+        nonzero_units.extend(tails.keys().map(|offset| (offset / unit_bytes) as u32));
         let mut has_changes = false;
         self.builder.allow_storage_reserve();
         for offset in nonzero_units.into_iter().map(|index| u64::from(index) * unit_bytes) {
             let mut unit = self.read_unit(offset).await?;
-            if self.free_space.erase_pages(offset, &mut unit) {
+            if self.free_space.erase_pages(offset, &mut unit)
+                | erase_tails(&tails, offset, &mut unit)
+            {
                 self.write_unit(offset, &unit).await?;
                 has_changes = true;
             }

@@ -1,8 +1,8 @@
-//! Copies a whole database file into or out of a branch, with memory that does not depend on its size.
+//! Copies a whole database file into or out of a branch, with memory that depends only on its long rows.
 //!
 //! Invariants:
 //! - An import's data is one commit, which is sent only after the whole file has arrived. A second one
-//!   follows if the file's free pages are not zeros, because a page can precede its freelist entry.
+//!   follows if the file's free space is not zeros, because a page can precede its freelist entry or its row.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
 use std::time::Duration;
@@ -17,14 +17,15 @@ use pagefork_protocol::{
 use pagefork_types::{
     Lsn, PageNumber, Result, ensure, error,
     sqlite_free_space::{FreeSpace, has_content},
-    sqlite_header::{HEADER_BYTES, SqliteHeader, check_completeness},
+    sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader, check_completeness},
 };
 use roaring::RoaringBitmap;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    Arguments, Permit, SqlError, SqliteEngine, engine_tag::generate_import_tag,
-    import_writer::ImportWriter, yield_before_work,
+    Arguments, LongRow, OverflowScan, Permit, SqlError, SqliteEngine,
+    engine_tag::generate_import_tag, import_writer::ImportWriter, scheduler::leave_runtime_thread,
+    yield_before_work,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -117,21 +118,25 @@ impl SqliteEngine {
 
 impl DatabaseImport {
     /// Commits the file whose content is `chunks`, unless one of them is an error. Returns the commit's
-    /// LSN and the database's size.
+    /// LSN and the database's size. With `is_inspected`, the client has run the [`OverflowScan`].
     pub async fn import_file(
         self,
         chunks: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
         file_bytes: Option<u64>,
+        is_inspected: bool,
     ) -> Result<(Lsn, u64)> {
         let (engine, tenant_id) = (self.engine.clone(), self.base.get_tenant_id());
         let quota = engine.get_tenant_quota(tenant_id);
-        engine.run_task(tenant_id, &quota, self.commit_chunks(chunks, file_bytes)).await
+        engine
+            .run_task(tenant_id, &quota, self.commit_chunks(chunks, file_bytes, is_inspected))
+            .await
     }
 
     async fn commit_chunks(
         self,
         mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
         file_bytes: Option<u64>,
+        is_inspected: bool,
     ) -> Result<(Lsn, u64)> {
         let page_size = self.base.get_info().layout.page_size as usize;
         let mut buffer = Vec::new();
@@ -146,13 +151,14 @@ impl DatabaseImport {
         buffer[..HEADER_BYTES].copy_from_slice(header.as_bytes());
         let page_count = PageNumber::try_from(size_bytes.div_ceil(page_size as u64))
             .map_err(|_| error!(TooLarge, "a file of {size_bytes} bytes exceeds the size limit"))?;
-        let _memory_permit = self.engine.reserve_buffers(&self.base, size_bytes)?;
+        let mut memory_permit = self.engine.reserve_buffers(&self.base, size_bytes)?;
 
         let mut chunks = stream::iter([Ok(Bytes::from(buffer))]).chain(chunks);
         let free_space = FreeSpace::new(&header, size_bytes);
         let mut writer = ImportWriter::new(self.base.clone(), self.principal, free_space);
         let (mut unit, mut offset) = (Vec::new(), 0);
         let mut nonzero_units = RoaringBitmap::new();
+        let mut scan = OverflowScan::new(&header, size_bytes);
         while let Some(chunk) = chunks.try_next().await? {
             let mut remainder = &chunk[..chunk.len().min((size_bytes - offset) as usize)];
             while !remainder.is_empty() {
@@ -168,27 +174,47 @@ impl DatabaseImport {
                     }
                     unit.resize(unit.len().next_multiple_of(page_size), 0);
                     writer.free_space.erase_pages(start, &mut unit);
+                    if !is_inspected {
+                        scan.add_pages(start, &unit);
+                    }
                     writer.write_unit(start, &unit).await?;
                     unit.clear();
                 }
             }
+            let memory_bytes = size_bytes.min(MAX_BUFFER_BYTES) as usize + scan.get_memory_bytes();
+            memory_permit.grow_to(memory_bytes).map_err(|cause| {
+                error!(TooLarge, "the file has too many long rows; use pagefork import: {cause}")
+            })?;
             yield_before_work(0).await;
         }
         check_completeness(offset, size_bytes)?;
+        if scan.has_long_rows() {
+            // Following the rows' pages does not yield.
+            leave_runtime_thread().await;
+        }
+        if let Some(LongRow { size_bytes, .. }) = scan.find_oversized_row(&writer.free_space) {
+            return Err(error!(
+                TooLarge,
+                "the file has a row of {size_bytes} bytes, and SQL on a branch reads at most \
+                 {MAX_ROW_BYTES}; split the value, and run VACUUM"
+            ));
+        }
         let attributes = TimelineAttributes {
             page_count,
             engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
         };
         // The lock stays for the second commit.
-        let has_free_pages = writer.free_space.get_next_trunk_offset().is_some();
+        let has_free_space =
+            writer.free_space.get_next_trunk_offset().is_some() || scan.has_long_rows();
         let mut lock = Some(self.lock);
-        let snapshot = writer.builder.commit(attributes, lock.take_if(|_| !has_free_pages)).await?;
+        let snapshot = writer.builder.commit(attributes, lock.take_if(|_| !has_free_space)).await?;
         let lsn = snapshot.get_info().lsn;
         let writer = ImportWriter::new(snapshot, self.principal, writer.free_space);
-        let last_lsn = writer.erase_free_pages(nonzero_units, lock).await.map_err(|cause| {
-            let message = "its free pages may still hold deleted rows; run VACUUM";
-            error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
-        })?;
+        let last_lsn =
+            writer.erase_free_pages(nonzero_units, &scan, lock).await.map_err(|cause| {
+                let message = "its free pages may still hold deleted rows; run VACUUM";
+                error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
+            })?;
         Ok((last_lsn, size_bytes))
     }
 }

@@ -75,5 +75,10 @@ pub(crate) async fn copy_export(
     }
     writer.flush().await?;
     let DatabaseExport { lsn, size_bytes, .. } = export;
-    Ok(TransferSummary { lsn, size_bytes, checksum: checksum.format_value() })
+    Ok(TransferSummary {
+        lsn,
+        size_bytes,
+        checksum: checksum.format_value(),
+        unreadable_row_bytes: None,
+    })
 }

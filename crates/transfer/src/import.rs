@@ -2,9 +2,11 @@
 
 use std::{path::PathBuf, sync::Arc};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::{ApiClient, DatabaseChecksum, DatabaseExport, ExportOptions, ImportOptions};
+use pagefork_sqlite::{LongRow, OverflowScan};
+use pagefork_types::sqlite_header::MAX_ROW_BYTES;
 use serde::Serialize;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, task::spawn_blocking};
@@ -28,6 +30,9 @@ pub struct TransferSummary {
     pub size_bytes: u64,
     /// The CRC-64/NVME of the database file as the branch stores it.
     pub checksum: String,
+    /// The size of a row that is too long for SQL on a branch. Only an unchecked import can have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unreadable_row_bytes: Option<u32>,
 }
 
 /// A source that is ready for upload. In rollback-journal mode, its writers wait until it is dropped.
@@ -35,6 +40,7 @@ pub struct Import {
     _lock: DatabaseLock,
     file: Arc<DatabaseFile>,
     checksum: String,
+    unreadable_row_bytes: Option<u32>,
     progress: ProgressBar,
     _temporary_directory: TempDir,
 }
@@ -57,25 +63,36 @@ impl Import {
                 ImportSource::StandardInput => reader.open_standard_input()?,
             };
             begin_phase(progress, "Checking", Some(file.size_bytes));
+            let mut scan = file.create_overflow_scan();
             // The sequential pass also prefetches for the integrity check.
             let mut checksum = std::thread::scope(|scope| {
-                let thread = scope.spawn(|| compute_checksum(&file, progress));
+                let thread = scope.spawn(|| compute_checksum(&file, Some(&mut scan), progress));
                 let result = if checks_integrity { lock.check_integrity() } else { Ok(()) };
                 let checksum = thread.join().expect("computing a checksum does not panic")?;
                 result.map(|()| checksum)
             })?;
-            // The trees of an unchecked file may misstate which bytes are unused.
-            if checks_integrity && file.inspect_long_rows(&lock)? {
-                begin_phase(progress, "Checking", Some(file.size_bytes));
-                checksum = compute_checksum(&file, progress)?;
+            let (has_changed, oversized_row) = file.apply_overflow_scan(&scan);
+            if checks_integrity && let Some(LongRow { page_number, size_bytes, .. }) = oversized_row
+            {
+                bail!(
+                    "{:?} has a row of {size_bytes} bytes, and SQL on a branch reads at most \
+                     {MAX_ROW_BYTES}; split the value, or import it with --skip-integrity-check and \
+                     read it through the extension",
+                    lock.find_table_name(page_number)?
+                );
             }
-            anyhow::Ok((file, lock, checksum))
+            if has_changed {
+                begin_phase(progress, "Checking", Some(file.size_bytes));
+                checksum = compute_checksum(&file, None, progress)?;
+            }
+            anyhow::Ok((file, lock, checksum, oversized_row.map(|row| row.size_bytes)))
         };
-        let (file, _lock, checksum) = spawn_blocking(prepare).await??;
+        let (file, _lock, checksum, unreadable_row_bytes) = spawn_blocking(prepare).await??;
         Ok(Self {
             _lock,
             file: Arc::new(file),
             checksum,
+            unreadable_row_bytes,
             progress,
             _temporary_directory: directory,
         })
@@ -101,7 +118,7 @@ impl Import {
             }
             anyhow::Ok(())
         });
-        let options = ImportOptions { checksum: Some(self.checksum.clone()) };
+        let options = ImportOptions { checksum: Some(self.checksum.clone()), inspected: true };
         let result = client.import_database(tenant, branch, &options, size_bytes, receiver).await;
         reader.await??;
         let (lsn, checksum, progress) = (result?.lsn, self.checksum, self.progress);
@@ -120,7 +137,12 @@ impl Import {
         verify
             .await
             .with_context(|| format!("committed at lsn={lsn}, but reading it back failed"))?;
-        Ok(TransferSummary { lsn, size_bytes, checksum })
+        Ok(TransferSummary {
+            lsn,
+            size_bytes,
+            checksum,
+            unreadable_row_bytes: self.unreadable_row_bytes,
+        })
     }
 
     /// Returns `None` unless the head of the branch is byte for byte what an upload would store.
@@ -134,15 +156,28 @@ impl Import {
         let (lsn, size_bytes) = (export.lsn, export.size_bytes);
         let is_equal = size_bytes == self.file.size_bytes
             && read_checksum(export, &self.progress).await? == self.checksum;
-        Ok(is_equal.then(|| TransferSummary { lsn, size_bytes, checksum: self.checksum.clone() }))
+        Ok(is_equal.then(|| TransferSummary {
+            lsn,
+            size_bytes,
+            checksum: self.checksum.clone(),
+            unreadable_row_bytes: self.unreadable_row_bytes,
+        }))
     }
 }
 
-fn compute_checksum(file: &DatabaseFile, progress: &ProgressBar) -> Result<String> {
-    let mut checksum = DatabaseChecksum::default();
+fn compute_checksum(
+    file: &DatabaseFile,
+    mut scan: Option<&mut OverflowScan>,
+    progress: &ProgressBar,
+) -> Result<String> {
+    let (mut checksum, mut offset) = (DatabaseChecksum::default(), 0);
     for chunk in file.read_chunks() {
         let chunk = chunk?;
         checksum.add_bytes(&chunk);
+        if let Some(scan) = &mut scan {
+            scan.add_pages(offset, &chunk);
+        }
+        offset += chunk.len() as u64;
         progress.inc(chunk.len() as u64);
     }
     Ok(checksum.format_value())

@@ -18,9 +18,10 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::encode_path_segment;
+use pagefork_sqlite::{LongRow, OverflowScan, erase_tails};
 use pagefork_types::{
-    sqlite_free_space::{FreeSpace, has_content},
-    sqlite_header::{HEADER_BYTES, MAGIC, MAX_ROW_BYTES, SqliteHeader, describe_foreign_format},
+    sqlite_free_space::FreeSpace,
+    sqlite_header::{HEADER_BYTES, MAGIC, SqliteHeader, describe_foreign_format},
 };
 use rusqlite::{
     Connection, ErrorCode, OpenFlags,
@@ -216,35 +217,14 @@ impl DatabaseFile {
         })
     }
 
-    /// Fails on a row that SQL could not read. Finds the ends of overflow pages that hold a deleted row:
-    /// only its B-tree shows how much of such a page is in use.
-    /// Returns whether the result of [`Self::read_chunks`] has changed.
-    pub fn inspect_long_rows(&mut self, lock: &DatabaseLock) -> Result<bool> {
-        let sql = "SELECT pageno, payload, unused, mx_payload, name FROM dbstat
-            WHERE pagetype = 'overflow' AND unused > 0 OR mx_payload > ?";
-        let mut statement = lock.0.prepare(sql).map_err(convert_error)?;
-        let (page_size, mut tail) = (self.header.get_page_size(), Vec::new());
-        for row in statement
-            .query_map([MAX_ROW_BYTES], |row| <(u32, u32, u32, u32, String)>::try_from(row))?
-        {
-            let (page_number, payload_bytes, unused_bytes, row_bytes, table) =
-                row.map_err(convert_error)?;
-            ensure!(
-                row_bytes <= MAX_ROW_BYTES,
-                "{table:?} has a row of {row_bytes} bytes, and SQL on a branch reads at most \
-                 {MAX_ROW_BYTES}; split the value, or import it with --skip-integrity-check and read \
-                 it through the extension"
-            );
-            // The payload follows the number of the next page.
-            let start =
-                u64::from(page_number.saturating_sub(1)) * page_size + 4 + u64::from(payload_bytes);
-            tail.resize(unused_bytes as usize, 0);
-            self.file.read_exact_at(&mut tail, start)?;
-            if has_content(&tail) {
-                self.stale_tails.insert(start, tail.len());
-            }
-        }
-        Ok(!self.stale_tails.is_empty())
+    pub fn create_overflow_scan(&self) -> OverflowScan {
+        OverflowScan::new(&self.header, self.size_bytes)
+    }
+
+    /// Returns whether the result of [`Self::read_chunks`] has changed, and a row that SQL cannot read.
+    pub fn apply_overflow_scan(&mut self, scan: &OverflowScan) -> (bool, Option<LongRow>) {
+        self.stale_tails = scan.find_stale_tails(&self.free_space);
+        (!self.stale_tails.is_empty(), scan.find_oversized_row(&self.free_space))
     }
 
     /// Returns the content as a branch stores it. The last chunk is an error if the file has changed.
@@ -257,15 +237,18 @@ impl DatabaseFile {
                 chunk[..HEADER_BYTES].copy_from_slice(self.header.as_bytes());
             }
             self.free_space.erase_pages(offset, &mut chunk);
-            for (start, &length) in self.stale_tails.range(offset..offset + CHUNK_BYTES) {
-                chunk[(start - offset) as usize..][..length].fill(0);
-            }
+            erase_tails(&self.stale_tails, offset, &mut chunk);
             Ok(chunk)
         })
     }
 }
 
 impl DatabaseLock {
+    pub fn find_table_name(&self, page_number: u32) -> Result<String> {
+        let sql = "SELECT name FROM dbstat WHERE pageno = ?";
+        self.0.query_row(sql, [page_number], |row| row.get(0)).map_err(convert_error)
+    }
+
     /// Checks the structure of every page, but not that indexes match their tables.
     pub fn check_integrity(&self) -> Result<()> {
         // A constraint may call a function that only the application defines.

@@ -130,7 +130,13 @@ impl ImportCommand {
         };
         let summary =
             run_until_signal(import).await.with_context(|| format!("cannot import {file:?}"))?;
-        print_summary("Imported and verified", &summary, output)
+        let Some(row_bytes) = summary.unreadable_row_bytes else {
+            return print_summary("Imported and verified", &summary, output);
+        };
+        eprintln!(
+            "warning: SQL on the branch cannot read a row of {row_bytes} bytes; the extension and an export can"
+        );
+        print_summary("Imported", &summary, output)
     }
 }
 

@@ -17,6 +17,13 @@ const FILL_SQL: &str = "PRAGMA secure_delete = off;
     CREATE TABLE notes AS SELECT group_concat(email) FROM people;";
 const DELETE_SQL: &str = "PRAGMA secure_delete = off;
     DELETE FROM people WHERE email LIKE '%@private'; DROP TABLE notes";
+/// A new overflow page keeps the rest of a freed page that is still in the cache. The free pages of
+/// `drafts` keep cells that point to such pages.
+const LONG_ROWS_SQL: &str = "; BEGIN;
+    CREATE TABLE drafts AS SELECT replace(hex(zeroblob(9000)), '00', '@private') FROM people LIMIT 20;
+    CREATE TABLE letters(body PRIMARY KEY, copy); DROP TABLE drafts;
+    INSERT INTO letters SELECT format('%.*c', 17000 + id * 1001, 'x'), id FROM people ORDER BY id LIMIT 9;
+    COMMIT";
 
 async fn check_export(fixture: &Fixture, tenant: &str) {
     fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
@@ -51,11 +58,12 @@ async fn erase_rows_deleted_through_hrana_and_the_extension() {
     let token = fixture.create_tenant("attached").await;
     client.execute_script("attached", "main", FILL_SQL).await.unwrap();
     let url = client.get_branch("attached", "main").await.unwrap().url;
+    let attached_sql = LONG_ROWS_SQL.replace("CREATE TABLE ", "CREATE TABLE branch.");
     let mut shell = Command::new("sqlite3");
     shell.env("PAGEFORK_TOKEN", token).args([
         ":memory:",
         &format!(".load {}", get_extension_path()),
-        &format!("ATTACH 'file:{url}?vfs=pagefork' AS branch; {DELETE_SQL}"),
+        &format!("ATTACH 'file:{url}?vfs=pagefork' AS branch; {DELETE_SQL}{attached_sql}"),
     ]);
     capture_output(&mut shell).await.unwrap();
     check_export(&fixture, "attached").await;
@@ -71,14 +79,16 @@ async fn erase_rows_deleted_before_an_import() {
         let settings =
             format!("PRAGMA page_size = {page_size}; PRAGMA auto_vacuum = {auto_vacuum}");
         let local = fixture.create_database(&name, &settings, 1);
-        local.execute_batch(&[FILL_SQL, DELETE_SQL].concat()).unwrap();
+        local.execute_batch(&[FILL_SQL, DELETE_SQL, LONG_ROWS_SQL].concat()).unwrap();
         fixture.import_file(&name, &name).await.unwrap();
         check_export(&fixture, &name).await;
 
-        // Only the command erases the ends of overflow pages, which these rows have at this size.
-        if page_size == 512 {
-            continue;
-        }
+        let unchecked_tenant = &format!("unchecked-{page_size}");
+        fixture.create_tenant(unchecked_tenant).await;
+        let arguments = ["import", unchecked_tenant, "main", &name, "--skip-integrity-check"];
+        fixture.run_pagefork(&arguments).await.unwrap();
+        check_export(&fixture, unchecked_tenant).await;
+
         fixture.create_tenant(&rest_tenant).await;
         let path = format!("/v1/tenants/{rest_tenant}/branches/main/database");
         let body = fs::read(fixture.get_path(&name)).unwrap();

@@ -4,7 +4,7 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
-use pagefork_sdk::CreateBranchRequest;
+use pagefork_sdk::{CreateBranchRequest, Method};
 use pagefork_test_support::{assert_contains, capture_output};
 use rusqlite::Connection;
 
@@ -75,10 +75,17 @@ async fn refuse_a_row_that_sql_cannot_read() {
     local.execute_batch("CREATE TABLE videos AS SELECT zeroblob(70000000)").unwrap();
     let error = fixture.import_file("acme", "large.db").await.unwrap_err();
     assert_contains(&error, "\"videos\" has a row of 70000005 bytes");
+    let (path, body) =
+        ("/v1/tenants/acme/branches/main/database", fs::read(fixture.get_path("large.db")));
+    let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body.unwrap()).await;
+    let error = response.unwrap().check_status().unwrap_err().to_string();
+    assert_contains(&error, "has a row of 70000005 bytes");
     assert_eq!(
         fixture.query_text("acme", "main", "SELECT count(*) || '' FROM sqlite_schema").await,
         "0"
     );
+    let arguments = ["import", "acme", "main", "large.db", "--skip-integrity-check"];
+    assert!(fixture.run_pagefork(&arguments).await.unwrap().starts_with("Imported 70"));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -62,7 +62,8 @@ async fn run_import(
     let (access, import) = context.run_with_access(&tenant, begin_import).await?;
     let file_bytes = body.size_hint().exact();
     let chunks = supervise_stream(read_chunks(body, query.checksum), context, access, name);
-    let (lsn, size_bytes) = import.import_file(Box::pin(chunks), file_bytes).await?;
+    let (lsn, size_bytes) =
+        import.import_file(Box::pin(chunks), file_bytes, query.inspected).await?;
     Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
 }
 

@@ -226,7 +226,7 @@ async fn classify_an_imported_schema_and_keep_the_result_after_a_schema_change()
         rusqlite::Connection::open(&file).unwrap().execute_batch(schema).unwrap();
         let chunks = futures_util::stream::iter([Ok(std::fs::read(file).unwrap().into())]);
         let import = store.engine.begin_import(&create_address("main")).await.unwrap();
-        import.import_file(chunks, None).await.unwrap();
+        import.import_file(chunks, None, false).await.unwrap();
         for script in ["SELECT 1", "CREATE TABLE u(a)"] {
             run_script(&mut store.open_session("main"), script).await;
             let (engine, mut observer) = (store.create_engine(|_| {}), ThreadObserver(0));

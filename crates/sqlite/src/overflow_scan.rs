@@ -1,0 +1,191 @@
+//! Finds a file's oversized rows, and the deleted data after the end of its long rows, in one ascending
+//! pass: <https://sqlite.org/fileformat2.html#cell_payload_overflow_pages>.
+//!
+//! Only a row's cell tells how much of its last overflow page is in use, and either can come first in
+//! the file. The file can be any bytes.
+
+use std::collections::BTreeMap;
+
+use pagefork_types::{
+    sqlite_free_space::FreeSpace,
+    sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
+};
+use roaring::RoaringBitmap;
+
+const RESERVED_BYTES_OFFSET: usize = 20;
+const INDEX_INTERIOR_PAGE: u8 = 2;
+const INDEX_LEAF_PAGE: u8 = 10;
+const TABLE_LEAF_PAGE: u8 = 13;
+/// An overflow page begins with the number of the next one, which is 0 in the last.
+const LINK_BYTES: usize = 4;
+/// An upper bound for an element of a vector or a map, with its unused capacity.
+const ENTRY_BYTES: usize = 32;
+
+/// A cell with overflow pages. Page numbers start at 1.
+#[derive(Clone, Copy)]
+pub struct LongRow {
+    pub page_number: u32,
+    pub size_bytes: u32,
+    overflow_bytes: u32,
+    first_overflow_page: u32,
+}
+
+pub struct OverflowScan {
+    page_size: usize,
+    usable_bytes: usize,
+    page_count: u64,
+    rows: Vec<LongRow>,
+    /// The pages that link to their successor in the file.
+    sequential_pages: RoaringBitmap,
+    other_links: BTreeMap<u32, u32>,
+    last_pages: RoaringBitmap,
+    /// For those of `last_pages` that have a nonzero byte, the offset of the last one.
+    last_nonzero_offsets: BTreeMap<u32, u16>,
+}
+
+fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
+    Some(u16::from_be_bytes(*bytes.get(offset..)?.first_chunk()?).into())
+}
+
+fn read_u32(bytes: &[u8], offset: usize) -> Option<u32> {
+    Some(u32::from_be_bytes(*bytes.get(offset..)?.first_chunk()?))
+}
+
+/// Returns a varint's value, which is exact below 2^56, and the bytes after it.
+fn split_varint(bytes: &[u8]) -> Option<(u64, &[u8])> {
+    let length = bytes.iter().take(8).take_while(|&&byte| byte >= 0x80).count() + 1;
+    let (digits, remainder) = bytes.split_at_checked(length)?;
+    Some((digits.iter().fold(0, |value, byte| value << 7 | u64::from(byte & 0x7f)), remainder))
+}
+
+impl OverflowScan {
+    pub fn new(header: &SqliteHeader, size_bytes: u64) -> Self {
+        let page_size = header.get_page_size() as usize;
+        Self {
+            page_size,
+            usable_bytes: page_size - usize::from(header.as_bytes()[RESERVED_BYTES_OFFSET]),
+            page_count: size_bytes / page_size as u64,
+            rows: Vec::new(),
+            sequential_pages: RoaringBitmap::new(),
+            other_links: BTreeMap::new(),
+            last_pages: RoaringBitmap::new(),
+            last_nonzero_offsets: BTreeMap::new(),
+        }
+    }
+
+    pub(crate) fn get_memory_bytes(&self) -> usize {
+        (self.rows.len() + self.other_links.len() + self.last_nonzero_offsets.len()) * ENTRY_BYTES
+    }
+
+    pub(crate) fn has_long_rows(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    /// `offset` is the start of a page.
+    pub fn add_pages(&mut self, offset: u64, pages: &[u8]) {
+        let page_numbers = offset / self.page_size as u64 + 1..=self.page_count;
+        for (number, page) in page_numbers.zip(pages.chunks_exact(self.page_size)) {
+            let (number, page) = (number as u32, &page[..self.usable_bytes]);
+            match read_u32(page, 0).unwrap_or_default() {
+                _ if number == 1 => _ = self.add_cells(number, page, HEADER_BYTES),
+                // This is a B-tree page's type. In a pointer map page, the count of cells would be 0.
+                link if u64::from(link) > self.page_count => _ = self.add_cells(number, page, 0),
+                0 => {
+                    self.last_pages.insert(number);
+                    let offset = page.iter().rposition(|&byte| byte != 0);
+                    self.last_nonzero_offsets.extend(offset.map(|offset| (number, offset as u16)));
+                }
+                link if link - 1 == number => _ = self.sequential_pages.insert(number),
+                link => _ = self.other_links.insert(number, link),
+            }
+        }
+    }
+
+    /// `start` is the offset of the B-tree header. Stops at a malformed cell.
+    fn add_cells(&mut self, page_number: u32, page: &[u8], start: usize) -> Option<()> {
+        let get_local_limit = |fraction: usize| (page.len() - 12) * fraction / 255 - 23;
+        let (pointers_start, child_bytes, max_local_bytes) = match page[start] {
+            INDEX_INTERIOR_PAGE => (start + 12, 4, get_local_limit(64)),
+            INDEX_LEAF_PAGE => (start + 8, 0, get_local_limit(64)),
+            TABLE_LEAF_PAGE => (start + 8, 0, page.len() - 35),
+            _ => return None,
+        };
+        for index in 0..read_u16(page, start + 3)? {
+            let cell = page.get(read_u16(page, pointers_start + 2 * index)? + child_bytes..)?;
+            let (size_bytes, mut payload) = split_varint(cell)?;
+            let size_bytes = u32::try_from(size_bytes).ok()? as usize;
+            if size_bytes <= max_local_bytes {
+                continue;
+            }
+            if page[start] == TABLE_LEAF_PAGE {
+                (_, payload) = split_varint(payload)?;
+            }
+            let min_local_bytes = get_local_limit(32);
+            let surplus_bytes = (size_bytes - min_local_bytes) % (page.len() - LINK_BYTES);
+            let local_bytes = Some(min_local_bytes + surplus_bytes)
+                .filter(|&local_bytes| local_bytes <= max_local_bytes)
+                .unwrap_or(min_local_bytes);
+            self.rows.push(LongRow {
+                page_number,
+                size_bytes: size_bytes as u32,
+                overflow_bytes: (size_bytes - local_bytes) as u32,
+                first_overflow_page: read_u32(payload, local_bytes)?,
+            });
+        }
+        Some(())
+    }
+
+    /// Returns `None` unless the row's list of pages has the right length and avoids `visited_pages`.
+    fn find_last_page(&self, row: &LongRow, visited_pages: &mut RoaringBitmap) -> Option<u32> {
+        let mut number = row.first_overflow_page;
+        for _ in 1..row.overflow_bytes.div_ceil((self.usable_bytes - LINK_BYTES) as u32) {
+            visited_pages.insert(number).then_some(())?;
+            number = match self.sequential_pages.contains(number) {
+                true => number + 1,
+                false => *self.other_links.get(&number)?,
+            };
+        }
+        (self.last_pages.contains(number) && visited_pages.insert(number)).then_some(number)
+    }
+
+    /// A free page keeps its cells, but freeing a row this long overwrites some of its links, unless
+    /// pages have 32 KiB or more. `free_space` need therefore not know the freelist.
+    pub fn find_oversized_row(&self, free_space: &FreeSpace) -> Option<LongRow> {
+        let mut visited_pages = RoaringBitmap::new();
+        self.list_live_rows(free_space).copied().find(|row| {
+            row.size_bytes > MAX_ROW_BYTES && self.find_last_page(row, &mut visited_pages).is_some()
+        })
+    }
+
+    /// Returns the start and the length of each unused end of an overflow page that is not zeros, or none
+    /// if the rows contradict each other. `free_space` must know the whole freelist.
+    pub fn find_stale_tails(&self, free_space: &FreeSpace) -> BTreeMap<u64, usize> {
+        let (mut tails, mut visited_pages) = (BTreeMap::new(), RoaringBitmap::new());
+        for row in self.list_live_rows(free_space) {
+            let Some(number) = self.find_last_page(row, &mut visited_pages) else {
+                return BTreeMap::new();
+            };
+            let start = LINK_BYTES
+                + (row.overflow_bytes as usize - 1) % (self.usable_bytes - LINK_BYTES)
+                + 1;
+            if self.last_nonzero_offsets.get(&number).is_some_and(|&it| usize::from(it) >= start) {
+                let page_offset = u64::from(number - 1) * self.page_size as u64;
+                tails.insert(page_offset + start as u64, self.usable_bytes - start);
+            }
+        }
+        tails
+    }
+
+    fn list_live_rows(&self, free_space: &FreeSpace) -> impl Iterator<Item = &LongRow> {
+        let get_number = |offset| (offset / self.page_size as u64 + 1) as u32;
+        let free_pages = RoaringBitmap::from_iter(free_space.list_free_offsets().map(get_number));
+        self.rows.iter().filter(move |row| !free_pages.contains(row.page_number))
+    }
+}
+
+/// Zeros those of `tails` that are in `pages`, which start at `offset`. Returns whether there was one.
+pub fn erase_tails(tails: &BTreeMap<u64, usize>, offset: u64, pages: &mut [u8]) -> bool {
+    let tails = tails.range(offset..offset + pages.len() as u64);
+    tails.clone().for_each(|(start, &length)| pages[(start - offset) as usize..][..length].fill(0));
+    tails.count() > 0
+}
