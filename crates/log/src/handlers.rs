@@ -12,7 +12,7 @@ use pagefork_protocol::{
     },
     record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
-    tenant::Principal,
+    tenant::{Position, Principal},
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Lsn, Result, SegmentKey, TenantId, codec, ensure, error};
@@ -175,7 +175,11 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
     // Any later state of the catalog is also valid for this request, so a wait for the lock needs no
     // second confirmation.
     partition.group.confirm_leadership().await?;
-    let now = partition.group.get_quorum_time();
+    let mut now = partition.group.get_quorum_time();
+    if matches!(request.position, Position::Timestamp(time) if time > now) {
+        // The quorum's time is only a lower bound, which cannot show that a timestamp is in the future.
+        now = partition.group.wait_for_current_time().await?;
+    }
     let read_snapshot = || {
         let state = partition.machine.0.read();
         let tenant = state.catalog.find_tenant(tenant_id, request.principal)?;

@@ -75,6 +75,12 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.get_time_bounds().earliest
     }
 
+    /// Returns a time between the call and its return, as for an entry. Waits, or fails with `Unavailable`,
+    /// while the clocks disagree.
+    pub async fn wait_for_current_time(&self) -> Result<Timestamp> {
+        self.proposer.group.wait_for_entry_time().await
+    }
+
     /// Returns the addresses of the voters that this node knows of, sorted. They differ from the
     /// group's member list until the group has converged on it.
     pub fn list_voters(&self) -> Vec<String> {

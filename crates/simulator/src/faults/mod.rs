@@ -156,7 +156,7 @@ impl<'a> FaultInjector<'a> {
                     self.stopped_hosts.borrow_mut().push(host.get_name());
                 }
                 Fault::Pause => host.pause_process(),
-                Fault::ClockJump => self.move_clock(node, Duration::MAX, random),
+                Fault::ClockJump => self.move_clock(node, random),
                 Fault::LinkCut => self.cut_link_to_client(host, random),
                 _ => self.workload.simulation.partition_network(slice::from_ref(host), &hosts),
             }
@@ -204,14 +204,11 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// The caller corrects the clock within `duration`.
-    fn move_clock(&self, node: &Node, duration: Duration, random: &mut SeededRandom) {
+    fn move_clock(&self, node: &Node, random: &mut SeededRandom) {
         let magnitude = choose_value(&[2 * SECOND_MICROS, 60 * SECOND_MICROS, YEAR_MICROS], random);
         let offset_micros = magnitude * choose_value(&[-1, 1], random);
         tracing::info!(offset_micros, host = node.host.get_name());
         node.host.set_clock_offset(offset_micros);
-        if node.role == NodeRole::Log && offset_micros < 0 {
-            self.workload.faults.add_slow_clock(self.get_interval_from_now(duration));
-        }
     }
 
     fn cut_link_to_client(&self, host: &Host, random: &mut SeededRandom) {
@@ -341,7 +338,7 @@ impl<'a> FaultInjector<'a> {
                 disk.clear_faults();
             }
             Fault::ClockJump => {
-                self.move_clock(node, duration, random);
+                self.move_clock(node, random);
                 sleep(duration).await;
                 host.set_clock_offset(0);
             }

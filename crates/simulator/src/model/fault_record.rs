@@ -11,7 +11,7 @@ use super::Interval;
 pub const MAX_TIMER_DELAY: Duration = Duration::from_secs(1);
 /// The election after the single failure that follows the outage.
 const MAX_ELECTION_DURATION: Duration = Duration::from_secs(2);
-/// A leader can use the report of a wrong clock or a full disk for this long after the fault ends.
+/// A leader can use the report of a full disk for this long after the fault ends.
 const MAX_REPORT_AGE: Duration = Duration::from_secs(2);
 /// A write fails because of the backlog only after the client has retried it for this long.
 pub const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,7 +23,6 @@ pub type ClientHostId = u64;
 pub struct FaultRecord {
     /// From the first fault until the cluster must serve again. Empty in a run without faults.
     pub outage_interval: Interval,
-    slow_clock_intervals: Mutex<Vec<Interval>>,
     full_disk_intervals: Mutex<Vec<Interval>>,
     /// Each partition's acknowledged records, in the order of their responses.
     acknowledged_records: Mutex<BTreeMap<PartitionId, Vec<(ClientHostId, Interval)>>>,
@@ -37,11 +36,6 @@ fn has_overlap(intervals: &Mutex<Vec<Interval>>, interval: Interval) -> bool {
 impl FaultRecord {
     pub fn new(outage_interval: Interval) -> Self {
         Self { outage_interval, ..Self::default() }
-    }
-
-    /// Records that a log node's clock is behind during `interval`.
-    pub fn add_slow_clock(&self, interval: Interval) {
-        self.slow_clock_intervals.lock().push(interval);
     }
 
     pub fn add_full_disk(&self, interval: Interval) {
@@ -66,12 +60,6 @@ impl FaultRecord {
                 ErrorCode::QuotaExceeded => interval.end >= interval.start + BACKPRESSURE_TIMEOUT,
                 _ => false,
             }
-    }
-
-    /// Returns whether a leader may be unable to tell that a recent timestamp is in the past, because
-    /// slow clocks and unreachable replicas form a majority.
-    pub fn may_time_be_unknown(&self, interval: Interval) -> bool {
-        self.outage_interval.overlaps(interval) && has_overlap(&self.slow_clock_intervals, interval)
     }
 
     /// Returns a time by which the partition has applied a deadline at `deadline`. That takes a log

@@ -253,9 +253,6 @@ impl<'a> History<'a> {
             (ErrorCode::BranchNotFound, _) => !bindings.clone().any(|binding| {
                 binding.name_created_at < interval.start && interval.end < binding.get_end().start
             }),
-            (ErrorCode::InvalidArgument, Position::Timestamp(_)) => {
-                self.model.faults.may_time_be_unknown(interval)
-            }
             (ErrorCode::InvalidArgument, Position::Lsn(lsn)) => lsn == Lsn::MAX,
             (ErrorCode::PositionNotRetained, Position::Lsn(lsn)) => {
                 lsn != Lsn::MAX && candidate_ids.any(|id| !self.is_retained(id, lsn, interval.end))
