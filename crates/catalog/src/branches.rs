@@ -308,6 +308,7 @@ impl Tenant {
         name: &str,
         timeline_id: Option<TimelineId>,
         new_name: Option<String>,
+        state: BranchState,
         name_rule: NameRule,
     ) -> Result<RecordOutcome> {
         require_tenant_scope(principal)?;
@@ -326,7 +327,7 @@ impl Tenant {
 
         let lsn = self.allocate_lsn();
         let mut branch = self.detach_branch(timeline_id);
-        (branch.name, branch.state) = (new_name.into(), BranchState::Permanent);
+        (branch.name, branch.state) = (new_name.into(), state);
         if was_replaced {
             // The reset passed the branch's identity, and with it its tokens, to another timeline.
             branch.id = BranchId(lsn.0);

@@ -10,7 +10,8 @@ use pagefork_protocol::{
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
 use pagefork_types::{
-    Lsn, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId, ensure, error,
+    Lsn, MAIN_BRANCH, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId,
+    ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -25,7 +26,7 @@ use crate::{
     segments::Segments,
     stages::Stage,
     time_index::TimeIndex,
-    timelines::Timeline,
+    timelines::{BranchState, Timeline},
 };
 
 const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
@@ -242,9 +243,14 @@ impl Tenant {
             Record::PurgeBranch { name, timeline_id } => {
                 self.purge_by_name(principal, &name, timeline_id, context)
             }
-            Record::RestoreBranch { name, timeline_id, new_name }
-            | Record::LegacyRestoreBranch { name, timeline_id, new_name } => {
-                self.restore_branch(principal, &name, timeline_id, new_name, name_rule)
+            Record::RestoreBranch { name, timeline_id, new_name } => {
+                let is_main = new_name.as_ref().unwrap_or(&name) == MAIN_BRANCH;
+                let state = if is_main { BranchState::Protected } else { BranchState::Permanent };
+                self.restore_branch(principal, &name, timeline_id, new_name, state, name_rule)
+            }
+            Record::LegacyRestoreBranch { name, timeline_id, new_name } => {
+                let state = BranchState::Permanent;
+                self.restore_branch(principal, &name, timeline_id, new_name, state, name_rule)
             }
             Record::Commit(commit) => self.apply_commit(principal, commit, context),
             Record::BeginStage { timeline_id, may_use_storage_reserve } => {

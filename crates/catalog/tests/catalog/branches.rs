@@ -52,6 +52,23 @@ fn replay_idempotency_key_within_its_window() {
 }
 
 #[test]
+fn protect_an_undeleted_main() {
+    let legacy_record =
+        Record::LegacyRestoreBranch { name: "main".into(), timeline_id: None, new_name: None };
+    for (record, is_protected) in [
+        (restore_branch("main", None), true),
+        (restore_branch("main", Some("old")), false),
+        (legacy_record, false),
+    ] {
+        let mut fixture = Fixture::new();
+        let (name, protected) = ("main".into(), Some(false));
+        fixture.change_branch(Record::UpdateBranch { name, ttl_seconds: None, protected }).unwrap();
+        fixture.delete_branch("main", false).unwrap();
+        assert_eq!(fixture.change_branch(record).unwrap().protected, is_protected);
+    }
+}
+
+#[test]
 fn renew_ttl_and_expire_parent_under_its_child() {
     let mut fixture = Fixture::new();
     let fork = Fork { ttl_seconds: Some(10), if_not_exists: true, ..create_fork("a", "main") };
