@@ -20,3 +20,12 @@ pair new indexes with the old versions. So the file is first persisted with a va
 
 A branch without the file is rebuilt only if PostgreSQL's record of ICU's version differs. Rebuilding all of them would make every
 fork of an old position copy its indexes. A change of glibc before such a branch's first start is therefore not detected.
+
+## Partition bounds and constraints
+
+The planner trusts both, so a row that the new order puts outside its range partition would be missed. After the indexes, each such
+table is scanned, and a violation fails the start as a duplicate in a unique index does. Moving the row would change the user's data.
+
+`ALTER TABLE ... VALIDATE CONSTRAINT` would run the tenant's functions as the superuser, so the superuser only lists the queries, and the
+tenant's role runs them in a read-only transaction. A constraint with a function that is not immutable is skipped: one that compares
+with `now()` is violated on any machine, and would lock its owner out. Constraints of domains, which the planner does not use, are skipped too.

@@ -1,4 +1,4 @@
-//! Keeps indexes on text correct when a branch moves to a machine with another libc or ICU.
+//! Keeps indexes and constraints on text correct when a branch moves to a machine with another libc or ICU.
 //!
 //! Invariant: at every position of a branch, its versions file either names the libraries that ordered
 //! all its indexes, or matches no library. No session starts before it names this machine's.
@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use pagefork_types::{Result, error};
 
-use crate::server::Server;
+use crate::server::{Role, Server};
 
 /// `assets/collation_probe.c` prints it, followed by the versions.
 pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
@@ -39,8 +39,8 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
         rebuild_indexes(server, &database).await.map_err(|cause| {
             error!(
                 Unavailable,
-                "the indexes of database {database:?} were built with {previous_versions}, and \
-                 cannot be rebuilt with this query node's {versions}: {}",
+                "database {database:?} was ordered by {previous_versions}, and cannot be used with \
+                 this query node's {versions}; correct it on a node with the former versions: {}",
                 cause.message
             )
         })?;
@@ -59,10 +59,30 @@ async fn rebuild_indexes(server: &Server, database: &Bytes) -> Result<()> {
         server.run_admin_sql(&sql).await.map(|rows| !rows.is_empty())
     };
     let was_closed = set_allows_connections(true).await?;
-    let result =
-        server.run_admin_sql_in(database, include_str!("../assets/rebuild_indexes.sql")).await;
+    let sql = include_str!("../assets/rebuild_indexes.sql");
+    let mut result = server.run_sql(Role::Admin, database, sql).await.map(drop);
+    if result.is_ok() {
+        result = check_constraints(server, database).await;
+    }
     if was_closed {
         set_allows_connections(false).await?;
     }
-    result.map(drop)
+    result
+}
+
+/// The constraints call the tenant's functions, so the superuser only lists them.
+async fn check_constraints(server: &Server, database: &Bytes) -> Result<()> {
+    let sql = include_str!("../assets/list_constraint_checks.sql");
+    let queries = server.run_sql(Role::Admin, database, sql).await?;
+    if queries.is_empty() {
+        return Ok(());
+    }
+    let script = format!(
+        "BEGIN READ ONLY; SET LOCAL search_path = public; SET LOCAL constraint_exclusion = off; {}; ROLLBACK",
+        String::from_utf8_lossy(&queries.join(&b';'))
+    );
+    match server.run_sql(Role::Owner, database, &script).await?.first() {
+        Some(violation) => Err(error!(Unavailable, "{}", String::from_utf8_lossy(violation))),
+        None => Ok(()),
+    }
 }

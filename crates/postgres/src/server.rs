@@ -155,15 +155,15 @@ impl Server {
 
     /// Runs `sql` as the superuser. It may return one column, without nulls.
     pub async fn run_admin_sql(&self, sql: &str) -> Result<Vec<Bytes>> {
-        self.run_admin_sql_in(&ADMIN_DATABASE.into(), sql).await
+        self.run_sql(Role::Admin, &ADMIN_DATABASE.into(), sql).await
     }
 
-    pub async fn run_admin_sql_in(&self, database: &Bytes, sql: &str) -> Result<Vec<Bytes>> {
+    pub async fn run_sql(&self, role: Role, database: &Bytes, sql: &str) -> Result<Vec<Bytes>> {
         let settings = ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
         let Login { mut stream, response, cancel_key } =
-            self.open_connection(Role::Admin, database, &settings).await?;
+            self.open_connection(role, database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
-        ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the superuser: {cause:?}");
+        ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
         send_bytes(&mut stream, &wire::encode_query(sql)).await?;
         let mut values = Vec::new();
         loop {

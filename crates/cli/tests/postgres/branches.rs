@@ -165,7 +165,7 @@ pub async fn bound_instances_and_connections(major_version: u8) -> TestResult {
 pub async fn explain_missing_installation(major_version: u8) -> TestResult {
     let empty_directory = TempDir::new().unwrap();
     let arguments = ["--postgres-bin-dir", empty_directory.path().to_str().unwrap()];
-    let cluster = start_cluster(&arguments).await;
+    let cluster = start_cluster(&arguments, 1).await;
     let result = cluster.client.create_tenant(&create_tenant_request(TENANT, major_version)).await;
     assert_contains(&result.unwrap_err().to_string(), "apt install postgresql");
     cluster.client.create_tenant(&CreateTenantRequest::new(TENANT)).await.unwrap();

@@ -33,12 +33,20 @@ impl Fixture {
 
     /// `arguments` are options of the query nodes.
     pub async fn start_with_arguments(major_version: u8, arguments: &[&str]) -> TestResult<Self> {
+        Self::start_with_log_nodes(major_version, arguments, 1).await
+    }
+
+    pub async fn start_with_log_nodes(
+        major_version: u8,
+        arguments: &[&str],
+        log_node_count: usize,
+    ) -> TestResult<Self> {
         let installation = find_installations(&[])
             .and_then(|installations| {
                 select_installation(&installations, Some(major_version)).cloned()
             })
             .map_err(|error| Skip(error.message))?;
-        let cluster = start_cluster(arguments).await;
+        let cluster = start_cluster(arguments, log_node_count).await;
         let admin = match arguments.iter().position(|&argument| argument == "--tls-cert") {
             Some(index) => cluster.client.with_ca_file(arguments[index + 1].as_ref()).unwrap(),
             None => cluster.client.clone(),
@@ -112,11 +120,12 @@ fn is_machine_unsuitable(message: &str) -> bool {
     ["cannot mount FUSE", "cannot create a sandbox"].iter().any(|text| message.contains(text))
 }
 
-pub async fn start_cluster(query_arguments: &[&str]) -> TestCluster {
+pub async fn start_cluster(query_arguments: &[&str], log_node_count: usize) -> TestCluster {
     TestCluster::start_with_config(BINARY_PATH, |config: &mut LocalClusterConfig| {
-        for role_config in [&mut config.controller, &mut config.log, &mut config.storage] {
+        for role_config in [&mut config.controller, &mut config.storage] {
             role_config.node_count = Some(1);
         }
+        config.log.node_count = Some(log_node_count);
         config.query.node_count = Some(2);
         config.query.extra_arguments = query_arguments.iter().map(|&text| text.into()).collect();
     })

@@ -9,6 +9,7 @@ mod benchmarks;
 mod branches;
 mod clients;
 mod commands;
+mod cut_link;
 mod failover;
 mod fixture;
 mod imports;
@@ -75,6 +76,7 @@ fn main() -> ExitCode {
         commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],
         commands::run_command_on_fork: [15],
+        cut_link::commit_while_the_owner_cannot_reach_a_log_node: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15],
         failover::fence_paused_owner_with_read_lease: [18],
@@ -93,6 +95,7 @@ fn main() -> ExitCode {
         storage::keep_unlogged_tables_of_an_idle_fork: [15, 18],
         storage::keep_unlogged_tables_of_a_stopped_node: [15],
         storage::rebuild_indexes_for_other_collation_libraries: [15, 18],
+        storage::recheck_constraints_for_other_collation_libraries: [15, 18],
         storage::checkpoint_idle_and_busy_branches: [15],
         storage::keep_temporary_files_out_of_the_log: [15],
         storage::serve_other_branches_while_reads_wait: [15],

@@ -219,6 +219,50 @@ pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestRe
     Ok(())
 }
 
+fn find_versions_file(fixture: &Fixture) -> PathBuf {
+    let create_path =
+        |number| get_mount_point(fixture).join(format!("{number}/pagefork.collations"));
+    (1..20).rev().map(create_path).find(|path| path.exists()).unwrap()
+}
+
+/// A redefined function stands in for another sort order, as below.
+pub async fn recheck_constraints_for_other_collation_libraries(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "
+        CREATE FUNCTION get_bound(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE TABLE words (word text CONSTRAINT early CHECK (get_key(word) < 'm' AND word <> ''))
+            PARTITION BY RANGE (get_bound(word));
+        CREATE TABLE first_words PARTITION OF words FOR VALUES FROM ('a') TO ('m');
+        CREATE TABLE other_words PARTITION OF words DEFAULT;
+        INSERT INTO words VALUES ('az'); SET app.key = 'az';
+        ALTER TABLE words ADD CHECK (word = coalesce(current_setting('app.key', true), ''))";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    run_query(&fixture.connect(0, "main").await, SCHEMA).await;
+    for (branch, expected_error) in [
+        ("get_other", None),
+        ("get_bound", Some("public.first_words violates its partition bound")),
+        ("get_key", Some("public.first_words violates constraint early")),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        wait_until_stopped(&fixture).await;
+        let session = fixture.connect(0, branch).await;
+        let sql = format!(
+            "CREATE OR REPLACE FUNCTION {branch}(text) RETURNS text IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN reverse($1); END'"
+        );
+        run_query(&session, &sql).await;
+        fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+        drop(session);
+        wait_until_stopped(&fixture).await;
+        let result = connect_url(&fixture.format_url(0, branch), &fixture.token).await;
+        match expected_error {
+            Some(text) => assert_contains(&describe_error(result), text),
+            None => assert_eq!(run_query(&result.unwrap(), "TABLE words").await, "az"),
+        }
+    }
+    Ok(())
+}
+
 /// A redefined function stands in for another sort order: both leave an index with the wrong order.
 pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) -> TestResult {
     const SCHEMA: &str = r#"CREATE TABLE words (word text); INSERT INTO words VALUES ('ab');
@@ -236,16 +280,11 @@ pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) ->
         "SELECT string_agg(relname, ',' ORDER BY relname) FROM pg_class
         WHERE relname LIKE 'by%' AND relfilenode <> oid";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
-    let find_versions_file = || {
-        let create_path =
-            |number| get_mount_point(&fixture).join(format!("{number}/pagefork.collations"));
-        (1..20).rev().map(create_path).find(|path| path.exists()).unwrap()
-    };
     wait_until_stopped(&fixture).await;
     let mut session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
     run_query(&session, "CREATE DATABASE closed ALLOW_CONNECTIONS false").await;
-    let versions = fs::read_to_string(find_versions_file()).unwrap();
+    let versions = fs::read_to_string(find_versions_file(&fixture)).unwrap();
     assert_contains(&versions, "libicui18n");
 
     // A branch of an earlier release has no file.
@@ -254,14 +293,14 @@ pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) ->
         (None, "", ""),
         (Some("glibc 2.17, libicui18n.so.50"), "ab", "by_icu,by_key,by_libc"),
     ] {
-        let path = find_versions_file();
+        let path = find_versions_file(&fixture);
         stored_versions.map_or_else(|| fs::remove_file(&path), |it| fs::write(&path, it)).unwrap();
         drop(session);
         wait_until_stopped(&fixture).await;
         session = fixture.connect(0, "main").await;
         assert_eq!(run_query(&session, FIND_WORD).await, expected_word);
         assert_eq!(run_query(&session, LIST_REBUILT_INDEXES).await, expected_indexes);
-        assert_eq!(fs::read_to_string(find_versions_file()).unwrap(), versions);
+        assert_eq!(fs::read_to_string(find_versions_file(&fixture)).unwrap(), versions);
     }
     let sql = "SELECT datallowconn FROM pg_database WHERE datname = 'closed'";
     assert_eq!(run_query(&session, sql).await, "f");

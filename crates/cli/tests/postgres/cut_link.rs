@@ -1,0 +1,93 @@
+//! Cuts the link between a branch's owner and one log node.
+
+use std::{fs, net::SocketAddr};
+
+use futures_util::future::join_all;
+use pagefork_test_support::NodeRole;
+use tokio::{
+    io::copy_bidirectional,
+    net::{TcpListener, TcpStream},
+    sync::watch,
+    task::JoinSet,
+};
+
+use crate::fixture::*;
+
+/// Returns whether process `pid` has the TCP connection from `source` to `target`.
+fn has_connection(pid: u32, source: SocketAddr, target: SocketAddr) -> bool {
+    let [source_port, target_port] = [source, target].map(|it| format!(":{:04X}", it.port()));
+    let table = fs::read_to_string("/proc/net/tcp").unwrap();
+    let link = table.lines().find_map(|line| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        (fields[1].ends_with(&source_port) && fields[2].ends_with(&target_port))
+            .then(|| format!("socket:[{}]", fields[9]))
+    });
+    let files = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
+    let mut links = files.filter_map(|file| fs::read_link(file.path()).ok());
+    link.is_some_and(|link| links.any(|other| other.as_os_str() == link.as_str()))
+}
+
+/// Forwards connections to `target`. Those of process `pid` become silent while `cut_target` names it.
+async fn run_proxy(
+    listener: TcpListener,
+    target: String,
+    pid: u32,
+    cut_target: watch::Receiver<String>,
+) {
+    let mut connections = JoinSet::new();
+    while let Ok((mut client, source)) = listener.accept().await {
+        let (target, mut cut_target) = (target.clone(), cut_target.clone());
+        connections.spawn(async move {
+            let (address, mut server) = (client.local_addr()?, TcpStream::connect(&target).await?);
+            client.set_nodelay(true).and(server.set_nodelay(true))?;
+            let is_cut = async {
+                cut_target.wait_for(|it| *it == target).await.is_ok()
+                    && has_connection(pid, source, address)
+            };
+            tokio::select! {
+                biased;
+                true = is_cut => drop(cut_target.wait_for(|it| *it != target).await),
+                result = copy_bidirectional(&mut client, &mut server) => result.map(drop)?,
+            }
+            std::io::Result::Ok(())
+        });
+    }
+}
+
+/// Each log node is cut off in turn, so one of the rounds concerns the leader.
+pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_log_nodes(major_version, &[], 3).await?;
+    let cluster = &fixture.cluster;
+    let owner_pid = cluster.get_node(fixture.get_node_id(0)).pid;
+    let (cut_target, mut proxies) = (watch::Sender::new(String::new()), JoinSet::new());
+    let (node_ids, mut targets) = (cluster.list_node_ids(NodeRole::Log), Vec::new());
+    cluster.kill_nodes(&node_ids).await;
+    for node_id in node_ids {
+        let address = cluster.get_node(node_id).address;
+        let target = address.replace("127.0.0.1", "127.0.0.2");
+        cluster.add_node_option(node_id, &format!("--advertise={address}"));
+        cluster.add_node_option(node_id, &format!("--listen={target}"));
+        let listener = TcpListener::bind(&address).await.unwrap();
+        proxies.spawn(run_proxy(listener, target.clone(), owner_pid, cut_target.subscribe()));
+        cluster.start_node(node_id).await.unwrap();
+        targets.push((node_id, target));
+    }
+    cluster.wait_until_serving().await.unwrap();
+
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
+    for (node_id, target) in targets {
+        cut_target.send_replace(target);
+        let insert_row = async |node_index| {
+            let session = fixture.connect(node_index, "main").await;
+            run_query(&session, "INSERT INTO items VALUES (1)").await
+        };
+        join_all([0, 1].map(insert_row)).await;
+        let problems = fixture.admin.get_cluster_status().await.unwrap().problems.join("\n");
+        assert_contains(&problems, &format!("cannot reach node {node_id}"));
+    }
+    assert_eq!(
+        run_query(&fixture.connect(1, "main").await, "SELECT count(*) FROM items").await,
+        "6"
+    );
+    Ok(())
+}
