@@ -227,11 +227,16 @@ None lost data or gave a wrong answer. Three of the six histories nevertheless f
 
 1. **Six operations at a branch's head failed with `position_not_retained`.** Each began before its branch was deleted without a
    purge, and ended 5.2 to 7.0 s after that, when the retention of 5 s had passed. A lease ends with its branch, so I take the error
-   to be right. The checker and the manual allow it only for an explicit purge. Open: both should include the expiry of a deleted
-   branch. All six went to one query node, and I did not establish why they took that long there.
+   to be right. The checker and the manual allow it only for an explicit purge. Both now include the expiry of a deleted
+   branch: the operation must begin before the deletion's acknowledgement, and end at least the retention after the deletion was sent. All six went to one query node, and I did not establish why they took that long there.
 2. **One PostgreSQL read failed with `57P01`**, 0.1 s after `SIGTERM` reached every process of its query node's machine, the backends
-   too. That is PostgreSQL's own code for a shutdown, but neither the manual nor the checker lists it. Open.
-3. `cluster verify` did not finish within 110 s under this load. The storage nodes had caches of 8 MiB. Open.
+   too. That is PostgreSQL's own code for a shutdown, but neither the manual nor the checker listed it. A history does not record
+   outside faults, so the checker now accepts it only before the faults end and within 30 s of a request that got no response.
+3. `cluster verify` did not finish within 110 s under this load. The storage nodes had caches of 8 MiB. A later local run, with 96 clients on
+   48 segments and budgets of 64 MiB, showed no stall: 12 and 15 s under load, and 5 to 9 s with the clients paused or finishing. A storage
+   node read 530 MB for its 126 MB, because each range's pages are read at both ends and miss so small a cache, and it is paced at
+   128 MiB/s. Load thus costs a factor of up to three, which would take the audit's 27 s to about 80 s. The rest is unexplained; its
+   segments also had the live forks of the branch jobs. The audit's histories were not checked again.
 
 Checked: promises 1 to 4, strict serializability, that a refusal applies nothing, idempotency keys, retained positions, and recovery
 without an operator. Only the simulator checked timestamps and TTLs. Promise 4 was checked only by markers and foreign tokens.

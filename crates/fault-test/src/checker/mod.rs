@@ -117,7 +117,7 @@ pub fn check_history(history: &History) -> Report {
         statistics.compared_page_count +=
             replies::check_pages(branches, &last_values, &mut violations);
         for (&number, branch) in branches {
-            replies::check_replies(&history.header, branch, &mut violations);
+            replies::check_replies(history, branch, &mut violations);
             replies::check_progress(history, tenant_index, number, branch, &mut violations);
         }
     }

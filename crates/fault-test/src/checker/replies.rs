@@ -6,7 +6,7 @@ use pagefork_sdk::Engine;
 use rustc_hash::FxHashMap;
 
 use super::{BranchHistory, TenantHistory, ViolationKind::*, Violations, order::LastValues};
-use crate::history::{Header, History, Operation, Request};
+use crate::history::{History, Operation, Request};
 
 /// The documented results of a fault or of contention.
 const TRANSIENT_ERROR_CODES: [&str; 12] = [
@@ -26,6 +26,10 @@ const TRANSIENT_ERROR_CODES: [&str; 12] = [
 ];
 /// The SQLSTATE for a tenant or branch that does not exist, or that the token cannot see.
 const INVALID_CATALOG_NAME: &str = "3D000";
+/// The SQLSTATE with which PostgreSQL ends its sessions on `SIGTERM`.
+const ADMIN_SHUTDOWN: &str = "57P01";
+/// A query node closes its listener at most 15 s before it stops its instances, and exits at most 30 s later.
+const MAX_SHUTDOWN_US: u64 = 30_000_000;
 
 impl BranchHistory<'_> {
     /// Returns the deletion that was, or may have been, applied.
@@ -60,8 +64,18 @@ fn get_requested_lsn(operation: &Operation) -> Option<u64> {
     }
 }
 
-pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut Violations) {
-    let deletion = branch.find_deletion();
+/// A history does not record the faults that are injected from outside, but a query node that stops
+/// leaves a request unanswered.
+fn is_near_node_outage(history: &History, operation: &Operation) -> bool {
+    operation.start_us < history.faults_ended_us
+        && history.operations.iter().any(|other| {
+            other.end_us.abs_diff(operation.end_us) <= MAX_SHUTDOWN_US
+                && other.reply.error.as_ref().is_some_and(|error| error.code == "no_response")
+        })
+}
+
+pub fn check_replies(history: &History, branch: &BranchHistory, violations: &mut Violations) {
+    let (header, deletion) = (&history.header, branch.find_deletion());
     for &operation in &branch.operations {
         let reply = &operation.reply;
         let mut report = |kind, reason: &str| violations.add_operation(kind, operation, reason);
@@ -101,8 +115,12 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
         let may_be_absent = !branch.is_created()
             || deletion.is_some_and(|deletion| deletion.start_us <= operation.end_us);
         let is_purged_meanwhile = deletion.is_some_and(|deletion| {
-            deletion.request == Request::Delete { purge: true }
-                && deletion.start_us <= operation.end_us
+            let restorable_seconds = match deletion.request {
+                Request::Delete { purge: true } => 0,
+                _ => header.retention_seconds,
+            };
+            deletion.start_us.saturating_add(restorable_seconds.saturating_mul(1_000_000))
+                <= operation.end_us
                 && operation.start_us <= deletion.get_effect_deadline_us()
         });
         let violation = match (error.code.as_str(), get_requested_lsn(operation)) {
@@ -125,7 +143,9 @@ pub fn check_replies(header: &Header, branch: &BranchHistory, violations: &mut V
             ("position_not_retained", Some(lsn)) => (!may_be_absent
                 && branch.is_retained(lsn, operation.end_us, header.retention_seconds))
             .then_some(RetainedPositionRefused),
-            // A purge during a transaction removes the history that its snapshot reads.
+            (ADMIN_SHUTDOWN, _) if is_near_node_outage(history, operation) => None,
+            // A purge during a transaction removes the history that its snapshot reads. A deleted branch is
+            // purged when its retention ends.
             ("position_not_retained", None) if is_purged_meanwhile => None,
             _ => Some(UnexpectedError),
         };

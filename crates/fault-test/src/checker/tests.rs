@@ -296,6 +296,38 @@ fn detect_lost_head_snapshot_unless_purge_is_concurrent() {
 }
 
 #[test]
+fn detect_lost_head_snapshot_until_a_deleted_branch_expires() {
+    // The deletion is sent after 4 s, and the retention is 5 s.
+    for (start_us, end_us, expected_kinds) in [
+        (4 * SECOND_US, 9 * SECOND_US, &[][..]),
+        (4 * SECOND_US, 9 * SECOND_US - 1, &[UnexpectedError]),
+        (5 * SECOND_US, 20 * SECOND_US, &[UnexpectedError]),
+    ] {
+        let mut history = TestHistory::new();
+        history.add_operation(1, Request::Delete { purge: false });
+        let read = history.add_operation(1, HEAD_READ);
+        (read.start_us, read.end_us) = (start_us, end_us);
+        set_error(read, "position_not_retained");
+        history.assert_violations(expected_kinds);
+    }
+}
+
+#[test]
+fn detect_postgres_shutdown_unless_a_query_node_stops() {
+    for (outage_seconds, faults_ended_seconds, expected_kinds) in
+        [(6, 100, &[][..]), (35, 100, &[UnexpectedError]), (6, 4, &[UnexpectedError])]
+    {
+        let mut history = TestHistory::new();
+        history.0.faults_ended_us = faults_ended_seconds * SECOND_US;
+        set_error(history.add_operation(0, HEAD_READ), "57P01");
+        let unanswered_read = history.add_operation(0, HEAD_READ);
+        unanswered_read.end_us = outage_seconds * SECOND_US;
+        set_error(unanswered_read, "no_response");
+        history.assert_violations(expected_kinds);
+    }
+}
+
+#[test]
 fn detect_foreign_marker_and_accepted_foreign_token() {
     for (request, marker) in [(HEAD_READ, "other"), (Request::ReadWithForeignToken, "own")] {
         let mut history = TestHistory::new();
