@@ -78,7 +78,10 @@ waiting for its reader and buffers the rest, up to the response limit.
   and a write for `main/b` then landed on `main`. The catalog now applies Git's rule that no name is a directory of
   another, and counts restorable branches. Remembering purged names too would grow without bound under generated names.
   Refusing the request instead would refuse the documented URL of `main`. A tenant that already has both names keeps
-  them, and the records of an older WAL replay without the rule.
+  them, and the records of an older WAL replay without the rule. A recording server showed that the requests for `/db/t/a/b`,
+  `/db/t/a%2Fb` and `/db/t/a/` are equal in path, headers and body, and that no probe precedes them. So for a never-created
+  name, the only refusal is that of every documented URL. For an old pair it is that of the correct clients of `a`, often
+  `main`, from the moment of the upgrade. Neither was built.
 - **That the stream limit could be checked when a stream is pinned.** By then `BEGIN` has already succeeded. A stream
   now takes its permit before its first statement, so pinning cannot fail.
 - **That U+FFFD would do for text that is not UTF-8.** It loses bytes silently. Unpaired surrogate escapes would keep

@@ -46,3 +46,9 @@ for the new `acme` to the old one, now live under another name. The feature was 
 
 The mirror was first in memory only, so a query node that restarted while the controller was down could not serve the admin
 token. It is now also a file, which is as safe as any other stale mirror. Rotation is in [key-rotation.md](key-rotation.md).
+
+## Tokens of the first release
+
+They record no creator, and no token is stored, so nothing can tell which token created one. Refusing them all would end every
+application's access at the upgrade. Revoking them all with any one token would do the same at an unexpected time. They stay valid, and
+the upgrade step is one `token rotate` for each tenant whose tokens have created others.
