@@ -93,6 +93,6 @@ pages. The first fix validated the branch at its exclusive lock. That cost a rou
 No order is safe, so such a transaction is now refused at the branch's write locks, and the validation is gone. The check reads the
 other file's header, because a pragma that names the journal mode would start a commit of its own inside SQLite's.
 
-One case remains. A cache spill takes the exclusive lock early, and SQLite makes no further call before a file that is first written
-after that has committed. A commit hook would see it, but would replace the application's. Disabling spills would hold every large copy
-from a WAL file in memory. `COMMIT` reports the error then, as SQLite does for two local files.
+A cache spill takes the exclusive lock early, and SQLite makes no further call before a file that is first written after that has
+committed. Disabling spills would hold every large copy from a WAL file in memory. A permanent commit hook would replace the application's.
+The statement callback therefore installs one only once a transaction has written to both, and so cannot commit.

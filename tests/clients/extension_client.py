@@ -309,6 +309,11 @@ def refuse_earlier_commits() -> None:
             (message,) = connection.execute("PRAGMA branch.pagefork_error").fetchone()
             assert "separate transactions" in message, message
             assert connection.execute(counts).fetchall() == [(0, 2)], script
+        # The spill takes the branch's exclusive lock before the other database is written.
+        spill = "PRAGMA branch.cache_size = 5; INSERT INTO branch.orders VALUES (zeroblob(200000))"
+        connection.executescript(f"BEGIN; {spill}; {delete}")
+        assert get_error_name(connection.commit) == "SQLITE_CONSTRAINT_COMMITHOOK"
+        assert connection.execute(counts).fetchall() == [(0, 2)]
         connection.executescript(f"BEGIN; {copy}; COMMIT; {delete}")
         assert connection.execute(counts).fetchall() == [(2, 0)]
 

@@ -10,6 +10,7 @@ use std::{
 use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt, sqlite3_vfs};
 
 // Indexes in `sqlite3_api_routines`, which only ever grows. Those up to 192 exist in SQLite 3.8.7.
+const COMMIT_HOOK_INDEX: usize = 40;
 const EXEC_INDEX: usize = 55;
 const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
@@ -29,6 +30,7 @@ const MIN_ATTACH_VERSION: c_int = 3_039_000;
 
 type RowCallback = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut c_void) -> c_int;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut c_void, *const c_void) -> c_int;
+type CommitCallback = unsafe extern "C" fn(*mut c_void) -> c_int;
 type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
 type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *const c_char) -> c_int;
 
@@ -48,6 +50,7 @@ pub struct Host {
         *mut c_void,
     ) -> c_int,
     file_control: unsafe extern "C" fn(*mut sqlite3, *const c_char, c_int, *mut c_void) -> c_int,
+    pub commit_hook: unsafe extern "C" fn(*mut sqlite3, CommitCallback, *mut c_void) -> *mut c_void,
     /// Absent from a build with `SQLITE_OMIT_DEPRECATED`.
     pub profile:
         Option<unsafe extern "C" fn(*mut sqlite3, ProfileCallback, *mut c_void) -> *mut c_void>,
@@ -82,6 +85,7 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
             exec: transmute_copy(&*api.add(EXEC_INDEX)),
             file_control: transmute_copy(&*api.add(FILE_CONTROL_INDEX)),
+            commit_hook: transmute_copy(&*api.add(COMMIT_HOOK_INDEX)),
             profile: transmute_copy(&*api.add(PROFILE_INDEX)),
             trace: transmute_copy(&get_recent_entry(TRACE_INDEX)),
             transaction_state: transmute_copy(&get_recent_entry(TRANSACTION_STATE_INDEX)),
@@ -139,12 +143,14 @@ impl Host {
         (0..).map_while(|index| unsafe { copy_text(get_name(database, index)) }).collect()
     }
 
-    /// `database` must be open. An older SQLite cannot tell, and gives `true`.
-    pub unsafe fn may_be_writing(&self, database: *mut sqlite3, name: &str) -> bool {
+    /// `database` must be open. Without `name`, any of its files counts. An older SQLite cannot tell, and
+    /// gives `true`.
+    pub unsafe fn may_be_writing(&self, database: *mut sqlite3, name: Option<&str>) -> bool {
+        let name = name.map(convert_text);
+        let name = name.as_deref().map_or(ptr::null(), CStr::as_ptr);
         // SAFETY: by this function's contract.
-        self.transaction_state.is_none_or(|get_state| unsafe {
-            get_state(database, convert_text(name).as_ptr()) == ffi::SQLITE_TXN_WRITE
-        })
+        self.transaction_state
+            .is_none_or(|get_state| unsafe { get_state(database, name) == ffi::SQLITE_TXN_WRITE })
     }
 
     /// `database` must be open.

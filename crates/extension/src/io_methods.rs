@@ -15,7 +15,7 @@ use crate::{
     commit_order::check_commit_order,
     error::{FileError, Result},
     host::{copy_text, get_host},
-    settings::{enable_secure_delete, restore_normal_locking, watch_locking_mode},
+    settings::{enable_secure_delete, restore_normal_locking, watch_statements},
 };
 
 pub enum FileContent {
@@ -197,7 +197,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
             _ if database.is_null() => Ok(()),
             ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database, file);
-                watch_locking_mode(database, false);
+                watch_statements(database, false);
                 restore_normal_locking(database)
             }
             // SQLite takes every exclusive lock before it commits any database.
@@ -263,7 +263,7 @@ unsafe extern "C" fn control_file(
                 // No statement exists yet while a connection opens its main database.
                 if !(get_host().next_statement)(database, ptr::null_mut()).is_null() {
                     (*file.cast::<OpenFile>()).attaching_database = database;
-                    watch_locking_mode(database, true);
+                    watch_statements(database, true);
                     // The first lock tries again, and reports a failure.
                     let _ = restore_normal_locking(database);
                 }

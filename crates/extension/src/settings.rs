@@ -5,6 +5,7 @@ use std::ffi::{CStr, c_char, c_int, c_uint, c_void};
 use rusqlite::ffi::{self, sqlite3, sqlite3_file};
 
 use crate::{
+    commit_order::guard_commit,
     error::{FileError, Result},
     host::get_host,
     io_methods::has_branch_methods,
@@ -50,11 +51,11 @@ fn format_pragma(database_name: &str, name: &str) -> String {
 }
 
 /// Calls [`restore_normal_locking`] at each statement that selects exclusive locking. Within a transaction
-/// no later lock would do so, and SQLite would not call the VFS again.
+/// no later lock would do so, and SQLite would not call the VFS again. Also calls [`guard_commit`].
 ///
 /// The deprecated `sqlite3_profile` leaves the application's trace callback in place, but a new trace
 /// callback disables it, so each transaction registers it again.
-pub unsafe fn watch_locking_mode(database: *mut sqlite3, is_attaching: bool) {
+pub unsafe fn watch_statements(database: *mut sqlite3, is_attaching: bool) {
     unsafe extern "C" fn handle_profile(database: *mut c_void, sql: *const c_char, _nanos: u64) {
         const KEYWORD: &[u8] = b"exclusive";
         // SAFETY: SQLite passes the text of a statement of the open connection `database`.
@@ -63,6 +64,7 @@ pub unsafe fn watch_locking_mode(database: *mut sqlite3, is_attaching: bool) {
             if words.any(|word| word.eq_ignore_ascii_case(KEYWORD)) {
                 let _ = restore_normal_locking(database.cast());
             }
+            guard_commit(database.cast());
         }
     }
     unsafe extern "C" fn handle_trace(
