@@ -2,6 +2,7 @@
 
 mod admission;
 mod bulk_load;
+mod clocks;
 mod cluster;
 mod controllers;
 mod disks;

@@ -1,0 +1,36 @@
+//! Reads at a timestamp while the log nodes' clocks disagree.
+
+use std::time::Duration;
+
+use pagefork_platform::Clock;
+use pagefork_protocol::tenant::Position;
+use pagefork_simulated_platform::run_simulation;
+use pagefork_types::ErrorCode;
+use tokio::time;
+
+use crate::{cluster::TestCluster, tenant::TestTenant};
+
+#[test]
+fn wait_for_the_clocks_to_reach_a_current_timestamp() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let head_lsn = tenant.open_head().await.unwrap().get_info().lsn;
+        cluster.log_nodes.iter().for_each(|node| node.host.crash_process());
+        cluster.log_nodes[0].host.set_clock_offset(-3_000_000);
+        time::sleep(Duration::from_secs(10)).await;
+        for node in &cluster.log_nodes[..2] {
+            node.start_process().await.unwrap();
+        }
+        let open_snapshot = async |offset| {
+            let position = Position::Timestamp(cluster.query_host.get_time() + offset);
+            let result = tenant.client.open_snapshot(&tenant.get_main_address(), position).await;
+            result.map(|snapshot| snapshot.get_info().lsn).map_err(|error| error.code)
+        };
+        assert_eq!(open_snapshot(Duration::ZERO).await, Ok(head_lsn));
+
+        cluster.log_nodes[2].start_process();
+        assert_eq!(open_snapshot(Duration::from_secs(60)).await, Err(ErrorCode::InvalidArgument));
+    });
+}
