@@ -69,7 +69,7 @@ impl Catalog {
     pub fn find_owner(&self, request: FindOwner) -> Result<OwnerInfo> {
         let FindOwner { tenant_id, principal, branch } = request;
         let tenant = self.find_tenant(tenant_id, principal)?;
-        let (position, known_lsn) = (Position::Head, Lsn::ZERO);
+        let (position, known_lsn) = (Position::Head, None);
         let request =
             OpenSnapshot { tenant_id, principal, branch, position, lock: None, known_lsn };
         let snapshot = tenant.open_snapshot(&request, self.get_time())?;

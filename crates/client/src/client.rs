@@ -3,7 +3,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    lookup::{LockAndAppend, LockRequest, OpenSnapshot},
+    lookup::{LockAndAppend, LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     quota::Rate,
     record::{AppendRecord, AppendResponse, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
@@ -25,7 +25,7 @@ use crate::{
     request_ids::RequestIds,
     snapshot::SnapshotState,
     storage_reader::StorageReader,
-    tenant_view::TenantViews,
+    tenant_view::{SharedTenantView, TenantViews},
 };
 
 /// The change indexes may use this fraction of the page cache's size, in addition to it.
@@ -73,9 +73,10 @@ impl Client {
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
+        let head_lookups = HeadLookups::new(&cluster);
         let cluster = cluster.with_rpc_client(paced_rpc);
         Self(Arc::new(ClientState {
-            head_lookups: HeadLookups::default(),
+            head_lookups,
             bulk_cluster: cluster.with_rpc_client(bulk_rpc),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
@@ -102,7 +103,10 @@ impl Client {
         branch: &BranchAddress,
         position: Position,
     ) -> Result<Snapshot> {
-        self.request_snapshot(branch, position, None).await
+        match position {
+            Position::Head => self.look_up_head(branch, None).await,
+            _ => Box::pin(self.request_snapshot(branch, position, None)).await,
+        }
     }
 
     /// Waits up to `timeout` for the branch's write lock, then opens a snapshot of the head. Fails
@@ -114,12 +118,18 @@ impl Client {
     ) -> Result<(Snapshot, BranchLock)> {
         let lock = BranchLock::new(self.clone(), branch.clone(), false);
         self.0.renewals.add_lock(&lock.0);
-        let request = LockRequest { owner: lock.0.owner, timeout };
-        let snapshot = self.request_snapshot(branch, Position::Head, Some(request)).await?;
+        let snapshot = match self.look_up_head(branch, Some(lock.0.clone())).await {
+            Err(error) if error.code == ErrorCode::LockTimeout && !timeout.is_zero() => {
+                let request = LockRequest { owner: lock.0.owner, timeout };
+                Box::pin(self.request_snapshot(branch, Position::Head, Some(request))).await?
+            }
+            result => result?,
+        };
         lock.0.timeline_id.get_or_init(|| snapshot.get_info().timeline.id);
         Ok((snapshot, lock))
     }
 
+    /// Sends a lookup by itself, so that the leader can wait for `lock`.
     async fn request_snapshot(
         &self,
         branch: &BranchAddress,
@@ -127,22 +137,41 @@ impl Client {
         lock: Option<LockRequest>,
     ) -> Result<Snapshot> {
         let BranchAddress { tenant_id, principal, name } = branch.clone();
-        // The first grant for the tenant is fetched concurrently with the lookup.
-        let quota = self.get_tenant_quota(tenant_id);
         let view = self.0.views.get_view(tenant_id);
-        let known_lsn = view.read().known_lsn;
+        let known_lsn = Some(view.read().known_lsn);
         let request =
             OpenSnapshot { tenant_id, principal, branch: name, position, lock, known_lsn };
-        let info = if position == Position::Head && lock.is_none() {
-            self.look_up_head(request, view.clone()).await?
-        } else {
-            let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
+        let wait_duration = lock.map_or(Duration::ZERO, |lock| lock.timeout);
+        let send_request = async {
             let partition_id = tenant_id.get_partition_id();
             let response = self.0.cluster.wait_on_partition(partition_id, &request, wait_duration);
-            let response = Box::pin(response).await?;
-            self.0.views.apply_update(tenant_id, &view, response.update, &self.0.cache);
-            response.snapshot
+            self.apply_response(tenant_id, &view, response.await?)
         };
+        self.create_snapshot(tenant_id, view.clone(), send_request).await
+    }
+
+    pub(crate) fn apply_response(
+        &self,
+        tenant_id: TenantId,
+        view: &SharedTenantView,
+        response: SnapshotResponse,
+    ) -> Result<SnapshotInfo> {
+        if let Some(update) = response.update {
+            self.0.views.apply_update(tenant_id, view, update, &self.0.cache);
+        }
+        response.snapshot
+    }
+
+    /// `lookup` must update `view` up to its result.
+    pub(crate) async fn create_snapshot(
+        &self,
+        tenant_id: TenantId,
+        view: SharedTenantView,
+        lookup: impl Future<Output = Result<SnapshotInfo>>,
+    ) -> Result<Snapshot> {
+        // The first grant for the tenant is fetched concurrently with the lookup.
+        let quota = self.get_tenant_quota(tenant_id);
+        let info = lookup.await?;
         quota.wait_for_first_grant().await;
         Ok(Snapshot::new(SnapshotState { client: self.clone(), tenant_id, view, info }))
     }
@@ -169,6 +198,10 @@ impl Client {
             known_lsn: None,
         };
         Ok(self.send_append(request, None).await?.outcome)
+    }
+
+    pub(crate) fn count_pending_appends(&self, partition_id: PartitionId) -> usize {
+        self.0.request_ids.lock().get(&partition_id).map_or(0, |ids| ids.count_pending_requests())
     }
 
     /// Assigns the request its ID and sends it. With `deferred_lock`, the leader takes that lock first.

@@ -150,7 +150,7 @@ impl CommitBuilder {
                 idempotency_key: None,
                 record: Record::Commit(commit.clone()),
                 release_lock: lock.as_ref().map(|lock| lock.0.owner),
-                known_lsn: Some(view.read().known_lsn),
+                known_lsn: Some(view.read().segment_lsn),
             };
             client.send_append(request, lock.as_ref().filter(|lock| lock.0.is_deferred))
         })
@@ -171,7 +171,7 @@ impl CommitBuilder {
                 .cache
                 .insert((tenant_id, PagePosition { timeline_id, lsn, page_number }), page);
         }
-        client.0.views.apply_update(tenant_id, view, update, &client.0.cache);
+        client.0.views.apply_commit_update(view, update);
         let info = SnapshotInfo { lsn, attributes, ..*info };
         lock.inspect(|lock| client.0.recent_heads.add_head(lock, info, commit_time));
         Ok(Snapshot::new(SnapshotState {

@@ -3,94 +3,124 @@
 //!
 //! Invariant: a batch is sent after its last lookup was requested, so each lookup is linearizable.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use pagefork_protocol::lookup::{OpenHeads, OpenSnapshot, SnapshotInfo};
-use pagefork_types::{Lsn, PartitionId, Result, error};
+use pagefork_membership::Cluster;
+use pagefork_protocol::{
+    lookup::{LockRequest, OpenHeads, OpenSnapshot, SnapshotInfo},
+    tenant::Position,
+};
+use pagefork_types::{PartitionId, Result, error};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tokio::{sync::oneshot, time};
+use tokio::{
+    sync::oneshot,
+    time::{self, Instant},
+};
 
-use crate::{Client, tenant_view::SharedTenantView};
+use crate::{BranchAddress, Client, Snapshot, lock::LockState, tenant_view::SharedTenantView};
 
 /// The next batch waits at most this long for the previous one, whose leader may have failed.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
 /// Bounds the time for which a batch holds the leader's catalog.
 const MAX_BATCH_LENGTH: usize = 256;
+/// With this many pending appends the partition is busy, and gets one batch per millisecond. Lookups do
+/// not count, because a pause would slow clients that only read and each wait for their previous lookup.
+const MIN_BUSY_APPEND_COUNT: usize = 3;
 
-struct Lookup {
-    request: OpenSnapshot,
+struct Waiter {
     view: SharedTenantView,
+    /// Its release must not overtake the request for it, even if the caller stops waiting.
+    _lock: Option<Arc<LockState>>,
     sender: oneshot::Sender<Result<SnapshotInfo>>,
 }
 
-/// A partition has an entry exactly while a task sends its batches.
-#[derive(Default)]
-pub(crate) struct HeadLookups(Mutex<FxHashMap<PartitionId, Vec<Lookup>>>);
+pub(crate) struct HeadLookups {
+    /// Has its own connections, so that a batch waits neither for paced writes nor behind records.
+    cluster: Cluster,
+    /// A partition has an entry exactly while a task sends its batches.
+    queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
+}
+
+impl HeadLookups {
+    pub fn new(cluster: &Cluster) -> Self {
+        let rpc = cluster.get_rpc_client().create_separate_client();
+        Self { cluster: cluster.with_rpc_client(rpc), queues: Mutex::default() }
+    }
+}
 
 impl Client {
-    /// Updates `view` up to the head, and returns the head.
+    /// Fails with `LockTimeout` unless `lock` is free.
     pub(crate) async fn look_up_head(
         &self,
-        request: OpenSnapshot,
-        view: SharedTenantView,
-    ) -> Result<SnapshotInfo> {
-        let partition_id = request.tenant_id.get_partition_id();
+        branch: &BranchAddress,
+        lock: Option<Arc<LockState>>,
+    ) -> Result<Snapshot> {
+        let BranchAddress { tenant_id, principal, name } = branch.clone();
+        let request = OpenSnapshot {
+            tenant_id,
+            principal,
+            branch: name,
+            position: Position::Head,
+            lock: lock.as_ref().map(|it| LockRequest { owner: it.owner, timeout: Duration::ZERO }),
+            known_lsn: None,
+        };
+        let (partition_id, view) = (tenant_id.get_partition_id(), self.0.views.get_view(tenant_id));
         let (sender, receiver) = oneshot::channel();
         let start_sender = || {
             tokio::spawn(self.clone().send_batches(partition_id));
             Vec::new()
         };
-        let lookup = Lookup { request, view, sender };
-        self.0.head_lookups.0.lock().entry(partition_id).or_insert_with(start_sender).push(lookup);
-        receiver.await.map_err(|_| error!(Unavailable, "the node is shutting down"))?
+        let lookup = (request, Waiter { view: view.clone(), _lock: lock, sender });
+        let queues = &self.0.head_lookups.queues;
+        queues.lock().entry(partition_id).or_insert_with(start_sender).push(lookup);
+        let response =
+            async { receiver.await.map_err(|_| error!(Unavailable, "the node is shutting down"))? };
+        self.create_snapshot(tenant_id, view, response).await
     }
 
     async fn send_batches(self, partition_id: PartitionId) {
         loop {
-            let lookups: Vec<_> = {
-                let mut queues = self.0.head_lookups.0.lock();
+            let (requests, waiters): (Vec<_>, Vec<_>) = {
+                let mut queues = self.0.head_lookups.queues.lock();
                 let queue =
                     queues.get_mut(&partition_id).expect("only this task removes the queue");
                 if queue.is_empty() {
                     queues.remove(&partition_id);
                     return;
                 }
-                queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).collect()
+                queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).unzip()
             };
-            let is_full = lookups.len() == MAX_BATCH_LENGTH;
-            let mut batch = Box::pin(self.clone().send_batch(partition_id, lookups));
+            let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
+            let request = OpenHeads { partition_id, requests };
+            let mut batch = Box::pin(self.clone().send_batch(request, waiters));
             if is_full || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err() {
                 tokio::spawn(batch);
+            } else if self.count_pending_appends(partition_id) >= MIN_BUSY_APPEND_COUNT {
+                // The timer rounds this up to its next tick.
+                time::sleep_until(start + Duration::from_nanos(1)).await;
             }
         }
     }
 
-    async fn send_batch(self, partition_id: PartitionId, lookups: Vec<Lookup>) {
+    async fn send_batch(self, mut batch: OpenHeads, waiters: Vec<Waiter>) {
+        // The update that a tenant's first lookup receives serves the others too.
         let mut tenant_ids = FxHashSet::default();
-        let (requests, waiters): (Vec<_>, Vec<_>) = (lookups.into_iter())
-            .map(|Lookup { mut request, view, sender }| {
-                // The update that the tenant's first lookup receives serves the others too.
-                let is_first = tenant_ids.insert(request.tenant_id);
-                request.known_lsn = if is_first { view.read().known_lsn } else { Lsn::MAX };
-                let tenant_id = request.tenant_id;
-                (request, (tenant_id, is_first.then_some(view), sender))
-            })
-            .unzip();
-        let request = OpenHeads { partition_id, requests };
-        match self.0.cluster.query_partition(partition_id, &request).await {
-            Ok(results) => {
-                for ((tenant_id, view, sender), (result, update)) in
-                    waiters.into_iter().zip(results)
+        for (request, waiter) in batch.requests.iter_mut().zip(&waiters) {
+            let is_first = tenant_ids.insert(request.tenant_id);
+            request.known_lsn = is_first.then(|| waiter.view.read().known_lsn);
+        }
+        match self.0.head_lookups.cluster.query_partition(batch.partition_id, &batch).await {
+            Ok(responses) => {
+                for ((request, waiter), response) in
+                    batch.requests.iter().zip(waiters).zip(responses)
                 {
-                    if let Some(view) = view {
-                        self.0.views.apply_update(tenant_id, &view, update, &self.0.cache);
-                    }
-                    let _ = sender.send(result);
+                    let result = self.apply_response(request.tenant_id, &waiter.view, response);
+                    let _ = waiter.sender.send(result);
                 }
             }
             Err(error) => {
-                waiters.into_iter().for_each(|(.., sender)| _ = sender.send(Err(error.clone())))
+                waiters.into_iter().for_each(|waiter| _ = waiter.sender.send(Err(error.clone())))
             }
         }
     }

@@ -28,6 +28,10 @@ impl RequestIds {
         Self { client_id, state: Mutex::default() }
     }
 
+    pub fn count_pending_requests(&self) -> usize {
+        self.state.lock().in_progress.len()
+    }
+
     pub fn begin_request(self: Arc<Self>) -> RequestGuard {
         let mut state = self.state.lock();
         let sequence_number = state.next;

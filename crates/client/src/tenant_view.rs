@@ -14,7 +14,10 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
-use crate::{change_index::ChangeIndex, page_cache::PageCache};
+use crate::{
+    change_index::{ChangeIndex, PagePosition},
+    page_cache::PageCache,
+};
 
 /// A view without a snapshot or an update for this long is dropped before the map of views grows. Its
 /// tenant may have been purged.
@@ -24,13 +27,35 @@ pub(crate) type SharedTenantView = Arc<RwLock<TenantView>>;
 
 #[derive(Default)]
 pub(crate) struct TenantView {
-    /// `segments` is complete up to this LSN.
+    /// `changes` has been given the tenant's events up to this LSN.
     pub known_lsn: Lsn,
+    /// `segments` is complete up to this LSN, which is at least `known_lsn`.
+    pub segment_lsn: Lsn,
     pub segments: FxHashMap<SegmentIndex, SegmentInfo>,
     pub changes: ChangeIndex,
     update_time: Option<Instant>,
     /// Held while written pages are requested, so that concurrent misses send one request.
     pub written_pages_lock: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl TenantView {
+    fn add_changes(&mut self, update: TenantUpdate, mut evict_page: impl FnMut(PagePosition)) {
+        if update.last_lsn > self.segment_lsn {
+            self.segments.extend(update.segments.into_iter().map(|it| (it.index, it)));
+            (self.segment_lsn, self.update_time) = (update.last_lsn, Some(Instant::now()));
+        }
+        for event in update.events {
+            // A repeated event could revive a removed timeline.
+            let is_repeated = match &event {
+                TimelineEvent::Created(link) => link.id.0 <= self.known_lsn.0,
+                TimelineEvent::Committed { lsn, .. } => *lsn <= self.known_lsn,
+                TimelineEvent::Removed(_) => false,
+            };
+            if !is_repeated {
+                self.changes.apply_event(event, &mut evict_page);
+            }
+        }
+    }
 }
 
 pub(crate) struct TenantViews {
@@ -85,27 +110,19 @@ impl TenantViews {
         }
         let mut evicted_pages = Vec::new();
         self.modify_view(view, |view| {
-            if update.last_lsn <= view.known_lsn {
-                return;
-            }
-            view.segments
-                .extend(update.segments.into_iter().map(|segment| (segment.index, segment)));
-            for event in update.events {
-                // A repeated event could revive a removed timeline.
-                let is_repeated = match &event {
-                    TimelineEvent::Created(link) => link.id.0 <= view.known_lsn.0,
-                    TimelineEvent::Committed { lsn, .. } => *lsn <= view.known_lsn,
-                    TimelineEvent::Removed(_) => false,
-                };
-                if !is_repeated {
-                    view.changes.apply_event(event, |position| evicted_pages.push(position));
-                }
-            }
-            (view.known_lsn, view.update_time) = (update.last_lsn, Some(Instant::now()));
+            let last_lsn = update.last_lsn;
+            view.add_changes(update, |position| evicted_pages.push(position));
+            view.known_lsn = view.known_lsn.max(last_lsn);
         });
         for position in evicted_pages {
             cache.remove(&(tenant_id, position));
         }
+        self.enforce_budget();
+    }
+
+    /// `update` must answer a commit that carried a `segment_lsn` of this `view`.
+    pub fn apply_commit_update(&self, view: &SharedTenantView, update: TenantUpdate) {
+        self.modify_view(view, |view| view.add_changes(update, |_| ()));
         self.enforce_budget();
     }
 
@@ -152,6 +169,33 @@ mod tests {
 
     use super::*;
     use crate::page_cache::create_page_cache;
+
+    #[tokio::test]
+    async fn receive_the_events_that_a_commit_skipped_and_keep_its_segments() {
+        let (views, cache) = (TenantViews::new(usize::MAX), create_page_cache(1 << 20));
+        let (view, index) = (views.get_view(TenantId(1)), SegmentIndex(0));
+        let create_update = |lsn, timeline_id| TenantUpdate {
+            last_lsn: lsn,
+            segments: vec![SegmentInfo {
+                index,
+                last_write_lsn: lsn,
+                replicas: Default::default(),
+            }],
+            events: vec![TimelineEvent::Committed {
+                timeline_id,
+                base_lsn: Lsn(3),
+                lsn,
+                pages: Default::default(),
+                ranges: Vec::new(),
+            }],
+        };
+        views.apply_commit_update(&view, create_update(Lsn(9), TimelineId(1)));
+        views.apply_update(TenantId(1), &view, create_update(Lsn(8), TimelineId(2)), &cache);
+        let view = view.read();
+        assert_eq!((view.known_lsn, view.segments[&index].last_write_lsn), (Lsn(8), Lsn(9)));
+        let change_lsns = [1, 2].map(|id| view.changes.get_last_change_lsn(TimelineId(id)));
+        assert_eq!(change_lsns, [Some(Lsn(9)), Some(Lsn(8))]);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn drop_only_idle_views() {

@@ -45,6 +45,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<history::ListHistory>();
     fuzz_request::<keys::ChangeTokenKeys>();
     fuzz_request::<lookup::OpenSnapshot>();
+    fuzz_request::<lookup::OpenHeads>();
     fuzz_request::<lookup::RenewLock>();
     fuzz_request::<lookup::ReleaseLock>();
     fuzz_request::<lookup::LockAndAppend>();

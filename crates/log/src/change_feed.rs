@@ -1,6 +1,6 @@
 //! Each tenant's recent events, which query nodes use to keep their caches warm.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::RangeInclusive};
 
 use pagefork_protocol::lookup::TimelineEvent;
 use pagefork_types::{Lsn, TenantId};
@@ -54,14 +54,19 @@ impl ChangeFeed {
         self.tenant_events.remove(&tenant_id);
     }
 
-    pub fn list_events_after(&self, tenant_id: TenantId, known_lsn: Lsn) -> Vec<TimelineEvent> {
-        let Some(events) = self.tenant_events.get(&tenant_id) else { return Vec::new() };
+    /// Returns the last events in `lsns`, oldest first.
+    pub fn list_events(
+        &self,
+        tenant_id: TenantId,
+        lsns: RangeInclusive<Lsn>,
+    ) -> Vec<TimelineEvent> {
+        let events = (!lsns.is_empty()).then(|| self.tenant_events.get(&tenant_id)).flatten();
+        let Some(events) = events else { return Vec::new() };
         // Clients are rarely more than a few events behind, so a scan from the end is fastest.
-        let new_events = events
-            .iter()
-            .rev()
-            .take(MAX_RESPONSE_EVENT_COUNT)
-            .take_while(|(lsn, _)| *lsn > known_lsn);
-        events.range(events.len() - new_events.count()..).map(|(_, event)| event.clone()).collect()
+        let end =
+            events.iter().rposition(|(lsn, _)| lsn <= lsns.end()).map_or(0, |index| index + 1);
+        let earlier_events = events.range(..end).rev().take(MAX_RESPONSE_EVENT_COUNT);
+        let event_count = earlier_events.take_while(|(lsn, _)| lsn >= lsns.start()).count();
+        events.range(end - event_count..end).map(|(_, event)| event.clone()).collect()
     }
 }

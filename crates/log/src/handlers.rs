@@ -7,15 +7,14 @@ use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint},
     history::ListHistory,
     lookup::{
-        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, OpenHeads, OpenSnapshot,
-        ReleaseLock, RenewLock, SnapshotInfo, SnapshotResponse, TenantUpdate,
+        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, ReleaseLock, RenewLock,
     },
-    record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES},
+    record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES, RecordOutcome},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
-    tenant::{Position, Principal},
+    tenant::Principal,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Lsn, Result, SegmentKey, TenantId, codec, ensure, error};
+use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{GetPartitionStatistics, PartitionStatistics, node::LogNode, partition::Partition};
@@ -25,13 +24,11 @@ const BACKLOG_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
 const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Leaves room for the writes that are admitted but not applied yet.
 const MAX_ADMITTED_BACKLOG_SHARE: f64 = 0.9;
-const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), append_record);
     router.add_route(node.clone(), crate::optimistic_commit::lock_and_append);
-    router.add_route(node.clone(), open_snapshot);
-    router.add_route(node.clone(), open_heads);
+    crate::snapshots::add_routes(node, router);
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);
     router.add_route(node.clone(), get_statistics);
@@ -51,7 +48,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: RenewLock| {
         let locks = &find_led_partition(&node, request.tenant_id)?.locks;
         match request.timeline_id {
-            Some(timeline_id) => locks.renew_lock((request.tenant_id, timeline_id), request.owner),
+            Some(timeline_id) => locks.try_lock((request.tenant_id, timeline_id), request.owner),
             None => locks.renew_wait(request.owner),
         }
     });
@@ -163,72 +160,13 @@ pub(crate) async fn append_record(
     }
     // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
     let update = known_lsn.and_then(|known_lsn| {
-        let state = partition.machine.0.read();
-        Some(state.create_update(tenant_id, state.catalog.get_tenant(tenant_id)?, known_lsn))
+        let commit_lsn = match outcome {
+            RecordOutcome::Committed(lsn) => Some(lsn),
+            _ => None,
+        };
+        partition.machine.0.read().create_update(tenant_id, known_lsn, commit_lsn)
     });
     Ok(AppendResponse { outcome, update })
-}
-
-async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<SnapshotResponse> {
-    let tenant_id = request.tenant_id;
-    let partition = node.find_partition(tenant_id.get_partition_id())?;
-    // Any later state of the catalog is also valid for this request, so a wait for the lock needs no
-    // second confirmation.
-    partition.group.confirm_leadership().await?;
-    let mut now = partition.group.get_quorum_time();
-    if matches!(request.position, Position::Timestamp(time) if time > now) {
-        // The quorum's time is only a lower bound, which cannot show that a timestamp is in the future.
-        now = partition.group.wait_for_current_time().await?;
-    }
-    let read_snapshot = || {
-        let state = partition.machine.0.read();
-        let tenant = state.catalog.find_tenant(tenant_id, request.principal)?;
-        let snapshot = tenant.open_snapshot(&request, now.max(state.catalog.get_time()))?;
-        Ok(SnapshotResponse {
-            snapshot,
-            update: state.create_update(tenant_id, tenant, request.known_lsn),
-        })
-    };
-    let Some(lock) = request.lock else { return read_snapshot() };
-
-    let deadline = Instant::now() + lock.timeout.min(MAX_LOCK_TIMEOUT);
-    let mut timeline_id = {
-        let state = partition.machine.0.read();
-        state
-            .catalog
-            .find_tenant(tenant_id, request.principal)?
-            .open_snapshot(&request, now)?
-            .timeline
-            .id
-    };
-    loop {
-        partition.locks.acquire_lock((tenant_id, timeline_id), lock.owner, deadline).await?;
-        let response = read_snapshot().inspect_err(|_| partition.locks.release_lock(lock.owner))?;
-        // A reset during the wait moves the branch to a timeline with another lock.
-        if std::mem::replace(&mut timeline_id, response.snapshot.timeline.id) == timeline_id {
-            return Ok(response);
-        }
-    }
-}
-
-async fn open_heads(
-    node: Arc<LogNode>,
-    OpenHeads { partition_id, requests }: OpenHeads,
-) -> Result<Vec<(Result<SnapshotInfo>, TenantUpdate)>> {
-    let partition = node.find_partition(partition_id)?;
-    partition.group.confirm_leadership().await?;
-    let state = partition.machine.0.read();
-    let open_head = |request: &OpenSnapshot| {
-        let OpenSnapshot { tenant_id, principal, known_lsn, .. } = *request;
-        let snapshot = (state.catalog.find_tenant(tenant_id, principal))
-            .and_then(|tenant| tenant.open_snapshot(request, state.catalog.get_time()));
-        let update = (known_lsn != Lsn::MAX)
-            .then(|| state.catalog.get_tenant(tenant_id))
-            .flatten()
-            .map(|tenant| state.create_update(tenant_id, tenant, known_lsn));
-        (snapshot, update.unwrap_or_default())
-    };
-    Ok(requests.iter().map(open_head).collect())
 }
 
 async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<Retention>> {

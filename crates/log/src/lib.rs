@@ -17,6 +17,7 @@ mod ownership;
 mod partition;
 mod quotas;
 mod replica_status;
+mod snapshots;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};
 pub use node::{LogConfig, LogNodeHandle, start_log_node};

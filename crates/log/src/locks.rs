@@ -6,7 +6,7 @@
 use std::collections::{VecDeque, hash_map::Entry};
 
 use pagefork_protocol::lookup::{LOCK_LEASE_DURATION, LockOwner};
-use pagefork_types::{Result, TenantId, TimelineId, ensure, error};
+use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -46,6 +46,10 @@ impl Lock {
     }
 }
 
+fn create_timeout_error() -> Error {
+    error!(LockTimeout, "another transaction holds the branch's write lock")
+}
+
 impl LockTable {
     /// Fails with `LockTimeout` at `deadline`, and with `Unavailable` if the wait is cancelled.
     pub async fn acquire_lock(
@@ -60,18 +64,14 @@ impl LockTable {
             Ok(Err(_)) => Err(error!(Unavailable, "the wait for the branch lock was cancelled")),
             Err(_) => {
                 self.release_lock(owner);
-                Err(error!(LockTimeout, "another transaction holds the branch's write lock"))
+                Err(create_timeout_error())
             }
         }
     }
 
-    pub fn renew_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
-        ensure!(
-            self.0.lock().try_lock(key, owner),
-            LockTimeout,
-            "the branch lock has passed to another transaction"
-        );
-        Ok(())
+    /// Takes or renews the lock. Fails with `LockTimeout` if another owner holds it.
+    pub fn try_lock(&self, key: LockKey, owner: LockOwner) -> Result<()> {
+        self.0.lock().try_lock(key, owner).then_some(()).ok_or_else(create_timeout_error)
     }
 
     /// Extends the lease of a waiter, which may have been granted the lock meanwhile.
@@ -206,7 +206,7 @@ mod tests {
         assert_eq!(third.try_recv(), Ok(()));
 
         time::advance(LOCK_LEASE_DURATION / 2).await;
-        table.renew_lock(KEY, 3).unwrap();
+        table.try_lock(KEY, 3).unwrap();
         time::advance(LOCK_LEASE_DURATION / 2).await;
         table.renew_wait(4).unwrap();
         table.release_expired_locks();
@@ -214,7 +214,7 @@ mod tests {
         time::advance(LOCK_LEASE_DURATION / 2).await;
         table.release_expired_locks();
         assert_eq!(fourth.try_recv(), Ok(()));
-        assert_eq!(table.renew_lock(KEY, 3).unwrap_err().code, ErrorCode::LockTimeout);
+        assert_eq!(table.try_lock(KEY, 3).unwrap_err().code, ErrorCode::LockTimeout);
 
         let error =
             table.acquire_lock(KEY, 5, Instant::now() + Duration::from_secs(1)).await.unwrap_err();

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pagefork_catalog::{Catalog, Command, Effects, RecordCommand, Tenant};
+use pagefork_catalog::{Catalog, Command, Effects, RecordCommand};
 use pagefork_protocol::{
     lookup::TenantUpdate,
     record::{Record, RecordOutcome},
@@ -40,25 +40,26 @@ pub(crate) struct LeaderState {
 }
 
 impl PartitionState {
+    /// With `commit_lsn`, the update has only that commit's event. Returns `None` for a purged tenant.
     pub fn create_update(
         &self,
         tenant_id: TenantId,
-        tenant: &Tenant,
         known_lsn: Lsn,
-    ) -> TenantUpdate {
-        let last_lsn = tenant.get_last_lsn();
-        if last_lsn <= known_lsn {
-            return TenantUpdate { last_lsn, ..TenantUpdate::default() };
+        commit_lsn: Option<Lsn>,
+    ) -> Option<TenantUpdate> {
+        let tenant = self.catalog.get_tenant(tenant_id)?;
+        let mut update = TenantUpdate { last_lsn: tenant.get_last_lsn(), ..Default::default() };
+        if update.last_lsn > known_lsn {
+            update.segments = tenant.list_segments_changed_after(known_lsn);
         }
-        let events = self
-            .leader
-            .as_ref()
-            .map(|leader| leader.change_feed.list_events_after(tenant_id, known_lsn));
-        TenantUpdate {
-            last_lsn,
-            segments: tenant.list_segments_changed_after(known_lsn),
-            events: events.unwrap_or_default(),
+        if let Some(LeaderState { change_feed, .. }) = &self.leader {
+            let event_lsns = match commit_lsn {
+                Some(lsn) => lsn..=lsn,
+                None => Lsn(known_lsn.0.saturating_add(1))..=update.last_lsn,
+            };
+            update.events = change_feed.list_events(tenant_id, event_lsns);
         }
+        Some(update)
     }
 }
 

@@ -36,19 +36,19 @@ pub struct OpenSnapshot {
     pub position: Position,
     /// Acquires the branch lock before the head is read. Requires write access and `Position::Head`.
     pub lock: Option<LockRequest>,
-    /// The `last_lsn` of the newest [`TenantUpdate`] that the client holds, or `Lsn::ZERO`.
-    pub known_lsn: Lsn,
+    /// Requests a [`TenantUpdate`] since this LSN.
+    pub known_lsn: Option<Lsn>,
 }
 define_request!(210, OpenSnapshot => SnapshotResponse);
 
-/// Opens snapshots of heads in one partition, without locks, at one state of its catalog. Each result
-/// has the tenant's update, also if the lookup failed. It is empty for a `known_lsn` of `Lsn::MAX`.
+/// Opens snapshots of heads in one partition, at one state of its catalog. A lock that is not free fails
+/// with `LockTimeout` at once.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenHeads {
     pub partition_id: PartitionId,
     pub requests: Vec<OpenSnapshot>,
 }
-define_request!(209, OpenHeads => Vec<(Result<SnapshotInfo>, TenantUpdate)>);
+define_request!(209, OpenHeads => Vec<SnapshotResponse>);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {
@@ -60,8 +60,9 @@ pub struct LockRequest {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SnapshotResponse {
-    pub snapshot: SnapshotInfo,
-    pub update: TenantUpdate,
+    pub snapshot: Result<SnapshotInfo>,
+    /// Present if it was requested and the tenant exists, also if the lookup failed.
+    pub update: Option<TenantUpdate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

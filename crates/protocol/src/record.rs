@@ -50,7 +50,8 @@ pub struct AppendRecord {
     pub record: Record,
     /// The leader releases this branch lock once the catalog has accepted the record.
     pub release_lock: Option<LockOwner>,
-    /// Requests a [`TenantUpdate`] since this LSN.
+    /// Requests a [`TenantUpdate`] since this LSN. That of a commit has only the commit's own event,
+    /// because concurrent commits would each repeat the events of all others.
     pub known_lsn: Option<Lsn>,
 }
 define_request!(200, AppendRecord => AppendResponse);

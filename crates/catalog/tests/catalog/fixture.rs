@@ -156,7 +156,7 @@ impl Fixture {
             branch: branch.into(),
             position,
             lock: None,
-            known_lsn: Lsn::ZERO,
+            known_lsn: None,
         };
         self.catalog
             .find_tenant(tenant_id, principal)?

@@ -131,6 +131,12 @@ impl StoreState {
 }
 
 async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<SnapshotResponse> {
+    let snapshot = find_snapshot(&state, &request).await;
+    let update = request.known_lsn.map(|lsn| state.lock().get_update(lsn));
+    Ok(SnapshotResponse { snapshot, update })
+}
+
+async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<SnapshotInfo> {
     state.lock().lookup_count += 1;
     let is_writable = request.principal == Principal::Admin;
     if let Some(LockRequest { owner, timeout }) = request.lock {
@@ -143,7 +149,7 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
     let state = state.lock();
     let Branch { timeline, head_lsn, .. } = state.get_branch(&request.branch)?;
     let lsn = if let Position::Lsn(lsn) = request.position { lsn } else { head_lsn };
-    let snapshot = SnapshotInfo {
+    Ok(SnapshotInfo {
         engine: Engine::Sqlite,
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),
@@ -152,26 +158,18 @@ async fn open_snapshot(state: SharedState, request: OpenSnapshot) -> Result<Snap
         attributes: state.versions[&lsn].attributes,
         is_protected: request.branch == "main",
         is_writable,
-    };
-    Ok(SnapshotResponse { snapshot, update: state.get_update(request.known_lsn) })
+    })
 }
 
-async fn open_heads(
-    state: SharedState,
-    request: OpenHeads,
-) -> Result<Vec<(Result<SnapshotInfo>, TenantUpdate)>> {
-    let mut results = Vec::new();
-    for request in request.requests {
-        let known_lsn = request.known_lsn;
-        results
-            .push((open_snapshot(state.clone(), request).await.map(|it| it.snapshot), known_lsn));
+async fn open_heads(state: SharedState, batch: OpenHeads) -> Result<Vec<SnapshotResponse>> {
+    let mut snapshots = Vec::new();
+    for request in &batch.requests {
+        snapshots.push(find_snapshot(&state, request).await);
     }
     let state = state.lock();
-    let get_update = |known_lsn| match known_lsn {
-        Lsn::MAX => TenantUpdate::default(),
-        _ => state.get_update(known_lsn),
-    };
-    Ok(results.into_iter().map(|(snapshot, lsn)| (snapshot, get_update(lsn))).collect())
+    let updates = batch.requests.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
+    let responses = snapshots.into_iter().zip(updates);
+    Ok(responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update }).collect())
 }
 
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {

@@ -1,0 +1,87 @@
+//! The linearizable lookups that open snapshots, with or without the branch's lock.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_protocol::lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse};
+use pagefork_rpc::Router;
+use pagefork_types::{Result, Timestamp};
+use tokio::time::Instant;
+
+use crate::{node::LogNode, partition::PartitionState};
+
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
+    router.add_route(node.clone(), open_snapshot);
+    router.add_route(node.clone(), open_heads);
+}
+
+impl PartitionState {
+    fn find_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
+        let tenant = self.catalog.find_tenant(request.tenant_id, request.principal)?;
+        tenant.open_snapshot(request, now.max(self.catalog.get_time()))
+    }
+
+    fn create_response(
+        &self,
+        request: &OpenSnapshot,
+        snapshot: Result<SnapshotInfo>,
+    ) -> SnapshotResponse {
+        let create_update = |known_lsn| self.create_update(request.tenant_id, known_lsn, None);
+        SnapshotResponse { snapshot, update: request.known_lsn.and_then(create_update) }
+    }
+}
+
+async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<SnapshotResponse> {
+    let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+    // Any later state of the catalog is also valid for this request, so a wait for the lock needs no
+    // second confirmation.
+    partition.group.confirm_leadership().await?;
+    let (mut now, start) = (partition.group.get_quorum_time(), Instant::now());
+    if matches!(request.position, pagefork_protocol::tenant::Position::Timestamp(time) if time > now) {
+        // The quorum's time is only a lower bound, which cannot show that a timestamp is in the future.
+        now = partition.group.wait_for_current_time().await?;
+    }
+    let mut locked_timeline_id = None;
+    loop {
+        let (lock, timeline_id) = {
+            let state = partition.machine.0.read();
+            match (state.find_snapshot(&request, now), request.lock) {
+                // A reset during the wait moves the branch to a timeline with another lock.
+                (Ok(info), Some(lock)) if locked_timeline_id != Some(info.timeline.id) => {
+                    (lock, info.timeline.id)
+                }
+                (snapshot, lock) => {
+                    if let (Err(_), Some(lock)) = (&snapshot, lock) {
+                        partition.locks.release_lock(lock.owner);
+                    }
+                    return Ok(state.create_response(&request, snapshot));
+                }
+            }
+        };
+        let deadline = start + lock.timeout.min(MAX_LOCK_TIMEOUT);
+        partition
+            .locks
+            .acquire_lock((request.tenant_id, timeline_id), lock.owner, deadline)
+            .await?;
+        locked_timeline_id = Some(timeline_id);
+    }
+}
+
+async fn open_heads(
+    node: Arc<LogNode>,
+    OpenHeads { partition_id, requests }: OpenHeads,
+) -> Result<Vec<SnapshotResponse>> {
+    let partition = node.find_partition(partition_id)?;
+    partition.group.confirm_leadership().await?;
+    // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
+    let state = partition.machine.0.read();
+    let find_head = |request: &OpenSnapshot| {
+        let info = state.find_snapshot(request, state.catalog.get_time())?;
+        if let Some(lock) = request.lock {
+            partition.locks.try_lock((request.tenant_id, info.timeline.id), lock.owner)?;
+        }
+        Ok(info)
+    };
+    Ok(requests.iter().map(|request| state.create_response(request, find_head(request))).collect())
+}
