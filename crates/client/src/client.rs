@@ -73,10 +73,9 @@ impl Client {
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
-        let head_lookups = HeadLookups::new(&cluster);
         let cluster = cluster.with_rpc_client(paced_rpc);
         Self(Arc::new(ClientState {
-            head_lookups,
+            head_lookups: HeadLookups::new(&cluster),
             bulk_cluster: cluster.with_rpc_client(bulk_rpc),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,

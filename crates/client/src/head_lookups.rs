@@ -36,7 +36,7 @@ struct Waiter {
 }
 
 pub(crate) struct HeadLookups {
-    /// Has its own connections, so that a batch waits neither for paced writes nor behind records.
+    /// A batch is paced before it is formed, so its write is not.
     cluster: Cluster,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
@@ -44,7 +44,7 @@ pub(crate) struct HeadLookups {
 
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
-        let rpc = cluster.get_rpc_client().create_separate_client();
+        let rpc = cluster.get_rpc_client().create_unpaced_client();
         Self { cluster: cluster.with_rpc_client(rpc), queues: Mutex::default() }
     }
 }

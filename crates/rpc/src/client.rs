@@ -81,6 +81,11 @@ impl RpcClient {
         Self { is_paced: true, ..self.create_separate_client() }
     }
 
+    /// Returns a client of the same connections whose requests end a paced wait, and leave at once.
+    pub fn create_unpaced_client(&self) -> Self {
+        Self { is_paced: false, ..self.clone() }
+    }
+
     pub fn count_connections(&self) -> usize {
         self.connections.read().len()
     }
@@ -129,9 +134,14 @@ impl RpcClient {
         requests.last_request_id += 1;
         let request_id = requests.last_request_id;
         requests.senders.insert(request_id, sender);
+        let pending_count = requests.senders.len();
         drop(requests);
         let pending_request = PendingRequest { connection, request_id, receiver };
-        pending_request.connection.frames.push_frame(request_id, R::METHOD, request)?;
+        let frames = &pending_request.connection.frames;
+        frames.push_frame(request_id, R::METHOD, request)?;
+        if !self.is_paced || pending_count < MIN_PACED_REQUEST_COUNT {
+            frames.request_flush();
+        }
         Ok(pending_request)
     }
 
@@ -156,13 +166,9 @@ impl RpcClient {
             }
             Ok(Err(cause)) => error!(Unavailable, "cannot connect to node {address}: {cause}"),
             Ok(Ok((reader, writer))) => {
-                let is_paced = || {
-                    self.is_paced
-                        && connection.requests.lock().senders.len() >= MIN_PACED_REQUEST_COUNT
-                };
                 let result = tokio::select! {
                     biased;
-                    result = connection.frames.write_frames(writer, is_paced) => result,
+                    result = connection.frames.write_frames(writer, true) => result,
                     result = connection.read_responses(reader) => result,
                     result = connection.detect_silence() => result,
                     () = self.remove_when_idle(&address, &connection) => return,

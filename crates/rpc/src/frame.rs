@@ -111,6 +111,7 @@ impl FrameReader {
 pub(crate) struct FrameQueue {
     buffer: Mutex<Vec<u8>>,
     frame_added: Notify,
+    flush_requested: Notify,
     buffer_taken: Notify,
 }
 
@@ -150,19 +151,22 @@ impl FrameQueue {
         }
     }
 
-    /// Writes frames until the connection fails. While `is_paced` holds, a write waits for the timer's
-    /// next tick, which is at most a millisecond away.
+    pub fn request_flush(&self) {
+        self.flush_requested.notify_one();
+    }
+
+    /// Writes frames until the connection fails. If `is_paced`, a write waits for [`Self::request_flush`]
+    /// or for the timer's next tick, which is at most a millisecond away.
     pub async fn write_frames(
         &self,
         mut writer: WriteHalf<Box<dyn Stream>>,
-        is_paced: impl Fn() -> bool,
+        is_paced: bool,
     ) -> Result<()> {
         let mut frames = Vec::new();
         loop {
             self.frame_added.notified().await;
-            if is_paced() {
-                tokio::time::sleep(Duration::from_nanos(1)).await;
-            } else {
+            let flush = self.flush_requested.notified();
+            if !is_paced || tokio::time::timeout(Duration::from_nanos(1), flush).await.is_ok() {
                 // Lets the tasks that are ready add their frames to this write.
                 tokio::task::yield_now().await;
             }

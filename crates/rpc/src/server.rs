@@ -99,7 +99,7 @@ impl Router {
                 Err(_) => return tracing::info!("refused a connection without a handshake"),
             };
         let frames = Arc::<FrameQueue>::default();
-        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer, || false));
+        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer, false));
         tracing::debug!(?result, "closed a connection");
     }
 
