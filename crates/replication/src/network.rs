@@ -27,6 +27,7 @@ use pagefork_platform::AlignedBuffer;
 use pagefork_protocol::Request;
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, Result, error};
+use tokio::time::Instant;
 
 use crate::{
     host::BACKGROUND_CHUNK_BYTES,
@@ -41,6 +42,10 @@ const ELECTION_REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limits on one follower's unacknowledged appends.
 const MAX_PIPELINED_BYTES: usize = 8 * 1024 * 1024;
 const MAX_PIPELINED_REQUESTS: usize = 64;
+/// A busy follower learns of commits only after one to two times this, or after this many bytes. The
+/// entries that it then applies together share their misses in the CPU's cache.
+const ANNOUNCEMENT_INTERVAL: Duration = Duration::from_millis(30);
+const MAX_UNANNOUNCED_BYTES: usize = 4 * 1024 * 1024;
 
 type RaftResult<T> = Result<T, RPCError<RaftTypes>>;
 
@@ -85,7 +90,7 @@ impl Peer {
         request: AppendEntriesRequest<RaftTypes>,
     ) -> BoxFuture<'_, RaftResult<AppendResult<RaftTypes>>> {
         let request = AppendEntries { target: self.target, request };
-        let sent_at = tokio::time::Instant::now();
+        let sent_at = Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {
             let (result, peer_time, is_space_low) = response.await.map_err(convert_error)?;
@@ -136,6 +141,9 @@ struct AppendPipeline<'a, S> {
     responses: VecDeque<(BoxFuture<'a, RaftResult<AppendResult<RaftTypes>>>, usize)>,
     pipelined_bytes: usize,
     last_sent_log_id: Option<LogId>,
+    announced_commit: Option<LogId>,
+    next_announcement_time: Instant,
+    unannounced_bytes: usize,
 }
 
 impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'_, S> {
@@ -162,9 +170,9 @@ impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'
         Poll::Ready(Some(response))
     }
 
-    /// Skips a request that only announces a commit. The next entry or heartbeat announces it too,
+    /// Skips a request that only announces a commit. A later entry or heartbeat announces it too,
     /// and no client waits for a follower to apply.
-    fn send_request(&mut self, request: AppendEntriesRequest<RaftTypes>) {
+    fn send_request(&mut self, mut request: AppendEntriesRequest<RaftTypes>) {
         let last_log_id = request.last_log_id();
         if request.entries.is_empty()
             && last_log_id.is_some()
@@ -175,6 +183,16 @@ impl<S: Stream<Item = AppendEntriesRequest<RaftTypes>> + Unpin> AppendPipeline<'
         self.last_sent_log_id = last_log_id;
         let size = request.entries.iter().map(get_entry_size).sum();
         self.pipelined_bytes += size;
+        self.unannounced_bytes += size;
+        let now = Instant::now();
+        if now >= self.next_announcement_time || self.unannounced_bytes > MAX_UNANNOUNCED_BYTES {
+            // Followers that apply at different times do not delay the same entry.
+            let random_share = self.peer.replica.node.environment.random.generate_u64() as u8;
+            let jitter = ANNOUNCEMENT_INTERVAL * u32::from(random_share) / 256;
+            self.next_announcement_time = now + ANNOUNCEMENT_INTERVAL + jitter;
+            (self.announced_commit, self.unannounced_bytes) = (request.leader_commit, 0);
+        }
+        request.leader_commit = self.announced_commit;
         self.responses.push_back((self.peer.send_append(request), size));
     }
 }
@@ -204,6 +222,9 @@ impl RaftNetworkV2<RaftTypes> for Peer {
             responses: VecDeque::new(),
             pipelined_bytes: 0,
             last_sent_log_id: None,
+            announced_commit: None,
+            next_announcement_time: Instant::now(),
+            unannounced_bytes: 0,
         };
         Box::pin(async {
             Ok(stream::poll_fn(move |context| pipeline.poll_response(context)).boxed())
