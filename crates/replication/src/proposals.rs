@@ -32,6 +32,9 @@ const FULL_ENTRY_BYTES: usize = 256 * 1024;
 const MAX_BYTES_IN_FLIGHT: usize = 8 * 1024 * 1024;
 /// A group is busy while it has this many commands queued or in flight.
 const MIN_BUSY_COMMAND_COUNT: usize = 8;
+/// This many commands share the cost of an entry well enough to wait neither for others nor for the
+/// previous entry. The stages of the request path then work on different entries at the same time.
+const MAX_AWAITED_COMMAND_COUNT: usize = 64;
 /// A busy group waits for more commands until this long after its previous entry.
 const ENTRY_INTERVAL: Duration = Duration::from_millis(2);
 /// Added to the size of each command, so that the queue's length is bounded too.
@@ -196,12 +199,12 @@ impl<S: StateMachine> Proposer<S> {
         let mut deadline = Instant::now();
         loop {
             let is_waiting = expected_count >= MIN_BUSY_COMMAND_COUNT && Instant::now() < deadline;
-            let min_command_count = if completions.len() >= max_partial_count
-                || commands_in_flight >= MIN_BUSY_COMMAND_COUNT
-            {
+            let min_command_count = if completions.len() >= max_partial_count {
                 usize::MAX
+            } else if commands_in_flight >= MIN_BUSY_COMMAND_COUNT {
+                MAX_AWAITED_COMMAND_COUNT
             } else if is_waiting {
-                expected_count
+                expected_count.min(MAX_AWAITED_COMMAND_COUNT)
             } else {
                 1
             };
