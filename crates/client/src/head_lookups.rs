@@ -1,5 +1,5 @@
 //! Looks up the heads that are requested while an earlier lookup is in progress in one batch. The
-//! leader confirms its leadership once for each batch, so the cost of a lookup falls as the load rises.
+//! leader is confirmed once for each batch, so the cost of a lookup falls as the load rises.
 //!
 //! Invariant: a batch is sent after its last lookup was requested, so each lookup is linearizable.
 
@@ -18,7 +18,10 @@ use tokio::{
     time::{self, Instant},
 };
 
-use crate::{BranchAddress, Client, Snapshot, lock::LockState, tenant_view::SharedTenantView};
+use crate::{
+    BranchAddress, Client, Snapshot, lock::LockState, tenant_view::SharedTenantView,
+    witnesses::Witnesses,
+};
 
 /// The next batch waits at most this long for the previous one, whose leader may have failed.
 const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
@@ -36,16 +39,14 @@ struct Waiter {
 }
 
 pub(crate) struct HeadLookups {
-    /// A batch is paced before it is formed, so its write is not.
-    cluster: Cluster,
+    witnesses: Witnesses,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
 }
 
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
-        let rpc = cluster.get_rpc_client().create_unpaced_client();
-        Self { cluster: cluster.with_rpc_client(rpc), queues: Mutex::default() }
+        Self { witnesses: Witnesses::new(cluster), queues: Mutex::default() }
     }
 }
 
@@ -92,7 +93,7 @@ impl Client {
                 queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).unzip()
             };
             let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
-            let request = OpenHeads { partition_id, requests };
+            let request = OpenHeads { partition_id, requests, witness_ids: Vec::new() };
             let mut batch = Box::pin(self.clone().send_batch(request, waiters));
             if is_full || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err() {
                 tokio::spawn(batch);
@@ -110,7 +111,7 @@ impl Client {
             let is_first = tenant_ids.insert(request.tenant_id);
             request.known_lsn = is_first.then(|| waiter.view.read().known_lsn);
         }
-        match self.0.head_lookups.cluster.query_partition(batch.partition_id, &batch).await {
+        match self.0.head_lookups.witnesses.open_heads(&mut batch).await {
             Ok(responses) => {
                 for ((request, waiter), response) in
                     batch.requests.iter().zip(waiters).zip(responses)

@@ -19,6 +19,7 @@ mod request_ids;
 mod snapshot;
 mod storage_reader;
 mod tenant_view;
+mod witnesses;
 
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;

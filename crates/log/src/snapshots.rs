@@ -2,7 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use pagefork_protocol::lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse};
+use pagefork_protocol::{
+    confirmation::Confirmation,
+    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
+};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
 use tokio::time::Instant;
@@ -70,10 +73,10 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
 
 async fn open_heads(
     node: Arc<LogNode>,
-    OpenHeads { partition_id, requests }: OpenHeads,
-) -> Result<Vec<SnapshotResponse>> {
+    OpenHeads { partition_id, requests, witness_ids }: OpenHeads,
+) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let partition = node.find_partition(partition_id)?;
-    partition.group.confirm_leadership().await?;
+    let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
     // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
     let state = partition.machine.0.read();
     let find_head = |request: &OpenSnapshot| {
@@ -83,5 +86,6 @@ async fn open_heads(
         }
         Ok(info)
     };
-    Ok(requests.iter().map(|request| state.create_response(request, find_head(request))).collect())
+    let create_response = |request| state.create_response(request, find_head(request));
+    Ok((requests.iter().map(create_response).collect(), confirmation))
 }

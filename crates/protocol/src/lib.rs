@@ -6,6 +6,7 @@
 pub mod audit;
 pub mod backup;
 pub mod cluster;
+pub mod confirmation;
 pub mod directory;
 pub mod file;
 pub mod history;

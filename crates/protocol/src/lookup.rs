@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::{
+    confirmation::Confirmation,
     define_request,
     record::{AppendRecord, AppendResponse},
     retention::TimelineLink,
@@ -47,8 +48,10 @@ define_request!(210, OpenSnapshot => SnapshotResponse);
 pub struct OpenHeads {
     pub partition_id: PartitionId,
     pub requests: Vec<OpenSnapshot>,
+    /// The replicas that the client asks for their terms meanwhile.
+    pub witness_ids: Vec<u64>,
 }
-define_request!(209, OpenHeads => Vec<SnapshotResponse>);
+define_request!(209, OpenHeads => (Vec<SnapshotResponse>, Confirmation));
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {

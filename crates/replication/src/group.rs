@@ -11,6 +11,7 @@ use std::{
 
 use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
+use pagefork_protocol::confirmation::Confirmation;
 use pagefork_types::{Error, ErrorCode, Result, Timestamp, error};
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, oneshot, watch};
@@ -56,6 +57,11 @@ impl<S: StateMachine> Group<S> {
     /// After success, the state machine reflects every command that was acknowledged before the call.
     pub async fn confirm_leadership(&self) -> Result<()> {
         self.proposer.group.confirm_leadership().await
+    }
+
+    /// Like [`Self::confirm_leadership`], but asks no other node if the caller's witnesses suffice.
+    pub async fn confirm_with_witnesses(&self, witness_ids: &[u64]) -> Result<Confirmation> {
+        self.proposer.group.confirm_with_witnesses(witness_ids).await
     }
 
     /// Reports this node's belief without asking any other.

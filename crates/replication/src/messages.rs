@@ -5,6 +5,7 @@ use openraft::raft::{
     AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse,
     TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
+pub(crate) use pagefork_protocol::confirmation::{GetTerm, ReplicaKey};
 use pagefork_protocol::define_request;
 use pagefork_types::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -13,13 +14,6 @@ use crate::{
     identity::Origin,
     raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
 };
-
-/// A request is refused by any other incarnation at the same address.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct ReplicaKey {
-    pub group_id: u32,
-    pub replica_id: ReplicaId,
-}
 
 /// The response includes the follower's wall clock, and whether it is low on disk space.
 #[derive(Serialize, Deserialize)]
@@ -87,11 +81,6 @@ pub(crate) struct SendSnapshotChunk {
     pub installation: Option<(Vote, SnapshotMeta)>,
 }
 define_request!(503, SendSnapshotChunk => Option<SnapshotResponse<RaftTypes>>);
-
-/// Returns the term of a verified replica.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetTerm(pub ReplicaKey);
-define_request!(504, GetTerm => u64);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReplicaStatus {

@@ -9,6 +9,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use pagefork_protocol::confirmation::{Confirmation, Witness};
 use pagefork_types::{Result, error};
 use parking_lot::Mutex;
 use tokio::{
@@ -19,22 +20,52 @@ use tokio::{
 use crate::{
     group::GroupState,
     messages::{GetTerm, ReplicaKey},
-    raft_types::{ReplicaId, get_address, is_quorum},
+    raft_types::{ReplicaId, StoredMembership, get_address, is_quorum},
 };
 
 /// A round asks only the quorum that completed the previous one, and the other voters after this.
 const HEDGE_DELAY: Duration = Duration::from_millis(2);
 const ROUND_TIMEOUT: Duration = Duration::from_millis(700);
 
+/// The peers that completed a round.
+type RoundResult = Result<Arc<[ReplicaId]>>;
+
 #[derive(Default)]
 pub(crate) struct ReadRounds {
     /// The result of the round that has callers and has not started.
-    next_round: Mutex<Option<Arc<SetOnce<Result<()>>>>>,
+    next_round: Mutex<Option<Arc<SetOnce<RoundResult>>>>,
     round_requested: Notify,
 }
 
 impl GroupState {
     pub async fn confirm_leadership(&self) -> Result<()> {
+        self.join_next_round().await.map(drop)
+    }
+
+    pub async fn confirm_with_witnesses(&self, witness_ids: &[ReplicaId]) -> Result<Confirmation> {
+        let (term, own_id, membership) = self.get_leader_state()?;
+        if is_quorum(membership.membership(), |id| id == own_id || witness_ids.contains(&id)) {
+            return Ok(Confirmation::Pending { term });
+        }
+        let create_witness = |&replica_id: &ReplicaId| {
+            let address = get_address(membership.membership(), replica_id)?.to_owned();
+            Some(Witness { address, key: ReplicaKey { group_id: self.id, replica_id } })
+        };
+        let witnesses = self.join_next_round().await?.iter().filter_map(create_witness).collect();
+        Ok(Confirmation::Complete { witnesses })
+    }
+
+    /// Returns the term, the ID and the membership of a leader that has not voted since its election.
+    fn get_leader_state(&self) -> Result<(u64, ReplicaId, Arc<StoredMembership>)> {
+        let term = self.get_leader_term()?;
+        let replica = self.get_replica()?;
+        let membership = (replica.get_active_membership())
+            .filter(|_| replica.is_elected_in(term))
+            .ok_or_else(|| self.create_not_leader_error())?;
+        Ok((term, replica.id, membership))
+    }
+
+    async fn join_next_round(&self) -> RoundResult {
         let rounds = &self.read_rounds;
         let create_round = || {
             rounds.round_requested.notify_one();
@@ -45,22 +76,18 @@ impl GroupState {
     }
 
     pub async fn run_read_rounds(self: Arc<Self>) {
-        let mut responder_ids = Vec::new();
+        let mut responder_ids = Arc::<[ReplicaId]>::default();
         loop {
             self.read_rounds.round_requested.notified().await;
             let round = self.read_rounds.next_round.lock().take().expect("a round was requested");
-            let result = self.run_read_round(&mut responder_ids).await;
+            let result = self.run_read_round(&responder_ids).await;
+            responder_ids = result.clone().unwrap_or_default();
             round.set(result).expect("a round runs once");
         }
     }
 
-    /// `responder_ids` holds the peers that completed the previous round, and then those of this one.
-    async fn run_read_round(&self, responder_ids: &mut Vec<ReplicaId>) -> Result<()> {
-        let term = self.get_leader_term()?;
-        let replica = self.get_replica()?;
-        let membership = (replica.get_active_membership())
-            .filter(|_| replica.is_elected_in(term))
-            .ok_or_else(|| self.create_not_leader_error())?;
+    async fn run_read_round(&self, first_ids: &[ReplicaId]) -> RoundResult {
+        let (term, own_id, membership) = self.get_leader_state()?;
         let membership = membership.membership();
         let request_term = |replica_id: ReplicaId| {
             let request = GetTerm(ReplicaKey { group_id: self.id, replica_id });
@@ -69,11 +96,11 @@ impl GroupState {
             Some(response.map(move |result| (replica_id, result)))
         };
 
-        let first_ids = std::mem::take(responder_ids);
+        let mut responder_ids = Vec::new();
         let mut responses: FuturesUnordered<_> =
             first_ids.iter().copied().filter_map(request_term).collect();
         let (start, mut has_asked_all) = (Instant::now(), false);
-        while !is_quorum(membership, |id| id == replica.id || responder_ids.contains(&id)) {
+        while !is_quorum(membership, |id| id == own_id || responder_ids.contains(&id)) {
             let deadline = start + if has_asked_all { ROUND_TIMEOUT } else { HEDGE_DELAY };
             match time::timeout_at(deadline, responses.next()).await {
                 Ok(Some((id, Ok(peer_term)))) if peer_term <= term => responder_ids.push(id),
@@ -86,12 +113,12 @@ impl GroupState {
                 }
                 _ => {
                     has_asked_all = true;
-                    let is_unasked = |id: &ReplicaId| *id != replica.id && !first_ids.contains(id);
+                    let is_unasked = |id: &ReplicaId| *id != own_id && !first_ids.contains(id);
                     responses
                         .extend(membership.voter_ids().filter(is_unasked).filter_map(request_term));
                 }
             }
         }
-        Ok(())
+        Ok(responder_ids.into())
     }
 }

@@ -8,7 +8,8 @@ use pagefork_client::{BranchAddress, Client};
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
 use pagefork_protocol::{
-    cluster::*, lookup::*, record::*, retention::TimelineLink, storage::ReadPages, tenant::*,
+    cluster::*, confirmation::Confirmation, lookup::*, record::*, retention::TimelineLink,
+    storage::ReadPages, tenant::*,
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_sqlite::{EngineConfig, Session, SqliteEngine};
@@ -161,7 +162,10 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     })
 }
 
-async fn open_heads(state: SharedState, batch: OpenHeads) -> Result<Vec<SnapshotResponse>> {
+async fn open_heads(
+    state: SharedState,
+    batch: OpenHeads,
+) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let mut snapshots = Vec::new();
     for request in &batch.requests {
         snapshots.push(find_snapshot(&state, request).await);
@@ -169,7 +173,8 @@ async fn open_heads(state: SharedState, batch: OpenHeads) -> Result<Vec<Snapshot
     let state = state.lock();
     let updates = batch.requests.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
     let responses = snapshots.into_iter().zip(updates);
-    Ok(responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update }).collect())
+    let responses = responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update });
+    Ok((responses.collect(), Confirmation::Pending { term: 1 }))
 }
 
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {
