@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_protocol::{
     confirmation::Confirmation,
     lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
+    tenant::Position,
 };
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
@@ -41,7 +42,7 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
     // second confirmation.
     partition.group.confirm_leadership().await?;
     let (mut now, start) = (partition.group.get_quorum_time(), Instant::now());
-    if matches!(request.position, pagefork_protocol::tenant::Position::Timestamp(time) if time > now) {
+    if matches!(request.position, Position::Timestamp(time) if time > now) {
         // The quorum's time is only a lower bound, which cannot show that a timestamp is in the future.
         now = partition.group.wait_for_current_time().await?;
     }

@@ -3,14 +3,17 @@
 use std::{slice, time::Duration};
 
 use pagefork_membership::ClusterHealth;
-use pagefork_protocol::cluster::GetPartitionStatus;
+use pagefork_protocol::{
+    cluster::{GetPartitionStatus, NodeRole},
+    tenant::Position,
+};
 use pagefork_simulated_platform::{Host, run_simulation};
 use pagefork_types::PartitionId;
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{TestCluster, TestNode},
-    tenant::TestTenant,
+    tenant::{TestTenant, create_client},
 };
 
 /// Commits and reads for `duration`, and asserts that no such pair takes longer than `max_latency`.
@@ -84,6 +87,36 @@ fn serve_through_a_follower_and_report_the_cut_link() {
         tenant.write_pages(0..1, 3).await.unwrap();
         assert!(start_time.elapsed() < Duration::from_millis(50));
     });
+}
+
+#[test]
+fn read_no_outdated_head_from_a_replaced_leader() {
+    for seed in 0..4 {
+        run_simulation(seed, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..1, 1).await.unwrap();
+            let reader = TestNode::new(&simulation, NodeRole::Query, 1);
+            let client = create_client(&reader.host, reader.start_process().await.unwrap());
+            let address = tenant.get_main_address();
+            let open_head = || client.open_snapshot(&address, Position::Head);
+            let old_lsn = open_head().await.unwrap().get_info().lsn;
+
+            // The reader's lookup waits for the leader, which resumes before it notices the election.
+            let leader = &find_preferred_leader(&cluster, &tenant).host;
+            let mut other_hosts = list_hosts(&cluster);
+            other_hosts.retain(|host| host.get_name() != leader.get_name());
+            simulation.partition_network(slice::from_ref(leader), &other_hosts);
+            leader.pause_process();
+            tenant.write_pages(0..1, 2).await.unwrap();
+            let resume_leader = async {
+                time::sleep(Duration::from_millis(20)).await;
+                leader.resume_process();
+            };
+            let (snapshot, ()) = tokio::join!(open_head(), resume_leader);
+            assert!(snapshot.unwrap().get_info().lsn > old_lsn);
+        });
+    }
 }
 
 #[test]
