@@ -82,6 +82,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             let direct_url = format_direct_url(scheme, http_listener.local_addr()?, &address);
             config.descriptor.public_url = options.public_url.clone().or(Some(direct_url));
             let page_cache_bytes = options.get_page_cache_bytes();
+            let sql_thread_count = options.get_worker_thread_count().get();
             let public_url = options.public_url;
             let query_config = QueryConfig {
                 http_listener,
@@ -89,6 +90,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 public_url,
                 join_secret,
                 page_cache_bytes,
+                sql_thread_count,
                 postgres: options.postgres,
             };
             let query_node = start_node(environment, listener, config, async |context, router| {

@@ -1,6 +1,6 @@
 //! The options of `pagefork node`, and the configurations that they produce.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
@@ -119,8 +119,19 @@ struct ControllerOptions {
 }
 
 impl NodeOptions {
-    pub fn get_worker_thread_count(&self) -> Option<NonZeroUsize> {
-        self.worker_threads.or((self.role == NodeRole::Controller).then_some(NonZeroUsize::MIN))
+    pub fn get_worker_thread_count(&self) -> NonZeroUsize {
+        let core_count =
+            || thread::available_parallelism().ok().filter(|_| self.role != NodeRole::Controller);
+        self.worker_threads.or_else(core_count).unwrap_or(NonZeroUsize::MIN)
+    }
+
+    /// A query node's workers run SQL, which takes about three times the CPU of its connections.
+    pub fn get_runtime_thread_count(&self) -> NonZeroUsize {
+        const WORKERS_PER_RUNTIME_THREAD: NonZeroUsize = NonZeroUsize::new(3).unwrap();
+        match self.role {
+            NodeRole::Query => self.get_worker_thread_count().div_ceil(WORKERS_PER_RUNTIME_THREAD),
+            _ => self.get_worker_thread_count(),
+        }
     }
 
     fn get_advertised_address(&self) -> &str {

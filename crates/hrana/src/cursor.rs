@@ -5,7 +5,7 @@
 //! - A reader gets the rows of a write only after the write has succeeded, its commit included.
 
 use bytes::Bytes;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, yield_before_work};
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, yield_after_slice};
 use pagefork_types::{Result, error};
 use tokio::{
     sync::mpsc,
@@ -127,7 +127,7 @@ impl EntryWriter<'_, '_> {
             }
             let statement = &step.statement;
             (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
-            yield_before_work(store.resolve_sql(&statement.source).map_or(0, str::len)).await;
+            yield_after_slice().await;
             let is_last_step = step_index + 1 == batch.steps.len();
             // Of the statements whose rows are sent while they run, only a pragma changes its session.
             let is_pragma = store.resolve_sql(&statement.source).is_ok_and(may_be_pragma);
@@ -189,7 +189,7 @@ impl EntryWriter<'_, '_> {
         let last_rows = self.output.json.0.split_off(self.step_start_length);
         while chunks.pop_chunk(self.output)? {
             self.send_chunk(|| stream.release_lock()).await?;
-            yield_before_work(0).await;
+            yield_after_slice().await;
         }
         self.output.json.0.extend(last_rows);
         if self.output.get_length() >= CHUNK_BYTES {

@@ -10,7 +10,7 @@ use futures_util::{
 };
 use pagefork_auth::get_http_status;
 use pagefork_client::ConnectionPermit;
-use pagefork_sqlite::{SqlError, SqlResult, yield_before_work};
+use pagefork_sqlite::{SqlError, SqlResult};
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
@@ -95,7 +95,6 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     let (target, task_service) = (request.target.clone(), service.clone());
     target.admit_request().await?;
     let task = async move {
-        yield_before_work(request.body.len()).await;
         match request.endpoint {
             Endpoint::Pipeline => serve_pipeline(&task_service, &request).await,
             Endpoint::Cursor => Box::pin(serve_cursor(&task_service, request)).await,
@@ -202,7 +201,6 @@ async fn run_cursor(
     mut cursor: Cursor,
     baton_sender: oneshot::Sender<Result<String>>,
 ) {
-    yield_before_work(body.len()).await;
     let CursorBody { batch, .. } = parse_json(&body).expect("the body was parsed before");
     let mut baton_sender = Some(baton_sender);
     let ActiveStream { stream, store, lease, .. } = &mut active;

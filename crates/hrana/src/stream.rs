@@ -5,7 +5,7 @@
 
 use pagefork_sqlite::{
     Arguments, Column, ExecutionSummary, Row, RowVisitor, Session, SessionState, SqlError,
-    SqlResult, yield_before_work,
+    SqlResult, yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time::Instant;
@@ -233,7 +233,7 @@ impl Stream {
     /// Returns whether the session must run `sql`.
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
         self.check_admission()?;
-        yield_before_work(sql.len()).await;
+        yield_after_slice().await;
         if self.has_released_lock {
             Box::pin(self.restore_lock(sql)).await?;
         }

@@ -47,6 +47,7 @@ pub struct QueryConfig {
     pub join_secret: JoinSecret,
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
+    pub sql_thread_count: usize,
     pub postgres: PostgresOptions,
 }
 
@@ -70,6 +71,7 @@ pub async fn start_query_node(
         public_url,
         join_secret,
         page_cache_bytes,
+        sql_thread_count,
         postgres,
     } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
@@ -81,6 +83,7 @@ pub async fn start_query_node(
     let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
     let engine_config = EngineConfig {
         isolation,
+        thread_count: sql_thread_count,
         ..EngineConfig::new(data_directory.join("tmp"), get_share_bytes(SQLITE_SHARE))
     };
     let authenticator =

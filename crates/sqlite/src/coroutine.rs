@@ -35,8 +35,6 @@ const STACK_BYTES: usize = 16 << 20;
 const MAX_ALLOCATING_DEPTH_BYTES: usize = STACK_BYTES / 4;
 /// A stack takes two of the process's 65,530 memory mappings.
 const MAX_STACKS_IN_USE: usize = 16_384;
-/// Work on a value of this size may take longer than a slice, even if it is linear.
-const LARGE_BLOCK_BYTES: usize = 128 << 10;
 /// The allocator checks the time slice after this cost. An allocation costs its size and an overhead.
 const ALLOCATION_COST_PER_CHECK: usize = 64 << 10;
 const ALLOCATION_OVERHEAD_COST: usize = 256;
@@ -241,9 +239,9 @@ pub(crate) fn yield_if_due() -> SqlResult<()> {
     yield_if(scheduler::check_expiry)
 }
 
-/// Continues the running call on a SQL thread. Fails like [`block_on`].
-pub(crate) fn leave_runtime_thread() -> SqlResult<()> {
-    yield_if(scheduler::request_sql_thread)
+/// Precedes file I/O, which blocks its thread without overrunning. Fails like [`block_on`].
+pub(crate) fn move_to_background() -> SqlResult<()> {
+    yield_if(scheduler::request_background)
 }
 
 /// Lets the work yield that never reaches the progress handler, such as compilation, JSON functions
@@ -256,9 +254,6 @@ pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
         return Ok(());
     }
     frame.allocation_cost.set(0);
-    if size_bytes >= LARGE_BLOCK_BYTES {
-        leave_runtime_thread()?;
-    }
     yield_if_due()
 }
 

@@ -231,7 +231,7 @@ impl Transaction {
     }
 
     /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged.
-    pub fn commit(&mut self, may_change_schema: bool, schema_flags: u64) -> SqlResult<()> {
+    pub fn commit(&mut self, may_change_schema: bool) -> SqlResult<()> {
         let base_attributes = self.get_info().attributes;
         if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
             return Ok(());
@@ -241,7 +241,7 @@ impl Transaction {
         let attributes = TimelineAttributes {
             page_count: self.size_bytes.div_ceil(self.get_page_size() as u64) as PageNumber,
             engine_tag: if changes_schema {
-                generate_tag(base_attributes.engine_tag, schema_flags)
+                generate_tag(base_attributes.engine_tag)
             } else {
                 base_attributes.engine_tag
             },

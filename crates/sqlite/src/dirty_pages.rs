@@ -69,7 +69,7 @@ impl DirtyPages {
         let Some(file) = &mut self.file else { return Ok(()) };
         let mut buffer = vec![0; MAX_PAGES_PER_TRANSFER * self.page_size];
         for run in split_into_runs(self.spilled_pages.iter()) {
-            coroutine::leave_runtime_thread()?;
+            coroutine::move_to_background()?;
             let offset = u64::from(run.start) * self.page_size as u64;
             let buffer = &mut buffer[..run.len() * self.page_size];
             file.read_exact_at(buffer, offset)?;
@@ -90,7 +90,7 @@ impl DirtyPages {
         else {
             return Ok(None);
         };
-        coroutine::leave_runtime_thread()?;
+        coroutine::move_to_background()?;
         let mut page = vec![0; self.page_size];
         file.read_exact_at(&mut page, self.get_offset(page_number))?;
         Ok(Some(page.into()))
@@ -142,7 +142,7 @@ impl DirtyPages {
     }
 
     fn spill_pages(&mut self) -> SqlResult<()> {
-        coroutine::leave_runtime_thread()?;
+        coroutine::move_to_background()?;
         if self.file.is_none() {
             self.file = Some(self.space.create_file(self.tenant_id)?);
         }

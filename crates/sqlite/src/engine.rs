@@ -25,8 +25,8 @@ pub struct EngineConfig {
     pub pool_bytes: u64,
     /// Bounds the heap memory that SQLite uses for one connection.
     pub max_connection_bytes: usize,
-    /// The long statements that run at once.
-    pub core_count: usize,
+    /// The threads that run SQL. As many more run long statements, at a low priority.
+    pub thread_count: usize,
     pub isolation: Isolation,
 }
 
@@ -37,7 +37,7 @@ impl EngineConfig {
             memory_budget_bytes,
             pool_bytes: memory_budget_bytes / 4,
             max_connection_bytes: 512 << 20,
-            core_count: std::thread::available_parallelism().map_or(1, usize::from),
+            thread_count: std::thread::available_parallelism().map_or(1, usize::from),
             isolation: Isolation::Enabled,
         }
     }
@@ -70,7 +70,7 @@ impl SqliteEngine {
             ),
             connections: ConnectionPool::new(config.pool_bytes as usize),
             stacks: StackPool::default(),
-            scheduler: Scheduler::new(config.isolation, config.core_count),
+            scheduler: Scheduler::start(config.isolation, config.thread_count)?,
         })))
     }
 

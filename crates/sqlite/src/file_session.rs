@@ -26,7 +26,7 @@ use crate::{
     context::ContextPointer,
     coroutine,
     database_file::{Transaction, WriteAccess, check_timeline},
-    engine_tag::{IMPORT_COUNTER, UNCLASSIFIED_SCHEMA},
+    engine_tag::IMPORT_COUNTER,
     erasure::{erase_free_space, read_free_space},
     scheduler::set_task_priority,
     transfer::check_engine,
@@ -248,7 +248,7 @@ impl FileSession {
             let base_bytes = u64::from(attributes.page_count) * u64::from(layout.page_size);
             transaction.may_add_data = transaction.get_size_bytes() > base_bytes;
             erase_free_space(transaction, Some(&base_free_space))?;
-            transaction.commit(true, UNCLASSIFIED_SCHEMA)?;
+            transaction.commit(true)?;
             transaction.write_access = None;
             Ok(*transaction.get_info())
         });

@@ -14,7 +14,6 @@ use crate::{
     context::{Context, ContextPointer},
     coroutine,
     database_file::Transaction,
-    expensive_functions::is_expensive_function,
     functions::replace_functions,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
 };
@@ -44,12 +43,6 @@ pub(crate) struct AuthorizerState {
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
     /// The table of the last `DROP TABLE` that the tenant has compiled.
     pub dropped_table: Cell<Option<String>>,
-    pub calls_expensive_function: Cell<bool>,
-    /// SQLite edits the definition with `printf`, in linear time.
-    pub alters_table: Cell<bool>,
-    pub defines_table_or_index: Cell<bool>,
-    /// The tag bits of every definition that this connection has compiled.
-    pub expensive_schema_bits: Cell<u64>,
     pub may_defer_foreign_keys: Cell<bool>,
     /// Whether the connection may change, without changing the schema cookie, something that
     /// connections cache along with the schema. Stays set until the schema is discarded.
@@ -123,20 +116,10 @@ unsafe extern "C" fn authorize_action(
             Ok(ffi::SQLITE_OK)
         }
         ffi::SQLITE_ATTACH => Err("ATTACH and VACUUM INTO are not allowed".to_owned()),
-        ffi::SQLITE_FUNCTION => authorize_function(state, get_bytes(second).unwrap_or_default()),
         ffi::SQLITE_PRAGMA => {
             let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());
             let is_temporary = get_bytes(database_name) == Some(b"temp");
             authorize_pragma(state, name.to_ascii_lowercase(), get_bytes(second), is_temporary)
-        }
-        ffi::SQLITE_CREATE_TABLE
-        | ffi::SQLITE_CREATE_TEMP_TABLE
-        | ffi::SQLITE_CREATE_INDEX
-        | ffi::SQLITE_CREATE_TEMP_INDEX
-        | ffi::SQLITE_ALTER_TABLE => {
-            state.defines_table_or_index.set(true);
-            state.alters_table.update(|is_set| is_set || action == ffi::SQLITE_ALTER_TABLE);
-            Ok(ffi::SQLITE_OK)
         }
         ffi::SQLITE_DROP_TABLE if source == SqlSource::Tenant => {
             let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());
@@ -164,17 +147,6 @@ unsafe extern "C" fn authorize_action(
     })
 }
 
-fn authorize_function(state: &AuthorizerState, name: &[u8]) -> Result<c_int, String> {
-    let edits_definition = state.alters_table.get() && state.source.get() == SqlSource::Tenant;
-    if is_expensive_function(name) && !edits_definition {
-        state.calls_expensive_function.set(true);
-        if state.source.get() == SqlSource::Nested {
-            coroutine::leave_runtime_thread().map_err(|error| error.to_string())?;
-        }
-    }
-    Ok(ffi::SQLITE_OK)
-}
-
 fn authorize_pragma(
     state: &AuthorizerState,
     name: String,
@@ -185,10 +157,6 @@ fn authorize_pragma(
     match get_pragma_policy(&name) {
         PragmaPolicy::Native => {
             state.may_defer_foreign_keys.update(|flag| flag || name == "defer_foreign_keys");
-            // These evaluate every constraint and index expression.
-            if matches!(name.as_str(), "integrity_check" | "quick_check") {
-                coroutine::leave_runtime_thread().map_err(|error| error.to_string())?;
-            }
             Ok(ffi::SQLITE_OK)
         }
         PragmaPolicy::Denied => Err(format!("PRAGMA {name} is not allowed")),

@@ -114,12 +114,9 @@ impl StatementHandle {
 /// Must be dropped before its connection.
 pub(crate) struct Statement {
     pub handle: StatementHandle,
-    pub calls_expensive_function: bool,
     columns: Vec<Column>,
     /// The statement's recompilation count when `columns` was read.
     columns_version: Option<c_int>,
-    /// A recompilation count, and the bytes of the program at that count.
-    program_size: Option<(c_int, c_int)>,
 }
 
 impl Drop for Statement {
@@ -132,24 +129,7 @@ impl Drop for Statement {
 
 impl Statement {
     pub fn new(handle: StatementHandle) -> Self {
-        Self {
-            handle,
-            calls_expensive_function: false,
-            columns: Vec::new(),
-            columns_version: None,
-            program_size: None,
-        }
-    }
-
-    /// SQLite calls the progress handler only at jumps, so a large program can run long without it.
-    pub fn has_large_program(&mut self) -> bool {
-        const MAX_SMALL_PROGRAM_BYTES: c_int = 64 << 10;
-        // SAFETY: the handle is live.
-        let get_status = |name| unsafe { ffi::sqlite3_stmt_status(self.handle.as_ptr(), name, 0) };
-        let version = get_status(ffi::SQLITE_STMTSTATUS_REPREPARE);
-        self.program_size.take_if(|(measured_version, _)| *measured_version != version);
-        let measure_program = || (version, get_status(ffi::SQLITE_STMTSTATUS_MEMUSED));
-        self.program_size.get_or_insert_with(measure_program).1 > MAX_SMALL_PROGRAM_BYTES
+        Self { handle, columns: Vec::new(), columns_version: None }
     }
 
     pub fn is_read_only(&self) -> bool {

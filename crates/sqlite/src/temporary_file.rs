@@ -36,7 +36,7 @@ impl TemporaryFile {
     pub fn read_at(&self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
         match &self.file {
             Some(file) => {
-                coroutine::leave_runtime_thread()?;
+                coroutine::move_to_background()?;
                 file.read_exact_at(buffer, offset)?;
             }
             None => buffer.copy_from_slice(&self.memory[offset as usize..][..buffer.len()]),
@@ -47,7 +47,7 @@ impl TemporaryFile {
     pub fn write_at(&mut self, bytes: &[u8], offset: u64) -> SqlResult<()> {
         let end = offset + bytes.len() as u64;
         if self.file.is_some() || end > MAX_MEMORY_BYTES {
-            coroutine::leave_runtime_thread()?;
+            coroutine::move_to_background()?;
             let file = self.spill_to_file()?;
             file.reserve_space(end)?;
             file.write_all_at(bytes, offset)?;

@@ -24,8 +24,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, LongRow, OverflowScan, Permit, SqlError, SqliteEngine,
-    engine_tag::generate_import_tag, import_writer::ImportWriter, scheduler::leave_runtime_thread,
-    yield_before_work,
+    engine_tag::generate_import_tag, import_writer::ImportWriter,
+    yield_after_slice,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -185,13 +185,9 @@ impl DatabaseImport {
             memory_permit.grow_to(memory_bytes).map_err(|cause| {
                 error!(TooLarge, "the file has too many long rows; use pagefork import: {cause}")
             })?;
-            yield_before_work(0).await;
+            yield_after_slice().await;
         }
         check_completeness(offset, size_bytes)?;
-        if scan.has_long_rows() {
-            // Following the rows' pages does not yield.
-            leave_runtime_thread().await;
-        }
         if let Some(LongRow { size_bytes, .. }) = scan.find_oversized_row(&writer.free_space) {
             return Err(error!(
                 TooLarge,

@@ -22,7 +22,7 @@ use futures_util::{
 use pagefork_auth::Access;
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
-use pagefork_sqlite::{SqlResult, yield_before_work};
+use pagefork_sqlite::SqlResult;
 use pagefork_types::{RequestScope, Result, ensure};
 use tokio::{
     sync::{Semaphore, mpsc},
@@ -223,10 +223,7 @@ impl Socket {
         else {
             return parse_message(&bytes);
         };
-        let task = async move {
-            yield_before_work(bytes.len()).await;
-            parse_message(&bytes)
-        };
+        let task = async move { parse_message(&bytes) };
         self.service.engine.run_task(target.branch.tenant_id, &target.quota, task).await
     }
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use pagefork_sqlite::yield_before_work;
 use tokio::{sync::mpsc, time};
 use tokio_util::sync::CancellationToken;
 
@@ -92,7 +91,6 @@ async fn run_job(
 ) -> (Stream, JobQueue) {
     let StreamJob { action, request, target, store, mut responder } = job;
     stream.session.set_principal(target.branch.principal);
-    yield_before_work(request.len()).await;
     let Request { operation, .. } = parse_json(&request).expect("the request was parsed before");
     match (action, operation) {
         (StreamAction::RunOperation, Operation::Sql(operation)) => {

@@ -9,12 +9,10 @@ use rusqlite::ffi;
 
 use super::{Connection, DatabaseHandle};
 use crate::{
-    Arguments, Column, Row, RowVisitor, SqlError, SqlResult, Value,
+    Arguments, Row, RowVisitor, SqlError, SqlResult, Value,
     coroutine::Runner,
-    engine_tag::UNCLASSIFIED_SCHEMA,
-    expensive_functions::{EXPENSIVE_READS, EXPENSIVE_SCHEMA, classify_definition},
     sandbox::SqlSource,
-    scheduler::{leave_runtime_thread, yield_before_work},
+    scheduler::yield_after_slice,
     sql_text::contains_statement,
     statement::{Statement, StatementHandle, copy_string},
 };
@@ -47,8 +45,6 @@ impl Connection {
         })?;
         let authorizer = &self.get_context().authorizer;
         authorizer.source.set(source);
-        authorizer.calls_expensive_function.set(false);
-        authorizer.alters_table.set(false);
         authorizer.intercepted_pragma.set(None);
         authorizer.dropped_table.set(None);
         let (database, text) = (self.database, text.as_c_str());
@@ -77,47 +73,7 @@ impl Connection {
                 "the SQL has more than one statement",
             ));
         }
-        let mut statement = statement
-            .ok_or_else(|| SqlError::new("SQL_NO_STATEMENT", "the SQL has no statement"))?;
-        let authorizer = &self.get_context().authorizer;
-        statement.calls_expensive_function = authorizer.calls_expensive_function.take();
-        if authorizer.defines_table_or_index.take() {
-            authorizer.expensive_schema_bits.update(|bits| bits | classify_definition(sql));
-        }
-        Ok(statement)
-    }
-
-    /// Finds the expensive functions in the snapshot's schema, unless its tag describes them.
-    pub(super) async fn classify_schema(&mut self, runner: &mut Runner<'_>) -> SqlResult<()> {
-        if self.get_snapshot_tag() & UNCLASSIFIED_SCHEMA == 0 {
-            return Ok(());
-        }
-        let mut classifier = SchemaClassifier(0);
-        let classify = async {
-            let sql = "SELECT CAST(sql AS TEXT) FROM main.sqlite_schema";
-            let mut statement = self.prepare_statement(runner, sql, SqlSource::Engine).await?;
-            self.run_statement(runner, &mut statement, Arguments::default(), &mut classifier).await
-        };
-        let bits = match classify.await {
-            Ok(()) => classifier.0,
-            // The tenant's statement reports a corrupt schema, or repairs it.
-            Err(SqlError::Sql { code: "SQLITE_CORRUPT" | "SQLITE_ERROR", .. }) => EXPENSIVE_SCHEMA,
-            Err(error) => return Err(error),
-        };
-        self.get_context().authorizer.expensive_schema_bits.update(|old_bits| old_bits | bits);
-        Ok(())
-    }
-
-    fn get_snapshot_tag(&self) -> u64 {
-        self.get_transaction().map_or(0, |transaction| transaction.get_info().attributes.engine_tag)
-    }
-
-    fn may_call_expensive_function(&self, statement: &Statement) -> bool {
-        let bits =
-            self.get_snapshot_tag() | self.get_context().authorizer.expensive_schema_bits.get();
-        let relevant_bits =
-            if statement.is_read_only() { EXPENSIVE_READS } else { EXPENSIVE_SCHEMA };
-        statement.calls_expensive_function || bits & relevant_bits != 0
+        statement.ok_or_else(|| SqlError::new("SQL_NO_STATEMENT", "the SQL has no statement"))
     }
 
     /// Runs `statement` to its end, and leaves it ready to run again. If the future is dropped,
@@ -144,13 +100,7 @@ impl Connection {
         statement: &mut Statement,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
-        if self.may_call_expensive_function(statement) || statement.has_large_program() {
-            leave_runtime_thread().await;
-        }
         let mut code = self.step_statement(runner, statement.handle).await;
-        // The first step may have compiled the statement again.
-        statement.calls_expensive_function |=
-            self.get_context().authorizer.calls_expensive_function.take();
         self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
         if self.has_called_visitor {
             visitor.visit_columns(statement.get_columns());
@@ -167,7 +117,7 @@ impl Connection {
                 self.take_callback_error();
                 return Err(error);
             }
-            yield_before_work(0).await;
+            yield_after_slice().await;
             code = self.step_statement(runner, statement.handle).await;
         }
         let is_done = code == ffi::SQLITE_DONE;
@@ -235,28 +185,6 @@ impl Connection {
             self.get_context().file.borrow_mut().pager_position = None;
         }
         Some(error)
-    }
-}
-
-/// Collects the tag bits of the definitions in the first column.
-struct SchemaClassifier(u64);
-
-impl RowVisitor for SchemaClassifier {
-    fn visit_columns(&mut self, _columns: &[Column]) {}
-
-    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
-        self.0 |= match row.iter_values().next().unwrap_or(Value::Null) {
-            // The authorizer reports the functions of these.
-            Value::Text(sql)
-                if sql.starts_with("CREATE VIEW ") || sql.starts_with("CREATE TRIGGER ") =>
-            {
-                0
-            }
-            Value::Text(sql) => classify_definition(&sql),
-            Value::Null => 0,
-            _ => EXPENSIVE_SCHEMA,
-        };
-        Ok(())
     }
 }
 

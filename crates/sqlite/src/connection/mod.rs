@@ -18,7 +18,6 @@ use crate::{
     counters::{SessionCounters, load_counters, read_counters},
     database_file::Transaction,
     engine::EngineState,
-    expensive_functions::EXPENSIVE_SCHEMA,
     pragma::PragmaSettings,
     sandbox::{SqlSource, configure_option, install_sandbox},
     vfs::{DATABASE_NAME, VFS_NAME},
@@ -97,7 +96,6 @@ impl Connection {
         for (name, value) in &settings.0 {
             connection.apply_setting(runner, name, value, false).await?;
         }
-        connection.classify_schema(runner).await?;
         Ok(connection)
     }
 
@@ -128,7 +126,6 @@ impl Connection {
             if let Some(value) = self.settings.0.get("writable_schema").cloned() {
                 self.apply_pragma(runner, "writable_schema", &value, true).await?;
             }
-            self.classify_schema(runner).await?;
             self.engine_tag = engine_tag;
         }
         Ok(())
@@ -166,7 +163,6 @@ impl Connection {
         self.configure_option(ffi::SQLITE_DBCONFIG_DEFENSIVE, Some(!is_writable));
         if is_writable {
             self.get_context().authorizer.may_change_schema.set(true);
-            self.get_context().authorizer.expensive_schema_bits.set(EXPENSIVE_SCHEMA);
         }
         result
     }

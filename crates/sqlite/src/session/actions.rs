@@ -9,7 +9,7 @@ use crate::{
     coroutine::Runner,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
-    scheduler::{set_task_priority, yield_before_work},
+    scheduler::{set_task_priority, yield_after_slice},
     sql_text::{StatementKind, may_add_data},
     statement::Statement,
 };
@@ -53,7 +53,7 @@ impl Session {
         }
         let engine = self.engine.clone();
         let guard = CancellationGuard(self);
-        yield_before_work(sql.len()).await;
+        yield_after_slice().await;
         let result = guard.0.retry_action(&engine, sql, kind, action).await;
         guard.0.is_cancelled = false;
         result

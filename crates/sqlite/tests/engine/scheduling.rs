@@ -1,4 +1,4 @@
-//! Each test has one runtime thread, so any work that does not yield stops all of it.
+//! The order in which tasks get the CPU. The tests compare amounts of work, and never durations.
 
 use std::{
     future::poll_fn,
@@ -12,10 +12,15 @@ use std::{
 
 use pagefork_client::BranchAddress;
 use pagefork_protocol::tenant::Position;
-use pagefork_sqlite::{Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine};
+use pagefork_sqlite::{
+    Arguments, Column, Row, RowVisitor, Session, SqlResult, SqliteEngine, yield_after_slice,
+};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use pagefork_types::TenantId;
-use tokio::task::{self, JoinSet};
+use tokio::{
+    sync::RwLock,
+    task::{self, JoinSet},
+};
 
 use crate::{
     run_script,
@@ -61,7 +66,7 @@ impl RowVisitor for Counter {
 async fn divide_cpu_by_tenant_and_not_by_statement() {
     const ROW_COUNT: u64 = 500_000;
     let store = TestStore::start().await;
-    let engine = store.create_engine(|config| config.core_count = 1);
+    let engine = store.create_engine(|config| config.thread_count = 1);
     let (row_counts, mut queries) = ([(); 2].map(|()| Counter::default()), JoinSet::new());
     let started_count = Counter::default();
     for tenant_id in [0; 500].into_iter().chain([1; 2]) {
@@ -69,8 +74,8 @@ async fn divide_cpu_by_tenant_and_not_by_statement() {
         let (mut rows, mut started) =
             (row_counts[tenant_id as usize].clone(), started_count.clone());
         queries.spawn(run_task(engine.clone(), tenant_id, async move {
-            // LIKE moves the task to a SQL thread.
-            session.execute("SELECT 'a' LIKE 'a'", Arguments::default(), &mut started).await?;
+            spin_until_background().await;
+            session.execute("SELECT 1", Arguments::default(), &mut started).await?;
             session.execute(ENDLESS_QUERY, Arguments::default(), &mut rows).await
         }));
     }
@@ -90,7 +95,7 @@ async fn prefer_a_protected_branch_to_the_other_branches_of_its_tenant() {
     const ROW_COUNT: u64 = 2_000_000;
     let store = TestStore::start().await;
     store.fork_branch("throwaway", "main");
-    let engine = store.create_engine(|config| config.core_count = 1);
+    let engine = store.create_engine(|config| config.thread_count = 1);
     let (row_counts, mut queries) = ([(); 2].map(|()| Counter::default()), JoinSet::new());
     let started_count = Counter::default();
     for index in [0; 200].into_iter().chain([1; 4]) {
@@ -98,7 +103,8 @@ async fn prefer_a_protected_branch_to_the_other_branches_of_its_tenant() {
             engine.open_session(create_address(["throwaway", "main"][index]), Position::Head);
         let (mut rows, mut started) = (row_counts[index].clone(), started_count.clone());
         queries.spawn(run_task(engine.clone(), 1, async move {
-            session.execute("SELECT 'a' LIKE 'a'", Arguments::default(), &mut started).await?;
+            spin_until_background().await;
+            session.execute("SELECT 1", Arguments::default(), &mut started).await?;
             session.execute(ENDLESS_QUERY, Arguments::default(), &mut rows).await
         }));
     }
@@ -116,10 +122,11 @@ async fn prefer_a_protected_branch_to_the_other_branches_of_its_tenant() {
 async fn poll_a_light_task_ahead_of_thousands_of_runnable_ones() {
     const LIGHT_POLL_COUNT: u64 = 20;
     let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
     let (heavy_poll_count, mut tasks) = (Counter::default(), JoinSet::new());
     for index in 0..2000 {
         let poll_count = heavy_poll_count.clone();
-        tasks.spawn(run_task(store.engine.clone(), 1 + index % 20, async move {
+        tasks.spawn(run_task(engine.clone(), 1 + index % 20, async move {
             loop {
                 let start = Instant::now();
                 while start.elapsed() < Duration::from_micros(200) {}
@@ -129,62 +136,87 @@ async fn poll_a_light_task_ahead_of_thousands_of_runnable_ones() {
         }));
     }
     wait_until(async || heavy_poll_count.get_count() > 2000, TEST_TIMEOUT).await;
-    let initial_count = heavy_poll_count.get_count();
-    let light_task = async {
+    let light_task = async move {
+        let initial_count = heavy_poll_count.get_count();
         for _ in 0..LIGHT_POLL_COUNT {
             task::yield_now().await;
         }
+        heavy_poll_count.get_count() - initial_count
     };
-    task::spawn(run_task(store.engine.clone(), 0, light_task)).await.unwrap();
-    // Without the gate, each of its polls would follow 2,000 others.
-    let poll_count = heavy_poll_count.get_count() - initial_count;
+    let poll_count = run_task(engine, 0, light_task).await;
+    // In the order of arrival, each of its polls would follow 2,000 others.
     assert!(poll_count < LIGHT_POLL_COUNT * 100, "{poll_count}");
     tasks.shutdown().await;
 }
 
-/// Counts the results that are produced on a SQL thread.
-struct ThreadObserver(usize);
+fn get_thread_name() -> String {
+    std::thread::current().name().unwrap().to_owned()
+}
 
-impl RowVisitor for ThreadObserver {
-    fn visit_columns(&mut self, _columns: &[Column]) {
-        self.0 += usize::from(std::thread::current().name() == Some("sql"));
-    }
-
-    async fn visit_row(&mut self, _row: Row<'_>) -> SqlResult<()> {
-        Ok(())
+async fn spin_until_background() {
+    while get_thread_name() != "sql-background" {
+        yield_after_slice().await;
     }
 }
 
+fn get_nice_value() -> i32 {
+    rustix::process::getpriority_process(None).unwrap()
+}
+
+/// Each poll stands for one SQLite call that never yields, and ends only when the test ends it.
 #[tokio::test]
-async fn run_work_that_cannot_yield_on_a_sql_thread() {
-    const RUN_COUNT: usize = 20;
-    let long_sql = format!("SELECT 1 -- {}", "a".repeat(40_000));
-    let columns = vec![["length(a)"; 20].join(" + "); 50].join(", ");
-    let wide_view = format!("CREATE TABLE t(a); CREATE VIEW v AS SELECT {columns} FROM t");
-    for (schema, sql, is_expensive) in [
-        ("CREATE TABLE t(a CHECK (a LIKE 'a%'))", "SELECT count(*) FROM t", false),
-        ("CREATE TABLE t(a CHECK (a LIKE 'a%'))", "INSERT INTO t VALUES ('a')", true),
-        ("CREATE TABLE t(a DEFAULT (trim('a', 'b')))", "INSERT INTO t DEFAULT VALUES", true),
-        ("CREATE TABLE t(a); CREATE INDEX i ON t(instr(a, a))", "INSERT INTO t VALUES (1)", true),
-        ("CREATE TABLE t(a, b AS (a GLOB a)); CREATE TABLE u(a)", "SELECT b FROM t", true),
-        ("CREATE VIEW v AS SELECT replace('a', 'b', 'c')", "SELECT * FROM v", true),
-        ("CREATE TABLE t(a)", "SELECT length(hex(zeroblob(70000)))", true),
-        ("CREATE TABLE t(a)", &long_sql, true),
-        (&wide_view, "SELECT * FROM v", true),
-    ] {
-        let store = TestStore::start().await;
-        run_script(&mut store.open_session("main"), schema).await;
-        let (engine, mut observer) = (store.create_engine(|_| {}), ThreadObserver(0));
-        for _ in 0..RUN_COUNT {
-            let (mut session, sql) = (open_session(&engine, 1), sql.to_owned());
-            observer = run_task(engine.clone(), 1, async move {
-                session.execute(&sql, Arguments::default(), &mut observer).await.unwrap();
-                observer
-            })
-            .await;
-        }
-        assert_eq!(observer.0 == RUN_COUNT, is_expensive, "{schema}; {sql:.50}");
+async fn preempt_polls_that_do_not_yield() {
+    const STUCK_COUNT: u64 = 6;
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    let (started_count, is_released) = (Counter::default(), Counter::default());
+    let mut stuck_tasks = JoinSet::new();
+    for index in 0..STUCK_COUNT {
+        let (started_count, is_released) = (started_count.clone(), is_released.clone());
+        stuck_tasks.spawn(run_task(engine.clone(), 1 + index % 2, async move {
+            started_count.0.fetch_add(1, Relaxed);
+            while is_released.get_count() == 0 {}
+            get_nice_value()
+        }));
     }
+    wait_until(async || started_count.get_count() == STUCK_COUNT, TEST_TIMEOUT).await;
+    let describe_thread = || async { (get_thread_name(), get_nice_value()) };
+    let foreground_thread = ("sql".to_owned(), get_nice_value());
+    assert_eq!(run_task(engine.clone(), 3, describe_thread()).await, foreground_thread);
+    // The tenant's own requests go on too, and its next call cannot occupy a foreground thread.
+    assert_eq!(run_task(engine.clone(), 1, describe_thread()).await.0, "sql-background");
+
+    is_released.0.store(1, Relaxed);
+    let nice_values = stuck_tasks.join_all().await;
+    let min_nice_value = (get_nice_value() + 10).min(19);
+    assert!(nice_values.iter().all(|&value| value >= min_nice_value), "{nice_values:?}");
+    let is_in_foreground =
+        async || run_task(engine.clone(), 1, describe_thread()).await == foreground_thread;
+    wait_until(is_in_foreground, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn limit_the_threads_that_one_tenant_can_occupy() {
+    const MAX_STUCK_COUNT: u64 = 64;
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    let (started_count, release_lock) = (Counter::default(), Arc::new(RwLock::new(())));
+    let (release_guard, mut tasks) = (release_lock.clone().write_owned().await, JoinSet::new());
+    for _ in 0..MAX_STUCK_COUNT + 10 {
+        let (started_count, release_lock) = (started_count.clone(), release_lock.clone());
+        tasks.spawn(run_task(engine.clone(), 1, async move {
+            // Only the newest poll spins, until the pool's one thread has been replaced.
+            let number = started_count.0.fetch_add(1, Relaxed) + 1;
+            while started_count.get_count() == number && release_lock.try_read().is_err() {}
+            drop(release_lock.blocking_read());
+        }));
+    }
+    wait_until(async || started_count.get_count() == MAX_STUCK_COUNT, TEST_TIMEOUT).await;
+    run_task(engine.clone(), 2, spin_until_background()).await;
+    assert_eq!(started_count.get_count(), MAX_STUCK_COUNT);
+    drop(release_guard);
+    tasks.join_all().await;
+    assert_eq!(started_count.get_count(), MAX_STUCK_COUNT + 10);
 }
 
 #[tokio::test]
@@ -215,46 +247,16 @@ async fn yield_in_work_that_skips_the_progress_handler() {
 }
 
 #[tokio::test]
-async fn classify_an_imported_schema_and_keep_the_result_after_a_schema_change() {
-    const RUN_COUNT: usize = 20;
-    for (schema, is_expensive) in [
-        ("CREATE TABLE t(a); CREATE VIEW v AS SELECT a LIKE a FROM t", false),
-        ("CREATE TABLE t(a); CREATE INDEX i ON t(instr(a, a))", true),
-    ] {
-        // The engine initializes SQLite first.
-        let (store, file) = (TestStore::start().await, tempfile::NamedTempFile::new().unwrap());
-        rusqlite::Connection::open(&file).unwrap().execute_batch(schema).unwrap();
-        let chunks = futures_util::stream::iter([Ok(std::fs::read(file).unwrap().into())]);
-        let import = store.engine.begin_import(&create_address("main")).await.unwrap();
-        import.import_file(chunks, None, false).await.unwrap();
-        for script in ["SELECT 1", "CREATE TABLE u(a)"] {
-            run_script(&mut store.open_session("main"), script).await;
-            let (engine, mut observer) = (store.create_engine(|_| {}), ThreadObserver(0));
-            for _ in 0..RUN_COUNT {
-                let (mut session, sql) = (open_session(&engine, 1), "INSERT INTO t VALUES (1)");
-                observer = run_task(engine.clone(), 1, async move {
-                    session.execute(sql, Arguments::default(), &mut observer).await.unwrap();
-                    observer
-                })
-                .await;
-            }
-            assert_eq!(observer.0 == RUN_COUNT, is_expensive, "{schema}; {script}");
-        }
-    }
-}
-
-#[tokio::test]
 async fn confine_a_panic_to_its_task() {
     let store = TestStore::start().await;
-    let engine = store.create_engine(|config| config.core_count = 1);
-    // LIKE moves the task to a SQL thread.
-    for sql in ["SELECT 1", "SELECT 'a' LIKE 'a'", "SELECT 'b' LIKE 'b'"] {
+    let engine = store.create_engine(|config| config.thread_count = 1);
+    for _ in 0..2 {
         let mut session = open_session(&engine, 1);
         let task = run_task(engine.clone(), 1, async move {
-            session.execute(sql, Arguments::default(), &mut ()).await.unwrap();
+            session.execute("SELECT 1", Arguments::default(), &mut ()).await.unwrap();
             std::panic::panic_any(pagefork_types::is_polling_request())
         });
         let payload = tokio::spawn(task).await.unwrap_err().into_panic();
-        assert_eq!(payload.downcast_ref(), Some(&true), "{sql}");
+        assert_eq!(payload.downcast_ref(), Some(&true));
     }
 }

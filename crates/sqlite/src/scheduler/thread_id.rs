@@ -1,0 +1,40 @@
+//! The CPU time and the priority of one thread of this process.
+
+use std::time::Duration;
+
+use rustix::{
+    process::{Pid, getpriority_process, setpriority_process},
+    thread::gettid,
+};
+
+/// Valid while its thread runs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct ThreadId {
+    kernel_id: Pid,
+    clock_id: libc::clockid_t,
+}
+
+impl ThreadId {
+    pub fn get_current() -> Self {
+        let mut clock_id = 0;
+        // SAFETY: the calling thread exists.
+        let code = unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &mut clock_id) };
+        assert_eq!(code, 0, "a running thread has a CPU clock");
+        Self { kernel_id: gettid(), clock_id }
+    }
+
+    pub fn read_cpu_time(self) -> Duration {
+        let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+        // SAFETY: `time` is writable.
+        let code = unsafe { libc::clock_gettime(self.clock_id, &mut time) };
+        assert_eq!(code, 0, "a running thread has a CPU clock");
+        Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+    }
+
+    /// Makes the thread's nice value exceed that of the calling thread by `increment`.
+    pub fn lower_priority(self, increment: i32) {
+        // Linux keeps a nice value for each thread. Only raising a priority can be refused.
+        let _ = getpriority_process(None)
+            .and_then(|value| setpriority_process(Some(self.kernel_id), value + increment));
+    }
+}
