@@ -10,7 +10,7 @@ use futures_util::{
 };
 use pagefork_auth::get_http_status;
 use pagefork_client::ConnectionPermit;
-use pagefork_sqlite::{SqlError, SqlResult};
+use pagefork_sqlite::{SqlError, SqlResult, reach_sql_thread};
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
@@ -93,6 +93,7 @@ struct ActiveStream {
 
 pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
     let (target, task_service) = (request.target.clone(), service.clone());
+    let request_bytes = request.body.len();
     target.admit_request().await?;
     let task = async move {
         match request.endpoint {
@@ -100,7 +101,7 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
             Endpoint::Cursor => Box::pin(serve_cursor(&task_service, request)).await,
         }
     };
-    service.supervise_task(&target, task).await?
+    service.supervise_task(&target, request_bytes, task).await?
 }
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
@@ -182,8 +183,9 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     let (baton_sender, baton_receiver) = oneshot::channel();
     // A task of its own, because the next request may need it to finish while nobody reads it.
     let (service, target) = (service.clone(), request.target.clone());
+    let request_bytes = request.body.len();
     let task = run_cursor(service.clone(), request, active, cursor, baton_sender);
-    tokio::spawn(async move { service.supervise_task(&target, task).await });
+    tokio::spawn(async move { service.supervise_task(&target, request_bytes, task).await });
     let baton = baton_receiver
         .await
         .map_err(|_| error!(OutcomeUnknown, "the cursor stopped before its first entry"))??;
@@ -254,6 +256,8 @@ async fn resume_stream(
         None => StreamState::default(),
         Some(Baton::Portable(state)) => state,
         Some(Baton::Pinned { node_address, ticket, recovery_state }) => {
+            // The stream may have a connection and long SQL texts.
+            reach_sql_thread().await;
             if node_address != service.address {
                 match Box::pin(forwarding::forward_request(service, node_address, request)).await {
                     // The request was not sent, and the client will never commit the transaction.

@@ -40,10 +40,12 @@ impl Service {
     pub fn supervise_task<F: Future<Output: Send> + Send + 'static>(
         &self,
         target: &Target,
+        request_bytes: usize,
         task: F,
     ) -> impl Future<Output = Result<F::Output>> {
         // Boxes `task` now, so that the futures around it do not copy it.
-        let task = self.engine.run_task(target.branch.tenant_id, &target.quota, task);
+        let task =
+            self.engine.run_request(target.branch.tenant_id, &target.quota, request_bytes, task);
         async move {
             tokio::select! {
                 biased;

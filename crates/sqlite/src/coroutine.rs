@@ -50,7 +50,8 @@ struct StackPoolState {
 }
 
 impl StackPool {
-    pub fn create_runner(&self) -> Result<Runner<'_>> {
+    pub async fn create_runner(&self) -> Result<Runner<'_>> {
+        scheduler::reach_sql_thread().await;
         let mut state = self.0.lock();
         ensure!(
             state.in_use_count < MAX_STACKS_IN_USE,

@@ -101,10 +101,28 @@ impl SqliteEngine {
         quota: &TenantQuota,
         task: F,
     ) -> impl Future<Output = F::Output> {
+        self.run_request(tenant_id, quota, usize::MAX, task)
+    }
+
+    /// Like [`Self::run_task`]. If `request_bytes` is small, the task runs on the caller's thread until it first
+    /// waits or calls [`crate::reach_sql_thread`], which saves the wake-up of another thread.
+    pub fn run_request<F: Future<Output: Send> + Send + 'static>(
+        &self,
+        tenant_id: TenantId,
+        quota: &TenantQuota,
+        request_bytes: usize,
+        task: F,
+    ) -> impl Future<Output = F::Output> {
+        const MAX_SMALL_REQUEST_BYTES: usize = 4 << 10;
         // A panic resumes in the caller, so it unwinds no frame of the scheduler.
         let task = Box::pin(AssertUnwindSafe(RequestScope::new(task)).catch_unwind());
-        (self.0.scheduler.run_task(tenant_id, quota, task))
-            .map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
+        (self.0.scheduler.run_task(
+            tenant_id,
+            quota,
+            request_bytes <= MAX_SMALL_REQUEST_BYTES,
+            task,
+        ))
+        .map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
     }
 
     /// Returns the memory that idle connections use.

@@ -272,7 +272,8 @@ impl FileSession {
         function: impl FnOnce(&mut Transaction) -> SqlResult<T> + Send,
     ) -> SqlResult<T> {
         let (engine, context) = (self.engine.clone(), self.context);
-        let (mut runner, transaction) = (engine.0.stacks.create_runner()?, self.get_transaction()?);
+        let (mut runner, transaction) =
+            (engine.0.stacks.create_runner().await?, self.get_transaction()?);
         set_task_priority(Priority::from_protection(transaction.get_info().is_protected));
         // SAFETY: the session owns the context, and `function` runs only what a VFS callback runs.
         unsafe { runner.run_call(context, || function(transaction)) }.await

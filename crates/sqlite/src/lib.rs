@@ -48,7 +48,7 @@ pub use error::{SqlError, SqlResult};
 pub use file_session::FileSession;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
-pub use scheduler::yield_after_slice;
+pub use scheduler::{reach_sql_thread, yield_after_slice};
 pub use session::{Session, SessionState};
 pub use spill_file::SpillFile;
 pub use statement::{Row, RowVisitor};

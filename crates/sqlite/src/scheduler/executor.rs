@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 use super::{
-    task_owner::{Task, TaskOwner},
+    task_owner::{Task, TaskOwner, ThreadKind},
     thread_id::ThreadId,
     thread_pool::{PoolConfig, TaskRunner, ThreadPool},
 };
@@ -88,16 +88,20 @@ impl Executor {
         self.wake_monitor();
     }
 
-    /// Dropping the result cancels the task.
+    /// Dropping the result cancels the task. With `ThreadKind::Caller`, this call makes its first poll.
     pub fn spawn_task<F: Future<Output: Send> + Send + 'static>(
         self: &Arc<Self>,
         owner: Arc<TaskOwner>,
+        thread_kind: ThreadKind,
         future: F,
     ) -> impl Future<Output = F::Output> + use<F> {
         let executor = self.clone();
         let schedule_task = move |task| executor.schedule_task(task);
         let (runnable, task) = Builder::new().metadata(owner).spawn(|_| future, schedule_task);
-        self.schedule_task(runnable);
+        match thread_kind {
+            ThreadKind::Caller => _ = runnable.run(),
+            _ => self.schedule_task(runnable),
+        }
         task
     }
 

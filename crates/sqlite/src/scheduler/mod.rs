@@ -4,7 +4,8 @@
 //! continues on a background thread, which has a lower priority. Both kinds of poll queue by their tenant's
 //! cost. journal/sql-isolation.md has the alternatives.
 //!
-//! Invariant: no task is polled or dropped on a thread that serves connections.
+//! Invariant: SQLite never runs on a thread that serves connections. Such a thread polls a small request once, to
+//! decode it and to send its lookup.
 
 mod executor;
 mod task_owner;
@@ -25,11 +26,11 @@ use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, TenantId};
 
-pub use self::time_slice::yield_after_slice;
 pub(crate) use self::time_slice::{check_expiry, request_background, set_task_priority};
+pub use self::time_slice::{reach_sql_thread, yield_after_slice};
 use self::{
     executor::{BACKGROUND, Executor, FOREGROUND},
-    task_owner::TaskOwner,
+    task_owner::{TaskOwner, ThreadKind},
     thread_id::ThreadId,
     time_slice::run_slice,
 };
@@ -75,16 +76,20 @@ impl Scheduler {
         &self,
         tenant_id: TenantId,
         quota: &TenantQuota,
+        is_small: bool,
         task: Pin<Box<F>>,
     ) -> F::Output {
         let owner = TaskOwner::new(tenant_id);
-        self.0.spawn_task(owner.clone(), run_slices(owner, quota.clone(), task)).await
+        let thread_kind = if is_small { ThreadKind::Caller } else { ThreadKind::Foreground };
+        let future = run_slices(owner.clone(), quota.clone(), thread_kind, task);
+        self.0.spawn_task(owner, thread_kind, future).await
     }
 }
 
 async fn run_slices<F: Future>(
     owner: Arc<TaskOwner>,
     quota: TenantQuota,
+    mut thread_kind: ThreadKind,
     mut task: Pin<Box<F>>,
 ) -> F::Output {
     let mut account = CpuAccount { quota, uncharged_time: Duration::ZERO };
@@ -95,12 +100,15 @@ async fn run_slices<F: Future>(
             Box::pin(account.quota.throttle_work(Rate::SqlCpuMicros, micros, priority)).await;
         }
         let is_in_background = owner.is_in_background();
+        if is_in_background {
+            thread_kind = ThreadKind::Background;
+        }
         // A background thread is often preempted, so its wall time would overcharge the tenant.
         let read_cpu_time = || ThreadId::get_current().read_cpu_time();
         let (start, start_cpu_time) = (Instant::now(), is_in_background.then(read_cpu_time));
         let deadline = start + if is_in_background { BACKGROUND.slice } else { FOREGROUND.slice };
         let slice = poll_fn(|context| {
-            Poll::Ready(run_slice(deadline, !is_in_background, || task.as_mut().poll(context)))
+            Poll::Ready(run_slice(deadline, thread_kind, || task.as_mut().poll(context)))
         })
         .await;
         let duration =
@@ -115,6 +123,7 @@ async fn run_slices<F: Future>(
         owner.set_background(
             needs_background || slice.has_yielded && total_duration >= MAX_FOREGROUND_DURATION,
         );
+        thread_kind = ThreadKind::Foreground;
         futures_util::pending!();
     }
 }

@@ -11,6 +11,14 @@ use pagefork_types::TenantId;
 
 pub(super) type Task = Runnable<Arc<TaskOwner>>;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum ThreadKind {
+    /// The thread that starts the task.
+    Caller,
+    Foreground,
+    Background,
+}
+
 pub(super) struct TaskOwner {
     pub tenant_id: TenantId,
     has_high_priority: AtomicBool,

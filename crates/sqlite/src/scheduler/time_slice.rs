@@ -2,18 +2,18 @@
 //!
 //! A SQLite call may resume on another thread, so no function that it calls here is inlined.
 
-use std::{cell::Cell, time::Instant};
+use std::{cell::Cell, future::poll_fn, task::Poll, time::Instant};
 
 use pagefork_scheduler::Priority;
 use tokio::task;
 
-use super::executor::FOREGROUND;
+use super::{executor::FOREGROUND, task_owner::ThreadKind};
 
 #[derive(Clone, Copy)]
 struct SliceState {
     deadline: Option<Instant>,
-    /// False also for a session that runs outside a task.
-    is_in_foreground: bool,
+    /// `None` for a session that runs outside a task.
+    thread_kind: Option<ThreadKind>,
     has_yielded: bool,
     needs_background: bool,
     priority: Option<Priority>,
@@ -21,7 +21,7 @@ struct SliceState {
 
 const NO_SLICE: SliceState = SliceState {
     deadline: None,
-    is_in_foreground: false,
+    thread_kind: None,
     has_yielded: false,
     needs_background: false,
     priority: None,
@@ -43,10 +43,10 @@ pub(super) struct SliceResult<T> {
 
 pub(super) fn run_slice<T>(
     deadline: Instant,
-    is_in_foreground: bool,
+    thread_kind: ThreadKind,
     poll_task: impl FnOnce() -> T,
 ) -> SliceResult<T> {
-    SLICE.set(SliceState { deadline: Some(deadline), is_in_foreground, ..NO_SLICE });
+    SLICE.set(SliceState { deadline: Some(deadline), thread_kind: Some(thread_kind), ..NO_SLICE });
     let output = poll_task();
     let SliceState { has_yielded, needs_background, priority, .. } = SLICE.replace(NO_SLICE);
     SliceResult { output, has_yielded, needs_background, priority }
@@ -76,7 +76,20 @@ pub(crate) fn check_expiry() -> bool {
 pub(crate) fn request_background() -> bool {
     let state = SLICE.get();
     SLICE.set(SliceState { needs_background: true, ..state });
-    state.is_in_foreground
+    state.thread_kind == Some(ThreadKind::Foreground)
+}
+
+/// Precedes every use of SQLite, and all other work that is not linear in the size of a small request.
+pub async fn reach_sql_thread() {
+    poll_fn(|context| match SLICE.get().thread_kind {
+        Some(ThreadKind::Caller) => {
+            // Tokio's own yield would wait until its thread has nothing else to do.
+            context.waker().wake_by_ref();
+            Poll::Pending
+        }
+        _ => Poll::Ready(()),
+    })
+    .await
 }
 
 /// Yields if the time slice has expired.

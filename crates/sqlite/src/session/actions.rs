@@ -76,7 +76,7 @@ impl Session {
         let mut retry_count = 0;
         loop {
             let transaction = self.look_up_branch(kind, takes_lock).await?;
-            let runner = &mut engine.0.stacks.create_runner()?;
+            let runner = &mut engine.0.stacks.create_runner().await?;
             let mut result = self.attach_connection(runner, transaction, kind).await;
             if result.is_ok() {
                 result = self.perform_action(runner, sql, kind, &mut action).await;
