@@ -2,7 +2,6 @@
 
 mod client_commands;
 mod cluster_command;
-mod counting_allocator;
 mod help;
 mod memory;
 mod node_command;

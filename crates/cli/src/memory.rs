@@ -5,11 +5,10 @@ use std::{ffi::c_long, thread, time::Duration};
 use mimalloc::sys::mi_option_purge_delay;
 use pagefork_launcher::ResourceUsage;
 
-use crate::{counting_allocator::CountingAllocator, thread_cache::ThreadCachingAllocator};
+use crate::thread_cache::ThreadCachingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<ThreadCachingAllocator> =
-    CountingAllocator(ThreadCachingAllocator);
+static ALLOCATOR: ThreadCachingAllocator = ThreadCachingAllocator;
 
 const PURGE_DELAY_MILLIS: c_long = 10_000;
 /// What a busy log or storage process needs whatever its budget: code, threads, and RPC and I/O buffers.

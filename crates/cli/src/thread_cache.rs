@@ -9,16 +9,20 @@ use std::{
     alloc::{GlobalAlloc, Layout},
     cell::Cell,
     ptr,
+    sync::atomic::Ordering,
 };
 
 use mimalloc::MiMalloc;
+use pagefork_rpc::ALLOCATION_COUNT;
 
 const ALIGNMENT: usize = 16;
-/// Holds a page of 4 KiB with its header.
-const MAX_BLOCK_BYTES: usize = 5120;
+/// Holds a page, an HTTP read buffer, a request's future, and a chunk of a SQLite arena.
+const MAX_BLOCK_BYTES: usize = 16 << 10;
 const CLASS_COUNT: usize = get_class_index(MAX_BLOCK_BYTES) + 1;
-/// All lists of a thread together hold less than 512 KiB.
+/// All lists of a thread together hold less than 2 MiB.
 const MAX_LIST_LENGTH: usize = 16;
+/// A thread updates [`ALLOCATION_COUNT`] once in this many allocations.
+const COUNT_BATCH_SIZE: u64 = 1024;
 
 pub struct ThreadCachingAllocator;
 
@@ -69,11 +73,23 @@ impl FreeList {
     }
 }
 
-struct ThreadCache([FreeList; CLASS_COUNT]);
+struct ThreadCache {
+    lists: [FreeList; CLASS_COUNT],
+    allocation_count: Cell<u64>,
+}
+
+impl ThreadCache {
+    fn count_allocation(&self) {
+        self.allocation_count.update(|count| count + 1);
+        if self.allocation_count.get().is_multiple_of(COUNT_BATCH_SIZE) {
+            ALLOCATION_COUNT.fetch_add(COUNT_BATCH_SIZE, Ordering::Relaxed);
+        }
+    }
+}
 
 impl Drop for ThreadCache {
     fn drop(&mut self) {
-        for (class_index, list) in self.0.iter().enumerate() {
+        for (class_index, list) in self.lists.iter().enumerate() {
             while let Some(block) = list.pop_block() {
                 // SAFETY: by the invariant of this module.
                 unsafe { MiMalloc.dealloc(block, get_class_layout(class_index)) };
@@ -83,7 +99,7 @@ impl Drop for ThreadCache {
 }
 
 thread_local! {
-    static CACHE: ThreadCache = const { ThreadCache([const { FreeList::new() }; _]) };
+    static CACHE: ThreadCache = const { ThreadCache { lists: [const { FreeList::new() }; _], allocation_count: Cell::new(0) } };
 }
 
 // SAFETY: a class's layout covers every layout of that class, and a block is in at most one list. The
@@ -92,10 +108,13 @@ unsafe impl GlobalAlloc for ThreadCachingAllocator {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let class_index = find_class_index(layout);
-        let pop_block = |index: usize| CACHE.try_with(|cache| cache.0[index].pop_block()).ok()?;
+        let pop_block = |cache: &ThreadCache| {
+            cache.count_allocation();
+            cache.lists[class_index?].pop_block()
+        };
         // SAFETY: neither layout is empty.
         let allocate = || unsafe { MiMalloc.alloc(class_index.map_or(layout, get_class_layout)) };
-        class_index.and_then(pop_block).unwrap_or_else(allocate)
+        CACHE.try_with(pop_block).ok().flatten().unwrap_or_else(allocate)
     }
 
     #[inline(never)]
@@ -103,8 +122,9 @@ unsafe impl GlobalAlloc for ThreadCachingAllocator {
         let class_index = find_class_index(layout);
         // SAFETY: the caller passes a block of this allocator with its layout, and no longer uses it.
         unsafe {
-            let push_block =
-                |index: usize| CACHE.try_with(|cache| cache.0[index].push_block(block)) == Ok(true);
+            let push_block = |index: usize| {
+                CACHE.try_with(|cache| cache.lists[index].push_block(block)) == Ok(true)
+            };
             if !class_index.is_some_and(push_block) {
                 MiMalloc.dealloc(block, class_index.map_or(layout, get_class_layout));
             }
@@ -157,7 +177,7 @@ mod tests {
             assert!(get_class_bytes(class_index) >= size_bytes);
             assert!(class_index == 0 || get_class_bytes(class_index - 1) < size_bytes);
         }
-        assert!((0..CLASS_COUNT).map(get_class_bytes).sum::<usize>() * MAX_LIST_LENGTH < 512 << 10);
+        assert!((0..CLASS_COUNT).map(get_class_bytes).sum::<usize>() * MAX_LIST_LENGTH < 2 << 20);
     }
 
     #[test]

@@ -76,9 +76,9 @@ impl JsonBuffer {
         for column in columns {
             self.write_separator();
             self.write_raw(r#"{"name":"#);
-            self.write_json(&column.name);
+            self.write_json(column.name.as_str());
             self.write_raw(r#","decltype":"#);
-            self.write_json(&column.declared_type);
+            self.write_json(&column.declared_type.as_deref());
             self.write_raw("}");
         }
         self.write_raw("]");

@@ -1,6 +1,7 @@
 //! A prepared statement: its parameters, columns and current row.
 
 use std::{
+    borrow::Cow,
     ffi::{CStr, c_char, c_int},
     ptr::NonNull,
     slice,
@@ -94,9 +95,9 @@ fn decode_text(bytes: &[u8]) -> Value<'_> {
 }
 
 /// Copies a C string that may be null.
-pub(crate) unsafe fn copy_string(text: *const c_char) -> Option<String> {
+pub(crate) unsafe fn copy_string<T: for<'a> From<Cow<'a, str>>>(text: *const c_char) -> Option<T> {
     // SAFETY: the caller passes null or a C string.
-    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into_owned())
+    (!text.is_null()).then(|| unsafe { CStr::from_ptr(text) }.to_string_lossy().into())
 }
 
 #[derive(Clone, Copy)]
@@ -245,7 +246,8 @@ impl Statement {
             return Ok(());
         }
         // SAFETY: the description is a static C string.
-        let description = unsafe { copy_string(ffi::sqlite3_errstr(code)) }.unwrap_or_default();
+        let description: String =
+            unsafe { copy_string(ffi::sqlite3_errstr(code)) }.unwrap_or_default();
         Err(SqlError::from_result_code(code, format!("argument {number}: {description}")))
     }
 

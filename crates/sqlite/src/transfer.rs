@@ -24,8 +24,7 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, LongRow, OverflowScan, Permit, SqlError, SqliteEngine,
-    engine_tag::generate_import_tag, import_writer::ImportWriter,
-    yield_after_slice,
+    engine_tag::generate_import_tag, import_writer::ImportWriter, yield_after_slice,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use compact_str::CompactString;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value<'a> {
     Null,
@@ -33,10 +35,11 @@ pub struct Arguments<'a> {
     pub named: &'a [(Cow<'a, str>, Value<'a>)],
 }
 
+/// Short strings are stored inline, because each execution of a statement reads all of its columns.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
-    pub name: String,
-    pub declared_type: Option<String>,
+    pub name: CompactString,
+    pub declared_type: Option<CompactString>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]

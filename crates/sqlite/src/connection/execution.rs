@@ -168,7 +168,8 @@ impl Connection {
             None if code == ffi::SQLITE_OK => Ok(()),
             None => {
                 // SAFETY: the message is copied at once. SQLite accepts a null connection.
-                let message = unsafe { copy_string(ffi::sqlite3_errmsg(self.database.as_ptr())) };
+                let message =
+                    unsafe { copy_string::<String>(ffi::sqlite3_errmsg(self.database.as_ptr())) };
                 Err(SqlError::from_result_code(code, message.unwrap_or_default()))
             }
         }

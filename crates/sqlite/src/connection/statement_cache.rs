@@ -5,7 +5,7 @@ use rustc_hash::FxBuildHasher;
 
 use crate::statement::Statement;
 
-const MAX_STATEMENT_COUNT: usize = 256;
+const MAX_STATEMENT_COUNT: usize = 1024;
 const MAX_SQL_BYTES: usize = 8 << 10;
 /// An estimate of what an entry uses outside SQLite, beside its text.
 const ENTRY_OVERHEAD_BYTES: usize = 512;

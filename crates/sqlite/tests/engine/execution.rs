@@ -57,7 +57,7 @@ async fn describe_statements_and_name_errors() {
     assert_eq!(description.parameter_names, [None, Some(":b".to_owned())]);
     assert!(!description.is_read_only);
     let columns = session.describe("SELECT a FROM t").await.unwrap().columns;
-    assert_eq!(columns, [Column { name: "a".to_owned(), declared_type: Some("TEXT".to_owned()) }]);
+    assert_eq!(columns, [Column { name: "a".into(), declared_type: Some("TEXT".into()) }]);
     session.describe("PRAGMA foreign_keys = OFF").await.unwrap();
     assert_eq!(query(&mut session, "PRAGMA foreign_keys").await, "1");
 
