@@ -23,9 +23,6 @@ use crate::{
     vfs::{DATABASE_NAME, VFS_NAME},
 };
 
-/// An idle connection frees a larger pager cache, which the next snapshot would discard anyway.
-const MAX_IDLE_PAGER_BYTES: c_int = 256 << 10;
-
 /// A schema that one timeline alone uses is worth keeping after this many transactions.
 const ESTABLISHED_TRANSACTION_COUNT: u32 = 64;
 
@@ -242,16 +239,10 @@ impl Connection {
         unsafe { read_counters(self.database.as_ptr()) }
     }
 
+    /// The next snapshot would nearly always discard the pages. Now their blocks are still in the CPU's cache.
     pub fn release_pager_memory(&mut self) {
-        let (mut used_bytes, mut max_bytes) = (0, 0);
         // SAFETY: the connection is open.
-        unsafe {
-            let (database, status) = (self.database.as_ptr(), ffi::SQLITE_DBSTATUS_CACHE_USED);
-            ffi::sqlite3_db_status(database, status, &mut used_bytes, &mut max_bytes, 0);
-            if used_bytes > MAX_IDLE_PAGER_BYTES {
-                ffi::sqlite3_db_release_memory(database);
-            }
-        }
+        unsafe { ffi::sqlite3_db_release_memory(self.database.as_ptr()) };
     }
 
     pub fn get_size_bytes(&self) -> usize {
