@@ -7,6 +7,7 @@ mod change_index;
 mod client;
 mod commit;
 mod head_lookups;
+mod hedge_policy;
 mod lock;
 mod metrics;
 mod moved_replicas;

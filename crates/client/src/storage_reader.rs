@@ -1,46 +1,32 @@
 //! Reads pages from whichever replica of a segment answers first.
 //!
-//! Bulk reads have their own connections, hedge credits and demotions, so that a scan neither delays
-//! small reads with its frames nor uses up their hedges.
+//! Bulk reads have their own connections and hedging state, so that a scan neither delays small reads
+//! with its frames nor uses up their hedges.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::{MAX_PAGES_PER_READ, ReadPages};
 use pagefork_types::{
     ErrorCode, NodeId, PageBatch, Result, TenantLayout, ensure, error, verify_page_checksum,
 };
-use parking_lot::RwLock;
-use rustc_hash::FxHashMap;
-use tokio::time::{self, Instant};
+use parking_lot::Mutex;
+use smallvec::SmallVec;
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{self, Instant},
+};
 
-use crate::metrics::ClientMetrics;
+use crate::{
+    hedge_policy::{HedgePolicy, UNPAID_HEDGE_DELAY},
+    metrics::ClientMetrics,
+};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
-/// An unanswered read is also sent to the next replica after this delay.
-const HEDGE_DELAY: Duration = Duration::from_millis(5);
-const HEDGE_DELAY_PER_PAGE: Duration = Duration::from_micros(100);
-/// Each read earns one credit, and a hedge costs this many. Without this limit, an overload would
-/// make every read slow, and hedging would then triple the load.
-const HEDGE_COST: u32 = 20;
-const MAX_HEDGE_CREDITS: u32 = 200 * HEDGE_COST;
-/// A read that is unanswered for this long is hedged without credits.
-const UNPAID_HEDGE_DELAY: Duration = Duration::from_millis(250);
-/// The same for a bulk read, while its node keeps answering others. It is waiting for its turn, and a
-/// hedge would only add to the overload.
-const QUEUED_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// The delay before another round, once every replica has been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-/// A replica that failed, or lost to a hedged read, is tried last for this long.
-const DEMOTION_DURATION: Duration = Duration::from_millis(250);
 
 static ZERO_BYTES: [u8; TenantLayout::MAX_PAGE_SIZE as usize] =
     [0; TenantLayout::MAX_PAGE_SIZE as usize];
@@ -59,12 +45,10 @@ impl StorageReader {
         let metrics = Arc::new(metrics);
         let bulk_rpc = cluster.get_rpc_client().create_separate_client();
         let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
-        let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| ReadChannel {
-            cluster,
-            metrics: metrics.clone(),
-            hedge_credits: MAX_HEDGE_CREDITS.into(),
-            demoted_until: RwLock::default(),
-            response_times: RwLock::default(),
+        let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| {
+            let (hedge_deadlines, receiver) = mpsc::unbounded_channel();
+            tokio::spawn(signal_deadlines(receiver));
+            ReadChannel { cluster, metrics: metrics.clone(), policy: Arc::default(), hedge_deadlines }
         });
         Self { small_reads, bulk_reads }
     }
@@ -76,18 +60,42 @@ impl StorageReader {
         layout: TenantLayout,
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
+        replicas.sort_unstable();
+        replicas.rotate_left(compute_replica_offset(request) % replicas.len());
         let channel = if request.is_bulk() { &self.bulk_reads } else { &self.small_reads };
         channel.read_pages(request, layout, replicas).await
     }
 }
 
+/// All small reads of a segment prefer one replica, so that no block or index is cached twice. A scan,
+/// which caches little, uses all replicas in turn.
+fn compute_replica_offset(request: &ReadPages) -> usize {
+    let index = match request.is_bulk() {
+        true => request.page_numbers[0] as usize / MAX_PAGES_PER_READ,
+        false => request.segment.index.0 as usize,
+    };
+    (request.segment.tenant_id.0 as usize).wrapping_add(index)
+}
+
+type Deadline = (Instant, oneshot::Sender<()>);
+
+/// Signals the deadlines in arrival order. Most reads end before their turn, and so need no timer.
+async fn signal_deadlines(mut receiver: mpsc::UnboundedReceiver<Deadline>) {
+    while let Some((deadline, sender)) = receiver.recv().await {
+        if !sender.is_closed() {
+            time::sleep_until(deadline).await;
+            let _ = sender.send(());
+        }
+    }
+}
+
+type Attempt = BoxFuture<'static, (NodeId, Result<PageBatch>)>;
+
 struct ReadChannel {
     cluster: Cluster,
     metrics: Arc<ClientMetrics>,
-    hedge_credits: AtomicU32,
-    demoted_until: RwLock<FxHashMap<NodeId, Instant>>,
-    /// When each node last answered a bulk read.
-    response_times: RwLock<FxHashMap<NodeId, Instant>>,
+    policy: Arc<Mutex<HedgePolicy>>,
+    hedge_deadlines: mpsc::UnboundedSender<Deadline>,
 }
 
 impl ReadChannel {
@@ -98,83 +106,92 @@ impl ReadChannel {
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         let start_time = Instant::now();
-        self.update_hedge_credits(|credits| (credits < MAX_HEDGE_CREDITS).then_some(credits + 1));
-        // Each replica is the first choice for a fixed share of the pages, so their caches hold
-        // different pages.
-        let stripe_index = request.page_numbers[0] as usize / MAX_PAGES_PER_READ;
-        replicas.rotate_left(
-            (request.segment.tenant_id.0 as usize).wrapping_add(stripe_index) % replicas.len(),
-        );
-        {
-            let demoted_until = self.demoted_until.read();
-            replicas.sort_by_key(|node_id| {
-                demoted_until.get(node_id).is_some_and(|&time| time > start_time)
-            });
-        }
-        let result = self.race_replicas(request, layout, replicas, start_time + READ_TIMEOUT).await;
+        let hedge_delay = self.policy.lock().begin_read(request, replicas, start_time);
+        let (mut attempt, (sender, hedge_signal)) =
+            (self.send_attempt(replicas[0], request), oneshot::channel());
+        let _ = self.hedge_deadlines.send((start_time + hedge_delay, sender));
+        let result = 'result: {
+            tokio::select! {
+                biased;
+                (node_id, response) = &mut attempt => {
+                    let decode = |batch: &PageBatch| decode_pages(request, layout, batch);
+                    if let Ok(Ok(pages)) = response.as_ref().map(decode) {
+                        self.policy.lock().record_response(request, node_id, start_time);
+                        break 'result Ok(pages);
+                    }
+                    attempt = std::future::ready((node_id, response)).boxed();
+                }
+                _ = hedge_signal => {}
+            }
+            Box::pin(self.race_replicas(request, layout, replicas, attempt, start_time, hedge_delay))
+                .await
+        };
         self.metrics.storage_read_seconds.observe(start_time.elapsed().as_secs_f64());
         self.metrics.storage_read_pages.inc_by(request.page_numbers.len() as u64);
         result
     }
 
+    fn send_attempt(&self, node_id: NodeId, request: &ReadPages) -> Attempt {
+        self.cluster.send_to_node(node_id, request).map(move |result| (node_id, result)).boxed()
+    }
+
+    /// Continues a read whose `first_attempt`, at `replicas[0]`, has failed or is late.
     async fn race_replicas(
         &self,
         request: &ReadPages,
         layout: TenantLayout,
         replicas: &[NodeId],
-        deadline: Instant,
+        first_attempt: Attempt,
+        start_time: Instant,
+        hedge_delay: Duration,
     ) -> Result<Vec<Bytes>> {
-        let hedge_delay = HEDGE_DELAY + HEDGE_DELAY_PER_PAGE * request.page_numbers.len() as u32;
-        let mut attempts = FuturesUnordered::new();
-        let mut pending_node_ids = Vec::new();
-        let mut last_error = None;
+        let mut attempts = FuturesUnordered::from_iter([first_attempt]);
+        // The node and the send time of each attempt, oldest first.
+        let mut pending_sends = SmallVec::<[_; 4]>::from_iter([(replicas[0], start_time)]);
+        let (mut last_error, mut round_time) = (None, Some(start_time));
 
-        for (index, &node_id) in
-            replicas.iter().enumerate().cycle().take_while(|_| Instant::now() < deadline)
-        {
-            if !pending_node_ids.contains(&node_id) {
-                if !pending_node_ids.is_empty() {
+        let has_time = |_: &_| start_time.elapsed() < READ_TIMEOUT;
+        for (index, &node_id) in replicas.iter().enumerate().cycle().take_while(has_time) {
+            let send_time = round_time.take().unwrap_or_else(Instant::now);
+            if pending_sends.iter().all(|&(pending_id, _)| pending_id != node_id) {
+                if !pending_sends.is_empty() {
                     self.metrics.hedged_reads.inc();
                 }
-                pending_node_ids.push(node_id);
-                attempts.push(
-                    self.cluster
-                        .send_to_node(node_id, request)
-                        .map(move |result| (node_id, result)),
-                );
+                pending_sends.push((node_id, send_time));
+                attempts.push(self.send_attempt(node_id, request));
             }
             let is_last_replica = index + 1 == replicas.len();
-            let (mut may_hedge, send_time) = (false, Instant::now());
+            let mut may_hedge = false;
             let mut wake_time = send_time + if is_last_replica { RETRY_DELAY } else { hedge_delay };
             loop {
                 let (node_id, response) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
-                    () = time::sleep_until(wake_time) => {
-                        may_hedge &= !self.is_queued(node_id, send_time);
-                        if may_hedge || attempts.is_empty() || self.update_hedge_credits(|credits| credits.checked_sub(HEDGE_COST)) {
+                    () = wait_until(wake_time) => {
+                        let mut policy = self.policy.lock();
+                        may_hedge &= !policy.is_queued(node_id, send_time);
+                        if may_hedge || attempts.is_empty() || policy.pay_for_hedge() {
                             break;
                         }
                         (may_hedge, wake_time) = (true, wake_time + UNPAID_HEDGE_DELAY);
                         continue;
                     }
                 };
+                let send_index = pending_sends.iter().position(|&(id, _)| id == node_id);
+                let send_index = send_index.expect("each attempt is in pending_sends");
+                let (_, send_time) = pending_sends.remove(send_index);
                 match response.and_then(|batch| decode_pages(request, layout, &batch)) {
                     Ok(pages) => {
-                        if request.is_bulk() {
-                            self.response_times.write().insert(node_id, Instant::now());
-                        }
-                        let slower_node_ids =
-                            pending_node_ids.iter().take_while(|&&other_id| other_id != node_id);
-                        slower_node_ids.for_each(|&slower_id| self.demote_node(slower_id));
+                        self.policy.lock().record_response(request, node_id, send_time);
+                        let late_node_ids = pending_sends[..send_index].iter().map(|&(id, _)| id);
+                        self.demote_until_answered(late_node_ids.collect(), attempts);
                         return Ok(pages);
                     }
                     Err(error) if error.code == ErrorCode::PositionNotRetained => {
                         return Err(error);
                     }
                     Err(error) => {
-                        self.demote_node(node_id);
-                        pending_node_ids.retain(|&pending_id| pending_id != node_id);
+                        self.policy.lock().record_failure(node_id);
                         last_error = Some(error);
                         if !is_last_replica {
                             break;
@@ -191,19 +208,36 @@ impl ReadChannel {
         ))
     }
 
-    fn is_queued(&self, node_id: NodeId, send_time: Instant) -> bool {
-        let response_time = self.response_times.read().get(&node_id).copied();
-        response_time.is_some_and(|time| time.elapsed() < UNPAID_HEDGE_DELAY)
-            && send_time.elapsed() < QUEUED_HEDGE_DELAY
+    /// Demotes the nodes that lost a race until their `attempts` end. A stall therefore diverts reads from
+    /// a node's cache only while it lasts, and no read has to probe a paused node.
+    fn demote_until_answered(
+        &self,
+        mut node_ids: Vec<NodeId>,
+        mut attempts: FuturesUnordered<Attempt>,
+    ) {
+        if node_ids.is_empty() {
+            return;
+        }
+        let (policy, deadline) = (self.policy.clone(), Instant::now() + READ_TIMEOUT);
+        node_ids.iter().for_each(|&node_id| policy.lock().begin_late_read(node_id));
+        tokio::spawn(async move {
+            while !node_ids.is_empty()
+                && let Ok(Some((node_id, response))) =
+                    time::timeout_at(deadline, attempts.next()).await
+            {
+                if let Some(index) = node_ids.iter().position(|&id| id == node_id) {
+                    policy.lock().end_late_read(node_ids.swap_remove(index), response.is_ok());
+                }
+            }
+            node_ids.into_iter().for_each(|node_id| policy.lock().end_late_read(node_id, false));
+        });
     }
+}
 
-    /// Returns whether `update` produced a new value.
-    fn update_hedge_credits(&self, update: impl Fn(u32) -> Option<u32>) -> bool {
-        self.hedge_credits.try_update(Ordering::Relaxed, Ordering::Relaxed, update).is_ok()
-    }
-
-    fn demote_node(&self, node_id: NodeId) {
-        self.demoted_until.write().insert(node_id, Instant::now() + DEMOTION_DURATION);
+/// Unlike a timer, which waits for its next tick, returns at once if `time` has passed.
+async fn wait_until(time: Instant) {
+    if Instant::now() < time {
+        time::sleep_until(time).await;
     }
 }
 

@@ -1,0 +1,167 @@
+//! Decides which replica a read tries first, and when it also tries the next.
+
+use std::time::Duration;
+
+use pagefork_protocol::storage::ReadPages;
+use pagefork_types::NodeId;
+use rustc_hash::FxHashMap;
+use tokio::time::Instant;
+
+/// The bounds of the delay after which an unanswered read is also sent to the next replica.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(5);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const HEDGE_DELAY_PER_PAGE: Duration = Duration::from_micros(100);
+/// A response within the delay shortens it by this fraction, and a later one lengthens it by
+/// `LATE_RESPONSE_WEIGHT` times as much. The delay so converges to the 97th percentile.
+const DELAY_STEP_DIVISOR: u32 = 512;
+const LATE_RESPONSE_WEIGHT: u32 = 32;
+/// Each read earns one credit, and a hedge costs this many. Without this limit, an overload would
+/// make every read slow, and hedging would then triple the load.
+const HEDGE_COST: u32 = 20;
+const MAX_HEDGE_CREDITS: u32 = 200 * HEDGE_COST;
+/// A read that is unanswered for this long is hedged without credits.
+pub(crate) const UNPAID_HEDGE_DELAY: Duration = Duration::from_millis(250);
+/// The same for a bulk read, while its node keeps answering others. It is waiting for its turn, and a
+/// hedge would only add to the overload.
+const QUEUED_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A replica that failed is tried last for this long.
+const DEMOTION_DURATION: Duration = Duration::from_millis(250);
+
+pub(crate) struct HedgePolicy {
+    hedge_delay: Duration,
+    hedge_credits: u32,
+    nodes: FxHashMap<NodeId, NodeState>,
+}
+
+#[derive(Default)]
+struct NodeState {
+    /// The unanswered reads that another replica has answered.
+    late_read_count: u32,
+    failure_time: Option<Instant>,
+    bulk_response_time: Option<Instant>,
+}
+
+impl Default for HedgePolicy {
+    fn default() -> Self {
+        let nodes = FxHashMap::default();
+        Self { hedge_delay: MIN_HEDGE_DELAY, hedge_credits: MAX_HEDGE_CREDITS, nodes }
+    }
+}
+
+impl HedgePolicy {
+    /// Moves the demoted `replicas` to the end, and returns the read's hedge delay.
+    pub fn begin_read(
+        &mut self,
+        request: &ReadPages,
+        replicas: &mut [NodeId],
+        now: Instant,
+    ) -> Duration {
+        self.hedge_credits = MAX_HEDGE_CREDITS.min(self.hedge_credits + 1);
+        replicas.sort_by_key(|node_id| {
+            self.nodes.get(node_id).is_some_and(|node| {
+                node.late_read_count > 0
+                    || node.failure_time.is_some_and(|time| now < time + DEMOTION_DURATION)
+            })
+        });
+        self.get_hedge_delay(request)
+    }
+
+    fn get_hedge_delay(&self, request: &ReadPages) -> Duration {
+        self.hedge_delay + HEDGE_DELAY_PER_PAGE * request.page_numbers.len() as u32
+    }
+
+    /// Records the response that ends a read. A paused node ends none, so it does not lengthen the delay.
+    pub fn record_response(&mut self, request: &ReadPages, node_id: NodeId, send_time: Instant) {
+        let (now, step) = (Instant::now(), self.hedge_delay / DELAY_STEP_DIVISOR);
+        self.hedge_delay = match now - send_time > self.get_hedge_delay(request) {
+            true => MAX_HEDGE_DELAY.min(self.hedge_delay + step * LATE_RESPONSE_WEIGHT),
+            false => MIN_HEDGE_DELAY.max(self.hedge_delay - step),
+        };
+        if request.is_bulk() {
+            self.nodes.entry(node_id).or_default().bulk_response_time = Some(now);
+        }
+    }
+
+    pub fn record_failure(&mut self, node_id: NodeId) {
+        self.nodes.entry(node_id).or_default().failure_time = Some(Instant::now());
+    }
+
+    /// Demotes the node until the matching [`Self::end_late_read`].
+    pub fn begin_late_read(&mut self, node_id: NodeId) {
+        self.nodes.entry(node_id).or_default().late_read_count += 1;
+    }
+
+    pub fn end_late_read(&mut self, node_id: NodeId, has_succeeded: bool) {
+        self.nodes.entry(node_id).or_default().late_read_count -= 1;
+        if !has_succeeded {
+            self.record_failure(node_id);
+        }
+    }
+
+    /// Returns `false` if the credits are used up.
+    pub fn pay_for_hedge(&mut self) -> bool {
+        let credits = self.hedge_credits.checked_sub(HEDGE_COST);
+        credits.inspect(|&credits| self.hedge_credits = credits).is_some()
+    }
+
+    /// Returns whether a bulk read that was sent at `send_time` is probably waiting for its turn.
+    pub fn is_queued(&self, node_id: NodeId, send_time: Instant) -> bool {
+        let response_time = self.nodes.get(&node_id).and_then(|node| node.bulk_response_time);
+        response_time.is_some_and(|time| time.elapsed() < UNPAID_HEDGE_DELAY)
+            && send_time.elapsed() < QUEUED_HEDGE_DELAY
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_protocol::retention::TimelineLink;
+    use pagefork_types::{Lsn, SegmentIndex, SegmentKey, TenantId, TimelineId};
+
+    use super::*;
+
+    const REPLICAS: [NodeId; 3] = [NodeId(1), NodeId(2), NodeId(3)];
+
+    fn create_request() -> ReadPages {
+        ReadPages {
+            segment: SegmentKey { tenant_id: TenantId(1), index: SegmentIndex(0) },
+            timeline: TimelineLink { id: TimelineId(1), parent_id: None, fork_lsn: Lsn::ZERO },
+            lsn: Lsn(2),
+            wait_lsn: Lsn(2),
+            page_numbers: vec![0],
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn hedge_within_the_credits_at_any_round_trip_time() {
+        let (mut policy, request) = (HedgePolicy::default(), create_request());
+        for round_trip_ms in [8, 40, 1] {
+            let (mut refused_count, mut hedge_delay) = (0, Duration::ZERO);
+            for index in 0..5000 {
+                let latency = Duration::from_micros(round_trip_ms * (1000 + index * 37 % 500));
+                hedge_delay = policy.begin_read(&request, &mut REPLICAS.clone(), Instant::now());
+                refused_count += u32::from(latency > hedge_delay && !policy.pay_for_hedge());
+                policy.record_response(&request, REPLICAS[0], Instant::now() - latency);
+            }
+            assert_eq!(refused_count, 0, "round_trip_ms={round_trip_ms}");
+            let max_delay = Duration::from_millis((2 * round_trip_ms).max(6));
+            assert!(hedge_delay < max_delay, "hedge_delay={hedge_delay:?}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn demote_a_node_exactly_while_it_has_a_late_read() {
+        let (mut policy, request) = (HedgePolicy::default(), create_request());
+        let choose_replica = |policy: &mut HedgePolicy, delay| {
+            let mut replicas = REPLICAS;
+            policy.begin_read(&request, &mut replicas, Instant::now() + delay);
+            replicas[0]
+        };
+        policy.begin_late_read(REPLICAS[0]);
+        assert_eq!(choose_replica(&mut policy, 10 * DEMOTION_DURATION), REPLICAS[1]);
+        policy.end_late_read(REPLICAS[0], true);
+        assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[0]);
+        policy.record_failure(REPLICAS[0]);
+        assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[1]);
+        assert_eq!(choose_replica(&mut policy, DEMOTION_DURATION), REPLICAS[0]);
+    }
+}
