@@ -48,7 +48,12 @@ impl StorageReader {
         let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| {
             let (hedge_deadlines, receiver) = mpsc::unbounded_channel();
             tokio::spawn(signal_deadlines(receiver));
-            ReadChannel { cluster, metrics: metrics.clone(), policy: Arc::default(), hedge_deadlines }
+            ReadChannel {
+                cluster,
+                metrics: metrics.clone(),
+                policy: Arc::default(),
+                hedge_deadlines,
+            }
         });
         Self { small_reads, bulk_reads }
     }
@@ -123,8 +128,15 @@ impl ReadChannel {
                 }
                 _ = hedge_signal => {}
             }
-            Box::pin(self.race_replicas(request, layout, replicas, attempt, start_time, hedge_delay))
-                .await
+            Box::pin(self.race_replicas(
+                request,
+                layout,
+                replicas,
+                attempt,
+                start_time,
+                hedge_delay,
+            ))
+            .await
         };
         self.metrics.storage_read_seconds.observe(start_time.elapsed().as_secs_f64());
         self.metrics.storage_read_pages.inc_by(request.page_numbers.len() as u64);

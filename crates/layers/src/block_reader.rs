@@ -2,16 +2,21 @@
 
 use std::sync::atomic::Ordering;
 
+use bytes::Bytes;
 use pagefork_platform::AlignedBuffer;
 use pagefork_types::{Error, Result, TenantId, TimelineId, error};
 
 use crate::{
-    block_cache::{BlockKind, CachedBlock},
+    block_cache::{BlockKey, CachedBlock, create_encoded_index_key, create_run_key},
     data_file::{BlockHandle, DataFiles, FileId, FileRange, Object, compute_block_checksum},
+    file_layer::IndexEntry,
+    run_cache::QueueKind,
 };
 
 /// The earlier disk reads that a job keeps, unless it scans many layers.
 const MIN_WINDOW_CAPACITY: usize = 16;
+/// The roots and the current index blocks of a deep stack of layers.
+const RECENT_BLOCK_CAPACITY: usize = 32;
 /// A scan reads ahead by at least this fraction of a step.
 const MIN_READ_AHEAD_DIVISOR: usize = 8;
 /// Below this, the alignment of disk reads wastes much of them.
@@ -75,13 +80,15 @@ pub(crate) struct BlockReader {
     windows: Vec<Window>,
     window_capacity: usize,
     missing_ranges: Vec<FileRange>,
+    /// The blocks of a job's lookups, whose page numbers ascend. Most recently used last.
+    recent_blocks: Vec<(BlockKey, CachedBlock)>,
 }
 
 impl BlockReader {
     pub fn new(files: &DataFiles, purpose: ReadPurpose) -> Self {
         let read_ahead_bytes =
             if purpose == ReadPurpose::Scan { files.options.step_bytes as u64 / 2 } else { 0 };
-        let (windows, missing_ranges) = Default::default();
+        let (windows, missing_ranges, recent_blocks) = Default::default();
         Self {
             purpose,
             read_behind_bytes: 0,
@@ -90,6 +97,7 @@ impl BlockReader {
             windows,
             window_capacity: MIN_WINDOW_CAPACITY,
             missing_ranges,
+            recent_blocks,
         }
     }
 
@@ -104,27 +112,82 @@ impl BlockReader {
         }
     }
 
-    /// Returns the cached form of a block, which `decode` creates from its bytes.
+    /// Returns a root block or an index block, which `decode` creates from its bytes.
     pub fn load_block(
         &mut self,
         files: &DataFiles,
         object: &Object,
         handle: BlockHandle,
-        kind: BlockKind,
         decode: impl FnOnce(&[u8]) -> Result<CachedBlock>,
     ) -> ReadResult<CachedBlock> {
+        let key = object.location.get_block_key(handle);
+        let tenant_id = match self.purpose {
+            ReadPurpose::Scan => return Ok(decode(self.read_block(files, object, handle)?)?),
+            ReadPurpose::Foreground { tenant_id, .. } => {
+                return self.load_through_cache(files, object, handle, Some(tenant_id), decode);
+            }
+            // Every replica merges, but only one serves the segment's reads. The others keep its index
+            // blocks encoded, in a third of the space.
+            ReadPurpose::Lookup(tenant_id) => (handle == object.location.root).then_some(tenant_id),
+        };
+        let block = match self.recent_blocks.iter().rposition(|(other_key, _)| *other_key == key) {
+            Some(index) => self.recent_blocks.remove(index).1,
+            None => self.load_through_cache(files, object, handle, tenant_id, decode)?,
+        };
+        if self.recent_blocks.len() == RECENT_BLOCK_CAPACITY {
+            self.recent_blocks.remove(0);
+        }
+        self.recent_blocks.push((key, block.clone()));
+        Ok(block)
+    }
+
+    /// Caches the block decoded if `tenant_id` is given and has an allowance, and else encoded.
+    fn load_through_cache(
+        &mut self,
+        files: &DataFiles,
+        object: &Object,
+        handle: BlockHandle,
+        tenant_id: Option<TenantId>,
+        decode: impl FnOnce(&[u8]) -> Result<CachedBlock>,
+    ) -> ReadResult<CachedBlock> {
+        let (cache, key) = (&files.cache, object.location.get_block_key(handle));
+        if let Some(block) = cache.indexes.get(&key) {
+            return Ok(block);
+        }
+        let encoded_key = create_encoded_index_key(key);
+        let cached_bytes = cache.runs.get_block(&encoded_key);
+        let bytes = match &cached_bytes {
+            Some(bytes) => bytes,
+            None => self.read_block(files, object, handle)?,
+        };
+        let block = decode(bytes)?;
+        if !tenant_id.is_some_and(|tenant_id| cache.add_index_block(key, &block, tenant_id)) {
+            cache.runs.add_block(&encoded_key, bytes, QueueKind::Probation, true);
+        }
+        Ok(block)
+    }
+
+    /// Returns the bytes of a run. Only those of a small page read evict others from the cache.
+    pub fn load_run(
+        &mut self,
+        files: &DataFiles,
+        object: &Object,
+        entry: &IndexEntry,
+    ) -> ReadResult<Bytes> {
         let (tenant_id, is_bulk) = match self.purpose {
             ReadPurpose::Foreground { tenant_id, is_bulk } => (tenant_id, is_bulk),
             ReadPurpose::Lookup(tenant_id) => (tenant_id, true),
-            ReadPurpose::Scan => return Ok(decode(self.read_block(files, object, handle)?)?),
+            ReadPurpose::Scan => {
+                return Ok(Bytes::copy_from_slice(self.read_block(files, object, entry.block)?));
+            }
         };
-        let key = object.location.get_block_key(handle);
-        if let Some(block) = files.cache.get_block(key, kind) {
-            return Ok(block);
+        let (cache, key) = (&files.cache, create_run_key(tenant_id, entry));
+        if let Some(run) = cache.runs.get_block(&key) {
+            return Ok(run);
         }
-        let block = decode(self.read_block(files, object, handle)?)?;
-        files.cache.add_block(key, &block, tenant_id, is_bulk);
-        Ok(block)
+        let run = self.read_block(files, object, entry.block)?;
+        cache.runs.add_block(&key, run, QueueKind::Probation, !(is_bulk && cache.is_isolating));
+        Ok(Bytes::copy_from_slice(run))
     }
 
     /// Returns the verified bytes of a block, without the cache.

@@ -31,7 +31,7 @@ use crate::{
 const FILE_SUFFIX: &str = ".layers";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct FileId(u64);
+pub struct FileId(pub(crate) u64);
 
 impl FileId {
     pub(crate) fn parse_file_name(name: &str) -> Option<Self> {

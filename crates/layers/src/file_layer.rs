@@ -17,7 +17,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    block_cache::{BlockKind, CachedBlock},
+    block_cache::CachedBlock,
     block_reader::{BlockReader, ReadResult},
     data_file::{BlockHandle, DataFiles, Object},
     discard::{Discard, DiscardSet},
@@ -103,13 +103,7 @@ impl FileLayer {
         reader: &mut BlockReader,
     ) -> ReadResult<Arc<LayerRoot>> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Root(Arc::new(codec::decode(bytes)?)));
-        match reader.load_block(
-            files,
-            &self.object,
-            self.object.location.root,
-            BlockKind::Index,
-            decode,
-        )? {
+        match reader.load_block(files, &self.object, self.object.location.root, decode)? {
             CachedBlock::Root(root) => Ok(root),
             _ => Err(self.create_format_error().into()),
         }
@@ -122,7 +116,7 @@ impl FileLayer {
         handle: BlockHandle,
     ) -> ReadResult<Arc<[IndexEntry]>> {
         let decode = |bytes: &[u8]| Ok(CachedBlock::Index(codec::decode(bytes)?));
-        match reader.load_block(files, &self.object, handle, BlockKind::Index, decode)? {
+        match reader.load_block(files, &self.object, handle, decode)? {
             CachedBlock::Index(entries) => Ok(entries),
             _ => Err(self.create_format_error().into()),
         }
@@ -159,12 +153,7 @@ impl FileLayer {
         max_lsn: Lsn,
         versions: &mut Vec<Version>,
     ) -> ReadResult<()> {
-        let decode = |bytes: &[u8]| Ok(CachedBlock::Run(Bytes::copy_from_slice(bytes)));
-        let CachedBlock::Run(run) =
-            reader.load_block(files, &self.object, entry.block, BlockKind::Run, decode)?
-        else {
-            return Err(self.create_format_error().into());
-        };
+        let run = reader.load_run(files, &self.object, entry)?;
         let mut remainder = &run[..];
         while !remainder.is_empty() {
             let version;

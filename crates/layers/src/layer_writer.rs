@@ -1,16 +1,23 @@
 //! Writes one layer in the format of [`crate::file_layer`], from versions in key order.
 
+use std::sync::Arc;
+
 use pagefork_protocol::retention::TimelineLink;
-use pagefork_types::{Lsn, PageNumber, codec};
+use pagefork_types::{Lsn, PageNumber, TenantId, codec};
 use roaring::RoaringBitmap;
 
 use crate::{
     StoreOptions,
-    data_file::FileWriter,
+    block_cache::create_run_key,
+    data_file::{DataFiles, FileWriter},
     discard::DiscardSet,
     file_layer::{FileLayer, IndexBlock, IndexEntry, LayerRoot, LayerSummary, VersionHeader},
+    run_cache::QueueKind,
     version::{Version, VersionKey},
 };
+
+/// A written run is cached if it is at most this fraction of a page. It saves as much as a larger one.
+const CACHED_RUN_DIVISOR: usize = 8;
 
 struct OpenRun {
     key: VersionKey,
@@ -23,6 +30,8 @@ struct OpenRun {
 pub(crate) struct LayerWriter {
     options: StoreOptions,
     page_size: usize,
+    /// If set, small runs also enter this cache, as the tenant's.
+    pub cache_target: Option<(Arc<DataFiles>, TenantId)>,
     run: Option<OpenRun>,
     run_bytes: Vec<u8>,
     /// The entries of the current page's finished runs.
@@ -45,6 +54,7 @@ impl LayerWriter {
         Self {
             options: options.clone(),
             page_size: page_size as usize,
+            cache_target: None,
             run: None,
             run_bytes: Vec::new(),
             page_entries: Vec::new(),
@@ -104,13 +114,19 @@ impl LayerWriter {
 
     pub fn finish_run(&mut self, file: &mut FileWriter) {
         let Some(run) = self.run.take() else { return };
-        self.page_entries.push(IndexEntry {
+        let entry = self.page_entries.push_mut(IndexEntry {
             key: run.key,
             block: file.append_block(&self.run_bytes),
             lsn_span: run.last_lsn.0 - run.key.lsn.0,
             trailing_bytes: (self.run_bytes.len() - run.first_version_bytes) as u32,
             chain_runs: run.chain_runs,
         });
+        if let Some((files, tenant_id)) = &self.cache_target
+            && self.run_bytes.len() <= self.page_size / CACHED_RUN_DIVISOR
+        {
+            let key = create_run_key(*tenant_id, entry);
+            files.cache.runs.add_block(&key, &self.run_bytes, QueueKind::Written, true);
+        }
         self.run_bytes.clear();
     }
 

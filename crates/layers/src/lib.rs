@@ -33,6 +33,7 @@ mod read;
 mod retained_set;
 mod retention_rules;
 mod rewrite;
+mod run_cache;
 mod scan;
 mod search;
 mod segment;

@@ -35,6 +35,13 @@ impl Layer {
         }
     }
 
+    pub fn as_memory(&self) -> Option<&MemoryLayer> {
+        match self {
+            Self::Memory(layer) => Some(layer),
+            Self::File(_) => None,
+        }
+    }
+
     pub fn get_location(&self) -> Option<Location> {
         self.as_file().map(|layer| layer.object.location)
     }

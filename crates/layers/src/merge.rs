@@ -7,7 +7,11 @@
 //! - A read needs at most `max_chain_runs` runs from file layers, across ancestors too, unless the
 //!   ancestry was unknown when a run was written.
 
-use std::{convert::Infallible, ops::Range, sync::Arc};
+use std::{
+    convert::Infallible,
+    ops::Range,
+    sync::{Arc, atomic::Ordering},
+};
 
 use pagefork_types::{Lsn, PageEncoding, PageWrite, Result, TimelineId, ensure};
 use rustc_hash::FxHashSet;
@@ -26,6 +30,10 @@ use crate::{
     segment::LayerStack,
     version::{Version, VersionKey},
 };
+
+/// A flush caches its output if the segment had a small read of one page for every so many new versions.
+/// A replica that receives only hedged reads has fewer.
+const MAX_VERSIONS_PER_READ: usize = 8;
 
 /// What the dropped deltas since the last kept version apply to.
 enum FoldBase {
@@ -90,10 +98,19 @@ impl Merge {
         file: &mut FileWriter,
     ) -> Result<Self> {
         let (files, page_size) = (&segment.files, segment.layout.page_size);
+        let mut writer = LayerWriter::new(file, &files.options, page_size);
+        let memory_layers = stack.layers[input.clone()].iter().filter_map(Layer::as_memory);
+        let version_count: usize = memory_layers.map(|layer| layer.versions.len()).sum();
+        if version_count > 0
+            && segment.read_page_count.swap(0, Ordering::Relaxed)
+                >= version_count.div_ceil(MAX_VERSIONS_PER_READ)
+        {
+            writer.cache_target = Some((files.clone(), segment.key.tenant_id));
+        }
         Ok(Self {
             scan: PageScan::new(files.clone(), &stack.layers[input.clone()])?,
             history: PageHistory::default(),
-            writer: LayerWriter::new(file, &files.options, page_size),
+            writer,
             lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
             last_image: None,
             page_buffer: vec![0; page_size as usize],

@@ -43,6 +43,9 @@ impl<'a> PageRead<'a> {
         validate_link(timeline)?;
         ensure!(*lsn >= timeline.fork_lsn, PositionNotRetained, "lsn={lsn} precedes {timeline:?}");
         let (tenant_id, is_bulk) = (segment.key.tenant_id, request.is_bulk());
+        if !is_bulk {
+            segment.read_page_count.fetch_add(request.page_numbers.len(), Ordering::Relaxed);
+        }
         let reader =
             BlockReader::new(&segment.files, ReadPurpose::Foreground { tenant_id, is_bulk });
         Ok(Self { segment, request, reader, lineage_stack: None, search: None })

@@ -5,7 +5,7 @@ use std::{
     ops::Deref,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
 };
 
@@ -149,6 +149,8 @@ pub struct Segment {
     pub(crate) lineage: RwLock<Lineage>,
     /// The newest input layer of each detached merge.
     pub(crate) reserved_locations: Mutex<Vec<Location>>,
+    /// The pages of small reads since the last flush.
+    pub(crate) read_page_count: AtomicUsize,
     is_locked: AtomicBool,
 }
 
@@ -187,8 +189,8 @@ impl Segment {
     ) -> Self {
         let lineage = Lineage::new(&files.metadata_memory);
         let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
-        let (reserved_locations, is_locked) = Default::default();
-        Self { key, layout, files, state, lineage, reserved_locations, is_locked }
+        let (reserved_locations, read_page_count, is_locked) = Default::default();
+        Self { key, layout, files, state, lineage, reserved_locations, read_page_count, is_locked }
     }
 
     pub fn try_lock(self: &Arc<Self>) -> Option<SegmentGuard> {
@@ -218,10 +220,7 @@ impl Segment {
                 .map_or(0, |set| set.object.location.length),
             ..SegmentSummary::default()
         };
-        let frozen_layers = state.stack.layers.iter().filter_map(|layer| match layer {
-            Layer::Memory(layer) => Some(&**layer),
-            Layer::File(_) => None,
-        });
+        let frozen_layers = state.stack.layers.iter().filter_map(Layer::as_memory);
         for layer in frozen_layers.chain([&state.active_layer]) {
             summary.memory_bytes += layer.get_size_bytes();
             summary.version_count += layer.versions.len() as u64;

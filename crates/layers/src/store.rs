@@ -155,7 +155,7 @@ impl Store {
         self.manifest.lock().remove_unused_files();
         let (cache_bytes, cache) = (self.files.options.cache_bytes, &self.files.cache);
         let capacity = cache_bytes.saturating_sub(self.files.metadata_memory.get_bytes());
-        cache.divide_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
+        cache.set_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
     }
 
     /// Chooses the files to empty, those with the largest dead share first, so that dead space is at
