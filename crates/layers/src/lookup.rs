@@ -106,6 +106,9 @@ impl Chain {
     }
 
     pub fn search_memory_layer(&mut self, layer: &MemoryLayer, ancestry: &Ancestry) {
+        if layer.min_lsn > self.layer_start_lsn {
+            return;
+        }
         while !self.is_complete
             && let Some(versions) =
                 layer.list_visible_versions(ancestry, self.page_number, self.max_lsn)

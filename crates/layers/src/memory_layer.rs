@@ -20,6 +20,8 @@ const COMMIT_BYTES: usize = 64;
 pub(crate) struct MemoryLayer {
     pub versions: BTreeMap<VersionKey, Version>,
     pub discards: DiscardSet,
+    /// No version or discard precedes it.
+    pub min_lsn: Lsn,
     commit_counts: FxHashMap<TimelineId, u32>,
     /// The most commits of one timeline, which bounds the deltas that it has on any page.
     pub max_commit_count: u32,
@@ -30,7 +32,7 @@ impl MemoryLayer {
     pub fn new(account: &MemoryAccount) -> Self {
         let (versions, discards, commit_counts) = Default::default();
         let charge = account.create_charge(0);
-        Self { versions, discards, commit_counts, max_commit_count: 0, charge }
+        Self { versions, discards, min_lsn: Lsn::MAX, commit_counts, max_commit_count: 0, charge }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -43,6 +45,7 @@ impl MemoryLayer {
 
     pub fn add_discards(&mut self, timeline_id: TimelineId, lsn: Lsn, ranges: &[PageRange]) {
         for &PageRange { start, end } in ranges.iter().filter(|range| !range.is_empty()) {
+            self.min_lsn = self.min_lsn.min(lsn);
             self.discards.insert(Discard { timeline_id, lsn, start, end });
             self.charge.add_bytes(2 * size_of::<Discard>());
         }
@@ -53,6 +56,7 @@ impl MemoryLayer {
         if pages.is_empty() {
             return;
         }
+        self.min_lsn = self.min_lsn.min(lsn);
         let mut size_bytes = COMMIT_BYTES + pages.as_bytes().len();
         for write in pages.iter() {
             let key = VersionKey::new(write.page_number, timeline_id, lsn);

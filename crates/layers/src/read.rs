@@ -141,7 +141,8 @@ impl<'a> PageRead<'a> {
             "segment {key} has not reached wait_lsn={wait_lsn}"
         );
         let search_active_layer = |&page_number| {
-            let mut chain = Chain::new(page_number, lsn, None);
+            // No visible change follows `wait_lsn`, so the search skips every later layer.
+            let mut chain = Chain::new(page_number, lsn.min(wait_lsn), None);
             chain.search_memory_layer(&state.active_layer, &ancestry);
             (chain.versions.len(), chain)
         };

@@ -270,6 +270,16 @@ impl TenantModel {
         Some(ReadPages { segment, timeline, lsn, wait_lsn, page_numbers })
     }
 
+    /// Returns a read of one written page of `request`, with the least `wait_lsn` that a client can know.
+    pub fn narrow_read(&self, request: &ReadPages) -> Option<ReadPages> {
+        let page_map = self.get_page_map((request.timeline.id, request.lsn));
+        let entries = request.page_numbers.iter().filter_map(|it| page_map.get_key_value(it));
+        let entries = Vec::from_iter(entries);
+        let index = (request.lsn.0 as usize).checked_rem(entries.len())?;
+        let (&page_number, &(wait_lsn, _)) = entries[index];
+        Some(ReadPages { wait_lsn, page_numbers: vec![page_number], ..*request })
+    }
+
     /// Returns reads that together cover `position`.
     pub fn create_reads(&self, position: Position) -> Vec<ReadPages> {
         let segments = self.records.keys().map(|&index| self.layout.get_segment_pages(index));
