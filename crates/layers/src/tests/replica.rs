@@ -141,7 +141,8 @@ impl Replica {
     /// Fails unless each read of `position` is exact, or fails for a permitted reason.
     pub fn check_position(&self, model: &TenantModel, position: Position) -> Result<()> {
         let requests = model.create_reads(position);
-        let narrow_requests = Vec::from_iter(requests.iter().filter_map(|it| model.narrow_read(it)));
+        let narrow_requests =
+            Vec::from_iter(requests.iter().filter_map(|it| model.narrow_read(it)));
         for request in requests.into_iter().chain(narrow_requests) {
             let segment = self.store.get_segment(request.segment);
             let applied_lsn = segment.map_or(Lsn::ZERO, |segment| segment.get_applied_lsn());

@@ -129,7 +129,9 @@ fn slow_a_bulk_load_on_a_capped_disk_and_keep_all_reads_fast() {
             let load = async {
                 loop {
                     // The whole history is retained, so every compaction is larger than the last.
-                    load_pages(&cluster, 1, 0..2 * SEGMENT_PAGES).await;
+                    for _ in 0..2 {
+                        load_pages(&cluster, 1, 0..2 * SEGMENT_PAGES).await;
+                    }
                     read_pages(&cluster, 1, 7..8).await.unwrap();
                     let layer_count = cluster.get_statistics(0).await.store.layer_count
                         - (QUIET_TENANTS.end - QUIET_TENANTS.start);
