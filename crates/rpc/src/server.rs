@@ -1,16 +1,17 @@
 use std::{sync::Arc, time::Duration};
 
-use futures_util::{FutureExt, future::BoxFuture};
+use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_platform::{Listener, Stream};
 use pagefork_protocol::Request;
 use pagefork_types::{Error, Result, codec, error};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use tokio::{sync::Semaphore, time};
 
 use crate::{
     counters::{GetProcessCounters, read_process_counters},
     frame::{Frame, FrameQueue, FrameReader, PING_METHOD, perform_handshake},
+    self_wake::absorb_self_wakes,
 };
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -24,6 +25,7 @@ type Handler = Box<dyn Fn(&[u8], Responder) -> BoxFuture<'static, ()> + Send + S
 #[derive(Default)]
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
+    inline_methods: FxHashSet<u16>,
 }
 
 struct Responder {
@@ -72,6 +74,21 @@ impl Router {
         assert!(previous_handler.is_none(), "method={} has two handlers", R::METHOD);
     }
 
+    /// Like [`Self::add_route`], for short requests without effects. The handler stays on its
+    /// connection's task, and is dropped with the connection.
+    pub fn add_inline_route<R, S, F>(
+        &mut self,
+        state: S,
+        handler: impl Fn(S, R) -> F + Send + Sync + 'static,
+    ) where
+        R: Request,
+        S: Clone + Send + Sync + 'static,
+        F: Future<Output = Result<R::Response>> + Send + 'static,
+    {
+        self.add_route(state, handler);
+        self.inline_methods.insert(R::METHOD);
+    }
+
     /// Serves connections until the returned future is dropped.
     pub async fn serve(mut self, listener: Box<dyn Listener>) {
         self.add_route((), async |(), GetProcessCounters| read_process_counters());
@@ -80,7 +97,7 @@ impl Router {
         loop {
             match listener.accept().await {
                 Ok(stream) => {
-                    connections.spawn(router.clone().serve_connection(stream));
+                    connections.spawn(absorb_self_wakes(router.clone().serve_connection(stream)));
                     while connections.try_join_next().is_some() {}
                 }
                 Err(error) => {
@@ -105,11 +122,23 @@ impl Router {
 
     async fn read_requests(&self, mut reader: FrameReader, frames: &Arc<FrameQueue>) -> Result<()> {
         let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+        let mut inline_responses = FuturesUnordered::new();
         loop {
-            frames.wait_for_space().await;
-            let Frame { request_id, method, payload } = reader.read_frame().await?;
+            let has_room = inline_responses.len() < MAX_CONCURRENT_REQUESTS;
+            let read_frame = async {
+                frames.wait_for_space().await;
+                reader.read_frame().await
+            };
+            let Frame { request_id, method, payload } = tokio::select! {
+                biased;
+                Some(()) = inline_responses.next() => continue,
+                frame = read_frame, if has_room => frame?,
+            };
             let responder = Responder { frames: frames.clone(), request_id, method };
             match self.handlers.get(&method) {
+                Some(handler) if self.inline_methods.contains(&method) => {
+                    inline_responses.push(handler(&payload, responder));
+                }
                 Some(handler) => {
                     let mut response = handler(&payload, responder);
                     if response.as_mut().now_or_never().is_none() {

@@ -158,7 +158,7 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request).await));
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
     router.add_route(node.clone(), async |node, request| node.start_repair(request));
-    router.add_route(node.clone(), Node::read_pages);
+    router.add_inline_route(node.clone(), Node::serve_read);
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);
     router.add_route(node.clone(), Node::list_versions);

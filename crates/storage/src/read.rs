@@ -22,6 +22,15 @@ const MAX_ANCESTRY_FETCHES: usize = 3;
 const MAX_CONCURRENT_RANGES: usize = 8;
 
 impl Node {
+    /// A bulk read leaves its connection's task, so that one client can use several cores.
+    pub async fn serve_read(self: Arc<Self>, request: ReadPages) -> Result<PageBatch> {
+        if !request.is_bulk() {
+            return self.read_pages(request).await;
+        }
+        let result = tokio::spawn(self.read_pages(request)).await;
+        result.map_err(|cause| error!(Unavailable, "the task of a bulk read ended: {cause}"))?
+    }
+
     pub async fn read_pages(self: Arc<Self>, request: ReadPages) -> Result<PageBatch> {
         let ReadPages { segment: key, wait_lsn, .. } = request;
         let page_count = request.page_numbers.len();
@@ -95,7 +104,7 @@ impl Node {
         let mut disk_cost_bytes = 0;
         let slot = self.scheduler.begin_bulk_read(segment.key.tenant_id, page_bytes).await?;
         loop {
-            // Lets the runtime poll the network, and leaves the connection's task.
+            // Lets the runtime poll the network.
             tokio::task::yield_now().await;
             match read.continue_read() {
                 Err(ReadError::CacheMiss) => {}

@@ -60,6 +60,7 @@ impl Node {
             }
             self.swept_segments.0.lock().retain(|&key, _| self.store.get_segment(key).is_some());
             self.counters.sweep_count.fetch_add(1, Ordering::Relaxed);
+            tracing::debug!(statistics = ?self.get_statistics(), "finished a sweep");
         }
     }
 
