@@ -8,7 +8,7 @@
 //! - The **lineage block** is a `Vec<TimelineLink>`: the layer's timelines and their ancestors.
 //! - The **root block** is a [`LayerRoot`].
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use pagefork_protocol::retention::TimelineLink;
@@ -53,6 +53,10 @@ pub(crate) struct IndexBlock {
     pub first_key: VersionKey,
     pub last_page_number: PageNumber,
     pub handle: BlockHandle,
+    /// A filter of the pages that have a run with a base: one bit for each page number modulo 128. It
+    /// is known once a merge has loaded the block.
+    #[serde(skip)]
+    pub chained_pages: OnceLock<[u64; 2]>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -207,6 +211,39 @@ impl FileLayer {
             let entry = find_last_entry(entries, bound).map(|entry| self.label_entry(entry));
             Ok(entry.filter(|entry| entry.key <= bound).map(|entry| (entry.key.timeline_id, entry)))
         })
+    }
+
+    /// Returns `false` if no run of `page_number` has a base. Loads each index block at most once
+    /// while `root` is cached.
+    pub fn may_have_chain(
+        &self,
+        files: &DataFiles,
+        reader: &mut BlockReader,
+        root: &LayerRoot,
+        page_number: PageNumber,
+    ) -> ReadResult<bool> {
+        let locate_bit = |number: PageNumber| (number as usize / 64 % 2, 1 << (number % 64));
+        let (word_index, bit) = locate_bit(page_number);
+        let start = root.index_blocks.partition_point(|block| block.last_page_number < page_number);
+        let blocks = root.index_blocks[start..].iter();
+        for block in blocks.take_while(|block| block.first_key.page_number <= page_number) {
+            let filter = match block.chained_pages.get() {
+                Some(filter) => filter,
+                None => {
+                    let (entries, mut filter) =
+                        (self.load_index_block(files, reader, block.handle)?, [0; 2]);
+                    for entry in entries.iter().filter(|entry| entry.chain_runs > 1) {
+                        let (word_index, bit) = locate_bit(entry.key.page_number);
+                        filter[word_index] |= bit;
+                    }
+                    block.chained_pages.get_or_init(|| filter)
+                }
+            };
+            if filter[word_index] & bit != 0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn create_format_error(&self) -> pagefork_types::Error {

@@ -1,6 +1,6 @@
 //! Writes one layer in the format of [`crate::file_layer`], from versions in key order.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use pagefork_protocol::retention::TimelineLink;
 use pagefork_types::{Lsn, PageNumber, TenantId, codec};
@@ -30,8 +30,8 @@ struct OpenRun {
 pub(crate) struct LayerWriter {
     options: StoreOptions,
     page_size: usize,
-    /// If set, small runs also enter this cache, as the tenant's.
-    pub cache_target: Option<(Arc<DataFiles>, TenantId)>,
+    /// If set, small runs with a version from this LSN on also enter the cache, as the tenant's.
+    pub cache_target: Option<(Arc<DataFiles>, TenantId, Lsn)>,
     run: Option<OpenRun>,
     run_bytes: Vec<u8>,
     /// The entries of the current page's finished runs.
@@ -121,7 +121,8 @@ impl LayerWriter {
             trailing_bytes: (self.run_bytes.len() - run.first_version_bytes) as u32,
             chain_runs: run.chain_runs,
         });
-        if let Some((files, tenant_id)) = &self.cache_target
+        if let Some((files, tenant_id, min_lsn)) = &self.cache_target
+            && run.last_lsn >= *min_lsn
             && self.run_bytes.len() <= self.page_size / CACHED_RUN_DIVISOR
         {
             let key = create_run_key(*tenant_id, entry);
@@ -160,7 +161,13 @@ impl LayerWriter {
     fn write_index_blocks(&mut self, file: &mut FileWriter) {
         for (first_key, last_page_number, block) in self.pending_blocks.drain(..) {
             let handle = file.append_block(&block);
-            self.index_blocks.push(IndexBlock { first_key, last_page_number, handle });
+            let chained_pages = OnceLock::new();
+            self.index_blocks.push(IndexBlock {
+                first_key,
+                last_page_number,
+                handle,
+                chained_pages,
+            });
         }
         self.pending_bytes = 0;
     }

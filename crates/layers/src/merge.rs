@@ -26,7 +26,7 @@ use crate::{
     layer_writer::LayerWriter,
     lineage::Ancestry,
     lookup::{Chain, Layer},
-    scan::{PageHistory, PageScan, Run, get_rule},
+    scan::{PageHistory, PageScan, Run, RunContent, get_rule},
     segment::LayerStack,
     version::{Version, VersionKey},
 };
@@ -55,6 +55,10 @@ struct Fold {
 impl Fold {
     fn new(base: FoldBase) -> Self {
         Self { base, deltas: Vec::new() }
+    }
+
+    fn is_empty(&self) -> bool {
+        matches!(self.base, FoldBase::Previous) && self.deltas.is_empty()
     }
 
     fn add_version(&mut self, version: Version, page_size: usize) {
@@ -100,12 +104,12 @@ impl Merge {
         let (files, page_size) = (&segment.files, segment.layout.page_size);
         let mut writer = LayerWriter::new(file, &files.options, page_size);
         let memory_layers = stack.layers[input.clone()].iter().filter_map(Layer::as_memory);
-        let version_count: usize = memory_layers.map(|layer| layer.versions.len()).sum();
-        if version_count > 0
+        let version_count: usize = memory_layers.clone().map(|layer| layer.versions.len()).sum();
+        if let Some(min_lsn) = memory_layers.map(|layer| layer.min_lsn).min()
             && segment.read_page_count.swap(0, Ordering::Relaxed)
                 >= version_count.div_ceil(MAX_VERSIONS_PER_READ)
         {
-            writer.cache_target = Some((files.clone(), segment.key.tenant_id));
+            writer.cache_target = Some((files.clone(), segment.key.tenant_id, min_lsn));
         }
         Ok(Self {
             scan: PageScan::new(files.clone(), &stack.layers[input.clone()])?,
@@ -188,8 +192,14 @@ impl Merge {
                 {
                     let key = VersionKey::new(page_number, timeline_id, lsn);
                     let fold = std::mem::replace(&mut fold, Fold::new(FoldBase::Previous));
+                    let input_chain_runs = match &run.content {
+                        RunContent::File(entry) if key == run.key && fold.is_empty() => {
+                            Some(entry.chain_runs)
+                        }
+                        _ => None,
+                    };
                     let version = self.apply_fold(key, fold, version)?;
-                    self.write_version(file, key, version)?;
+                    self.write_version(file, key, version, input_chain_runs)?;
                 } else {
                     self.has_dropped_garbage |= rules.is_some();
                     if !has_fault!(DropDeltaBase) {
@@ -203,7 +213,7 @@ impl Merge {
 
     /// Returns `version` in a form that does not depend on the versions in `fold`.
     fn apply_fold(&mut self, key: VersionKey, mut fold: Fold, version: Version) -> Result<Version> {
-        if version.is_image() || matches!(fold.base, FoldBase::Previous) && fold.deltas.is_empty() {
+        if version.is_image() || fold.is_empty() {
             return Ok(version);
         }
         fold.deltas.extend_from_slice(&version.payload);
@@ -225,11 +235,13 @@ impl Merge {
         Ok(version.convert_to_image(page))
     }
 
+    /// `input_chain_runs` is that of the input run that began with `version`, if its base is unchanged.
     fn write_version(
         &mut self,
         file: &mut FileWriter,
         key: VersionKey,
         mut version: Version,
+        input_chain_runs: Option<u8>,
     ) -> Result<()> {
         if self.writer.extend_run(&version) {
             return Ok(());
@@ -239,7 +251,7 @@ impl Merge {
         if !version.is_image() {
             match self.find_ancestry(key.timeline_id) {
                 None => chain_runs = u8::MAX,
-                Some(ancestry) => match self.count_chain_runs(key, &ancestry)? {
+                Some(ancestry) => match self.count_chain_runs(key, &ancestry, input_chain_runs)? {
                     Some(run_count) => chain_runs = run_count,
                     None => version = self.look_up_image(key, &version, &ancestry)?,
                 },
@@ -252,22 +264,40 @@ impl Merge {
 
     /// Returns the chain length of a run that begins with the delta at `key`, or `None` if it would
     /// exceed the bound.
-    fn count_chain_runs(&mut self, key: VersionKey, ancestry: &Ancestry) -> Result<Option<u8>> {
+    fn count_chain_runs(
+        &mut self,
+        key: VersionKey,
+        ancestry: &Ancestry,
+        input_chain_runs: Option<u8>,
+    ) -> Result<Option<u8>> {
         let (files, max_lsn) = (&*self.segment.files, Lsn(key.lsn.0.saturating_sub(1)));
+        let (page_number, max_chain_runs) = (key.page_number, files.options.max_chain_runs);
         let mut base = self.find_output_run(key, ancestry);
-        for layer in self.stack.layers[..self.input.start].iter().rev() {
+        if base.is_none() && input_chain_runs.is_some_and(|count| count <= max_chain_runs) {
+            return Ok(input_chain_runs);
+        }
+        for (index, layer) in self.stack.layers[..self.input.start].iter().enumerate().rev() {
             match layer {
                 _ if base.is_some() => break,
                 Layer::Memory(layer) => {
-                    if layer.list_visible_versions(ancestry, key.page_number, max_lsn).is_some() {
+                    if layer.list_visible_versions(ancestry, page_number, max_lsn).is_some() {
                         return Ok(None);
                     }
                 }
                 Layer::File(layer) => {
                     let reader = &mut self.lookup_reader;
                     let root = layer.load_root(files, reader)?;
+                    // The oldest layer has most of the index, and mostly images. Whichever of those is
+                    // the base, the chain has two runs.
+                    if index == 0
+                        && max_chain_runs.div_ceil(2) >= 2
+                        && root.pages.contains(page_number)
+                        && !layer.may_have_chain(files, reader, &root, page_number)?
+                    {
+                        return Ok(Some(2));
+                    }
                     base = layer
-                        .find_visible_run(files, reader, &root, ancestry, key.page_number, max_lsn)?
+                        .find_visible_run(files, reader, &root, ancestry, page_number, max_lsn)?
                         .map(|(_, entry)| entry);
                 }
             }
@@ -275,7 +305,7 @@ impl Merge {
         let Some(base) = base else { return Ok(Some(1)) };
         // A timeline's own runs use only half of the bound. Otherwise every child of a parent whose
         // chain is at the bound would store an image of its own.
-        let max_chain_runs = match files.options.max_chain_runs {
+        let max_chain_runs = match max_chain_runs {
             run_count if base.key.timeline_id == key.timeline_id => run_count.div_ceil(2),
             run_count => run_count,
         };

@@ -26,6 +26,8 @@ pub struct RetentionRules {
     /// The stored size of `retained_set`.
     pub(crate) encoded_bytes: u64,
     timelines: Vec<RetainedTimeline>,
+    /// Of `timelines`. A merge searches them for each version, so they should fit the CPU's cache.
+    timeline_ids: Vec<TimelineId>,
     /// For each timeline, the start of its entries in `marks`, and then the end of the last one's.
     mark_offsets: Vec<u32>,
     /// For each timeline, the LSNs of its points and deleted children, each with its first point
@@ -42,8 +44,9 @@ impl RetentionRules {
             InvalidArgument,
             "the timelines of retention snapshot version={version} are not sorted"
         );
+        let timeline_ids = Vec::from_iter(timelines.iter().map(|timeline| timeline.link.id));
         let find_index = |id: TimelineId| {
-            find_timeline(&timelines, id).ok_or_else(|| {
+            find_timeline(&timeline_ids, id).ok_or_else(|| {
                 error!(
                     InvalidArgument,
                     "retention snapshot version={version} lacks timeline_id={id}"
@@ -80,13 +83,16 @@ impl RetentionRules {
         }
         let (mark_offsets, marks) = number_points(timelines.len(), &items);
         let account = &store.files.metadata_memory;
-        let size_bytes =
-            size_of_val(&*timelines) + size_of_val(&*mark_offsets) + size_of_val(&*marks);
+        let size_bytes = size_of_val(&*timelines)
+            + size_of_val(&*timeline_ids)
+            + size_of_val(&*mark_offsets)
+            + size_of_val(&*marks);
         Ok(Self {
             version,
             encoded_bytes: codec::encode(&retained_set).len() as u64,
             retained_set: retained_set.share(account),
             timelines,
+            timeline_ids,
             mark_offsets,
             marks,
             _charge: account.create_charge(size_bytes),
@@ -102,11 +108,11 @@ impl RetentionRules {
     }
 
     pub(crate) fn get_link(&self, id: TimelineId) -> Option<TimelineLink> {
-        Some(self.timelines[find_timeline(&self.timelines, id)?].link)
+        Some(self.timelines[find_timeline(&self.timeline_ids, id)?].link)
     }
 
     pub(crate) fn is_garbage_timeline(&self, id: TimelineId) -> bool {
-        id.0 <= self.retained_set.lsn.0 && find_timeline(&self.timelines, id).is_none()
+        id.0 <= self.retained_set.lsn.0 && find_timeline(&self.timeline_ids, id).is_none()
     }
 
     pub(crate) fn get_rule(&self, timeline_id: TimelineId) -> TimelineRule<'_> {
@@ -114,7 +120,7 @@ impl RetentionRules {
             return TimelineRule::KEEP_ALL;
         }
         let max_lsn = self.retained_set.lsn;
-        let (retained_from, marks) = match find_timeline(&self.timelines, timeline_id) {
+        let (retained_from, marks) = match find_timeline(&self.timeline_ids, timeline_id) {
             Some(index) => {
                 let range =
                     self.mark_offsets[index] as usize..self.mark_offsets[index + 1] as usize;
@@ -126,8 +132,8 @@ impl RetentionRules {
     }
 }
 
-fn find_timeline(timelines: &[RetainedTimeline], id: TimelineId) -> Option<usize> {
-    timelines.binary_search_by_key(&id, |timeline| timeline.link.id).ok()
+fn find_timeline(timeline_ids: &[TimelineId], id: TimelineId) -> Option<usize> {
+    timeline_ids.binary_search(&id).ok()
 }
 
 /// Returns `mark_offsets` and `marks`. `items` is sorted, and a child's index exceeds its parent's.

@@ -26,6 +26,8 @@ use crate::{
 /// The segments that share one refresh of retention snapshots.
 const SEGMENTS_PER_GROUP: usize = 1024;
 const IDLE_GARBAGE_DIVISOR: f64 = 10.0;
+/// The sweeps in a row that skip a segment that is being written, but grows too slowly to need collection.
+const MAX_SKIPPED_SCANS: u32 = 3;
 
 /// What the last sweep saw of a segment.
 struct SweptSegment {
@@ -33,6 +35,16 @@ struct SweptSegment {
     write_time: Instant,
     /// The state in which it last needed no collection.
     checked_state: Option<CheckedState>,
+    last_scan: Option<LastScan>,
+}
+
+/// A garbage scan that found too little.
+#[derive(Clone, Copy)]
+struct LastScan {
+    durable_lsn: Lsn,
+    /// The size at which the segment has enough garbage, if it has no more live bytes than at the scan.
+    max_file_bytes: u64,
+    skip_count: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,12 +99,16 @@ impl Node {
         segment: &Segment,
     ) -> Option<(Arc<RetentionRules>, CheckedState)> {
         let (key, durable_lsn) = (segment.key, segment.get_summary().durable_lsn);
-        let new_entry =
-            || SweptSegment { durable_lsn, write_time: Instant::now(), checked_state: None };
+        let new_entry = || SweptSegment {
+            durable_lsn,
+            write_time: Instant::now(),
+            checked_state: None,
+            last_scan: None,
+        };
         let mut swept_segments = self.swept_segments.0.lock();
         let swept = swept_segments.entry(key).or_insert_with(new_entry);
         if swept.durable_lsn != durable_lsn {
-            *swept = new_entry();
+            *swept = SweptSegment { last_scan: swept.last_scan, ..new_entry() };
         }
         let rules = self.retention.get_rules(key.tenant_id)?;
         let is_idle = swept.write_time.elapsed() >= self.config.idle_duration;
@@ -100,11 +116,28 @@ impl Node {
         (swept.checked_state != Some(state) && !self.is_damaged(key)).then_some((rules, state))
     }
 
+    /// Counts a skipped scan, if one is permitted. A scan reads the whole index, however little was written.
+    fn try_skip_scan(&self, segment: &Segment, state: CheckedState) -> bool {
+        let file_bytes = segment.get_summary().file_bytes;
+        let mut swept_segments = self.swept_segments.0.lock();
+        let scan = swept_segments.get_mut(&segment.key).and_then(|swept| swept.last_scan.as_mut());
+        scan.is_some_and(|scan| {
+            scan.skip_count += 1;
+            scan.skip_count <= MAX_SKIPPED_SCANS
+                && !state.is_idle
+                && state.durable_lsn != scan.durable_lsn
+                && file_bytes < scan.max_file_bytes
+        })
+    }
+
     /// Scans the segment's indexes, unless it is being merged.
     pub async fn plan_collection(&self, segment: &Segment) -> Option<RewritePlan> {
         let key = segment.key;
         let (rules, state) =
             self.find_unchecked_state(segment).filter(|_| segment.get_merge_floor() == 0)?;
+        if self.try_skip_scan(segment, state) {
+            return None;
+        }
         let scan = GarbageScan::new(segment, rules.clone());
         let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
         let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
@@ -116,9 +149,18 @@ impl Node {
                 let size_bytes = segment.get_summary().memory_bytes;
                 return Some(RewritePlan { key, merge_from: None, size_bytes });
             }
-            self.swept_segments.0.lock().get_mut(&key)?.checked_state = Some(state);
+            let live_bytes =
+                estimates.iter().map(|layer| layer.size_bytes.saturating_sub(layer.garbage_bytes));
+            let max_file_bytes =
+                (live_bytes.sum::<u64>() as f64 / (1.0 - self.config.max_garbage_ratio)) as u64;
+            let mut swept_segments = self.swept_segments.0.lock();
+            let swept = swept_segments.get_mut(&key)?;
+            swept.checked_state = Some(state);
+            swept.last_scan =
+                Some(LastScan { durable_lsn: state.durable_lsn, max_file_bytes, skip_count: 0 });
             return None;
         };
+        self.swept_segments.0.lock().get_mut(&key)?.last_scan = None;
         let size_bytes = estimates[index..].iter().map(|layer| layer.size_bytes).sum();
         Some(RewritePlan { key, merge_from: Some(index), size_bytes })
     }
