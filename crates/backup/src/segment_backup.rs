@@ -159,8 +159,14 @@ impl PinnedTenant {
     ) -> Result<(PlannedRead, PageBatch)> {
         let reader = &self.tree.positions[read.reader_index];
         let page_numbers = read.versions.iter().map(|&(page_number, _)| page_number).collect();
-        let request =
-            ReadPages { segment, timeline: reader.link, lsn: reader.lsn, wait_lsn, page_numbers };
+        let request = ReadPages {
+            segment,
+            timeline: reader.link,
+            lsn: reader.lsn,
+            wait_lsn,
+            page_numbers,
+            fork_point_pages: Vec::new(),
+        };
         let mut block = PageBatchBuilder::default();
         visit_cluster_pages(&self.job.client, &request, self.description.layout, |write, page| {
             if write.encoding == PageEncoding::CompressedImage {

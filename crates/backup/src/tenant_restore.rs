@@ -292,8 +292,14 @@ impl TenantRestore {
         let mut digest = 0;
         for (index, page_numbers) in segments {
             let (segment, lsn) = (SegmentKey { tenant_id: self.tenant_id, index }, copy.head_lsn);
-            let request =
-                ReadPages { segment, timeline: copy.link, lsn, wait_lsn: lsn, page_numbers };
+            let request = ReadPages {
+                segment,
+                timeline: copy.link,
+                lsn,
+                wait_lsn: lsn,
+                page_numbers,
+                fork_point_pages: Vec::new(),
+            };
             let add_checksum = |write: PageWrite<'_>, _: &[u8]| digest += u64::from(write.checksum);
             visit_cluster_pages(&self.job.client, &request, layout, add_checksum).await?;
         }

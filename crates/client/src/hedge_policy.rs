@@ -128,6 +128,7 @@ mod tests {
             lsn: Lsn(2),
             wait_lsn: Lsn(2),
             page_numbers: vec![0],
+            fork_point_pages: Vec::new(),
         }
     }
 

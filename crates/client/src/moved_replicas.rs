@@ -9,7 +9,7 @@ use pagefork_types::{NodeId, Result, SegmentKey};
 use smallvec::SmallVec;
 use tokio::time;
 
-use crate::Snapshot;
+use crate::{Snapshot, storage_reader::PageDecoder};
 
 /// While a read is unanswered, the log is asked for the segment's replicas this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(300);
@@ -20,20 +20,22 @@ impl Snapshot {
     pub(crate) async fn read_from_current_replicas(
         &self,
         request: &ReadPages,
+        base_pages: &[Option<Bytes>],
         mut replicas: Replicas,
     ) -> Result<Vec<Bytes>> {
-        let (reader, layout) = (&self.0.client.0.storage_reader, self.0.info.layout);
+        let reader = &self.0.client.0.storage_reader;
+        let decoder = PageDecoder { layout: self.0.info.layout, base_pages };
         loop {
             let known_replicas = replicas.clone();
             let wait_for_move = async {
-                // Most reads end at their second poll, and so need no timer here. The hedge timer
+                // Most reads end at their second poll, and so need no timer here. The hedge deadline
                 // ensures that there is a second poll.
                 futures_util::pending!();
                 Box::pin(self.wait_for_new_replica(request.segment, &known_replicas)).await
             };
             replicas = tokio::select! {
                 biased;
-                result = reader.read_pages(request, layout, &mut replicas) => return result,
+                result = reader.read_pages(request, decoder, &mut replicas) => return result,
                 replicas = wait_for_move => replicas,
             };
         }

@@ -5,7 +5,7 @@ use futures_util::future::try_join_all;
 use pagefork_protocol::{
     lookup::{GetWrittenPages, SnapshotInfo},
     quota::Rate,
-    storage::{MAX_PAGES_PER_READ, MAX_PAGES_PER_SMALL_READ, ReadPages},
+    storage::{ForkPointPage, MAX_PAGES_PER_READ, MAX_PAGES_PER_SMALL_READ, ReadPages},
     tenant::Engine,
 };
 use pagefork_scheduler::Priority;
@@ -148,7 +148,7 @@ impl Snapshot {
                 (keys.iter().map(|(_, position)| position.page_number).collect(), last_change_lsn)
             })
             .collect();
-        let read = |(page_numbers, lsn)| self.read_from_storage(page_numbers, lsn);
+        let read = |(page_numbers, lsn)| self.read_from_storage(page_numbers, lsn, true);
         let read_pages = match reads.len() {
             1 => read(reads.remove(0)).await?,
             _ => try_join_all(reads.into_iter().map(read)).await?.into_iter().flatten().collect(),
@@ -164,7 +164,7 @@ impl Snapshot {
     /// never been written needs no request.
     pub async fn read_page_uncached(&self, page_number: PageNumber) -> Result<Bytes> {
         self.get_quota().admit_work(Rate::ReadPages, 1, self.get_priority()).await?;
-        Ok(self.read_from_storage(vec![page_number], self.0.info.lsn).await?.remove(0))
+        Ok(self.read_from_storage(vec![page_number], self.0.info.lsn, false).await?.remove(0))
     }
 
     /// Reads the pages from storage nodes, bypassing the cache. The read quota only slows it.
@@ -177,7 +177,7 @@ impl Snapshot {
             })
             .flat_map(|page_numbers| page_numbers.chunks(MAX_PAGES_PER_READ));
         let reads: Vec<_> =
-            reads.map(|numbers| self.read_from_storage(numbers.to_vec(), lsn)).collect();
+            reads.map(|numbers| self.read_from_storage(numbers.to_vec(), lsn, false)).collect();
         Ok(try_join_all(reads).await?.into_iter().flatten().collect())
     }
 
@@ -214,6 +214,7 @@ impl Snapshot {
         &self,
         page_numbers: Vec<PageNumber>,
         last_change_lsn: Lsn,
+        may_use_cache: bool,
     ) -> Result<Vec<Bytes>> {
         let SnapshotState { tenant_id, view, info, .. } = &*self.0;
         let index = info.layout.get_segment_index(page_numbers[0]);
@@ -221,13 +222,35 @@ impl Snapshot {
         let Some(segment) = segment.filter(|_| last_change_lsn > Lsn::ZERO) else {
             return Ok(vec![get_zero_page(info.layout); page_numbers.len()]);
         };
-        let request = ReadPages {
+        let mut request = ReadPages {
             segment: SegmentKey { tenant_id: *tenant_id, index },
             timeline: info.timeline,
             lsn: info.lsn,
             wait_lsn: last_change_lsn.min(segment.last_write_lsn),
             page_numbers,
+            fork_point_pages: Vec::new(),
         };
-        self.read_from_current_replicas(&request, segment.replicas).await
+        let mut base_pages = Vec::new();
+        if may_use_cache
+            && !request.is_bulk()
+            && info.timeline.parent_id.is_some()
+            && last_change_lsn > info.timeline.fork_lsn
+        {
+            let pages = request.page_numbers.iter().map(|&number| self.look_up_base_page(number));
+            (request.fork_point_pages, base_pages) = pages.unzip();
+        }
+        self.read_from_current_replicas(&request, &base_pages, segment.replicas).await
+    }
+
+    /// Looks up the page as of the fork point.
+    fn look_up_base_page(&self, page_number: PageNumber) -> (ForkPointPage, Option<Bytes>) {
+        let SnapshotState { client, tenant_id, view, info } = &*self.0;
+        let Resolution { position, .. } = view.read().changes.resolve_position(
+            &info.timeline,
+            info.timeline.fork_lsn,
+            page_number,
+        );
+        let page = client.0.cache.get(&(*tenant_id, position));
+        (ForkPointPage { last_change_lsn: position.lsn, is_cached: page.is_some() }, page)
     }
 }

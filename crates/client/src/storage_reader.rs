@@ -62,13 +62,13 @@ impl StorageReader {
     pub async fn read_pages(
         &self,
         request: &ReadPages,
-        layout: TenantLayout,
+        decoder: PageDecoder<'_>,
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         replicas.sort_unstable();
         replicas.rotate_left(compute_replica_offset(request) % replicas.len());
         let channel = if request.is_bulk() { &self.bulk_reads } else { &self.small_reads };
-        channel.read_pages(request, layout, replicas).await
+        channel.read_pages(request, decoder, replicas).await
     }
 }
 
@@ -107,7 +107,7 @@ impl ReadChannel {
     async fn read_pages(
         &self,
         request: &ReadPages,
-        layout: TenantLayout,
+        decoder: PageDecoder<'_>,
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         let start_time = Instant::now();
@@ -119,7 +119,7 @@ impl ReadChannel {
             tokio::select! {
                 biased;
                 (node_id, response) = &mut attempt => {
-                    let decode = |batch: &PageBatch| decode_pages(request, layout, batch);
+                    let decode = |batch: &PageBatch| decoder.decode_pages(request, batch);
                     if let Ok(Ok(pages)) = response.as_ref().map(decode) {
                         self.policy.lock().record_response(request, node_id, start_time);
                         break 'result Ok(pages);
@@ -130,7 +130,7 @@ impl ReadChannel {
             }
             Box::pin(self.race_replicas(
                 request,
-                layout,
+                decoder,
                 replicas,
                 attempt,
                 start_time,
@@ -151,7 +151,7 @@ impl ReadChannel {
     async fn race_replicas(
         &self,
         request: &ReadPages,
-        layout: TenantLayout,
+        decoder: PageDecoder<'_>,
         replicas: &[NodeId],
         first_attempt: Attempt,
         start_time: Instant,
@@ -192,7 +192,7 @@ impl ReadChannel {
                 let send_index = pending_sends.iter().position(|&(id, _)| id == node_id);
                 let send_index = send_index.expect("each attempt is in pending_sends");
                 let (_, send_time) = pending_sends.remove(send_index);
-                match response.and_then(|batch| decode_pages(request, layout, &batch)) {
+                match response.and_then(|batch| decoder.decode_pages(request, &batch)) {
                     Ok(pages) => {
                         self.policy.lock().record_response(request, node_id, send_time);
                         let late_node_ids = pending_sends[..send_index].iter().map(|&(id, _)| id);
@@ -253,34 +253,36 @@ async fn wait_until(time: Instant) {
     }
 }
 
-fn decode_pages(
-    request: &ReadPages,
-    layout: TenantLayout,
-    batch: &PageBatch,
-) -> Result<Vec<Bytes>> {
-    batch.validate(layout.page_size)?;
-    let mut writes = batch.iter().peekable();
-    let mut pages = Vec::with_capacity(request.page_numbers.len());
-    for &page_number in &request.page_numbers {
-        pages.push(match writes.next_if(|write| write.page_number == page_number) {
-            None => get_zero_page(layout),
-            Some(write) => {
-                let mut page = vec![0; layout.page_size as usize];
-                write.apply_to(&mut page)?;
-                verify_page_checksum(
-                    request.segment.tenant_id,
-                    page_number,
-                    &page,
-                    write.checksum,
-                )?;
-                page.into()
-            }
-        });
+#[derive(Clone, Copy)]
+pub(crate) struct PageDecoder<'a> {
+    pub layout: TenantLayout,
+    /// The content of each of the request's `fork_point_pages` that is cached.
+    pub base_pages: &'a [Option<Bytes>],
+}
+
+impl PageDecoder<'_> {
+    fn decode_pages(self, request: &ReadPages, batch: &PageBatch) -> Result<Vec<Bytes>> {
+        batch.validate(self.layout.page_size)?;
+        let mut writes = batch.iter().peekable();
+        let mut pages = Vec::with_capacity(request.page_numbers.len());
+        for (index, &page_number) in request.page_numbers.iter().enumerate() {
+            let Some(write) = writes.next_if(|write| write.page_number == page_number) else {
+                pages.push(get_zero_page(self.layout));
+                continue;
+            };
+            let mut page = match self.base_pages.get(index) {
+                Some(Some(base_page)) if !write.is_image() => base_page.to_vec(),
+                _ => vec![0; self.layout.page_size as usize],
+            };
+            write.apply_to(&mut page)?;
+            verify_page_checksum(request.segment.tenant_id, page_number, &page, write.checksum)?;
+            pages.push(page.into());
+        }
+        ensure!(
+            writes.next().is_none(),
+            Corrupt,
+            "the response contains a page that was not requested"
+        );
+        Ok(pages)
     }
-    ensure!(
-        writes.next().is_none(),
-        Corrupt,
-        "the response contains a page that was not requested"
-    );
-    Ok(pages)
 }

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use pagefork_protocol::storage::ForkPointPage;
 use pagefork_types::{Lsn, PageNumber, Result};
 
 use crate::{
@@ -67,6 +68,20 @@ pub(crate) struct Chain {
     /// The layers, from the newest, whose search has ended, and `max_lsn` after the last of them.
     searched_layer_count: usize,
     layer_start_lsn: Lsn,
+    /// Every change after this LSN is in a searched layer.
+    searched_after_lsn: Lsn,
+    /// Until the search has passed the fork point.
+    pub fork_point: Option<ForkPoint>,
+    /// Whether `versions` are deltas against the page at the fork point.
+    pub is_relative: bool,
+}
+
+/// The fork point of a read's timeline. It must be retained, or else a discard after it may be gone.
+#[derive(Clone, Copy)]
+pub(crate) struct ForkPoint {
+    pub lsn: Lsn,
+    pub page: ForkPointPage,
+    pub max_delta_bytes: usize,
 }
 
 impl Chain {
@@ -79,6 +94,9 @@ impl Chain {
             is_complete: false,
             searched_layer_count: 0,
             layer_start_lsn: lsn,
+            searched_after_lsn: Lsn::MAX,
+            fork_point: None,
+            is_relative: false,
         }
     }
 
@@ -92,6 +110,7 @@ impl Chain {
         ancestry: &Ancestry,
     ) -> ReadResult<()> {
         for layer in layers.iter().rev().skip(self.searched_layer_count) {
+            self.pass_fork_point();
             match layer {
                 _ if self.is_complete => break,
                 Layer::Memory(layer) => self.search_memory_layer(layer, ancestry),
@@ -105,6 +124,23 @@ impl Chain {
         Ok(())
     }
 
+    /// Once the timeline's own changes are found, ends the search if the reader has the page that they
+    /// apply to, and else skips to that page's last change.
+    fn pass_fork_point(&mut self) {
+        let is_passed = |point: &mut ForkPoint| self.searched_after_lsn <= point.lsn;
+        let Some(point) = self.fork_point.take_if(is_passed).filter(|_| !self.is_complete) else {
+            return;
+        };
+        let own_count = self.versions.partition_point(|version| version.lsn > point.lsn);
+        let delta_bytes: usize = self.versions[..own_count].iter().map(|it| it.payload.len()).sum();
+        if point.page.is_cached && own_count > 0 && delta_bytes <= point.max_delta_bytes {
+            self.versions.truncate(own_count);
+            (self.is_complete, self.is_relative) = (true, true);
+        }
+        self.max_lsn = self.max_lsn.min(point.page.last_change_lsn);
+        self.layer_start_lsn = self.layer_start_lsn.min(self.max_lsn);
+    }
+
     pub fn search_memory_layer(&mut self, layer: &MemoryLayer, ancestry: &Ancestry) {
         if layer.min_lsn > self.layer_start_lsn {
             return;
@@ -116,6 +152,7 @@ impl Chain {
             self.add_versions(versions.cloned());
         }
         self.apply_discards(&layer.discards, ancestry);
+        self.searched_after_lsn = layer.min_lsn;
     }
 
     fn search_file_layer(
@@ -146,6 +183,7 @@ impl Chain {
             self.continue_before(entry.key.lsn);
         }
         self.apply_discards(&root.discards, ancestry);
+        self.searched_after_lsn = layer.summary.min_lsn;
         Ok(())
     }
 

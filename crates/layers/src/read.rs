@@ -13,7 +13,7 @@ use crate::{
     FileRange, ReadError, RetentionRules, Segment,
     block_reader::{BlockReader, ReadPurpose, ReadResult},
     lineage::{Ancestry, validate_link},
-    lookup::{Chain, Layer},
+    lookup::{Chain, ForkPoint, Layer},
     segment::LayerStack,
     version::{Version, VersionKey},
 };
@@ -63,8 +63,19 @@ impl<'a> PageRead<'a> {
         };
         let Search { ancestry, stack, chains, is_retained } = self.search.insert(search);
         let (files, reader) = (&self.segment.files, &mut self.reader);
-        if !*is_retained && let Some(stored_set) = &stack.retained_set {
-            stored_set.load_set(files, reader)?.check_read(ancestry, self.request.lsn)?;
+        if !*is_retained {
+            let ReadPages { timeline, lsn, ref fork_point_pages, .. } = *self.request;
+            let stored_set = stack.retained_set.as_ref();
+            let set = stored_set.map(|set| set.load_set(files, reader)).transpose()?;
+            let check_position = |lsn| set.map_or(Ok(()), |set| set.check_read(ancestry, lsn));
+            check_position(lsn)?;
+            if !fork_point_pages.is_empty() && check_position(timeline.fork_lsn).is_ok() {
+                let max_delta_bytes = self.segment.layout.page_size as usize / 2;
+                for ((_, chain), &page) in chains.iter_mut().zip(fork_point_pages) {
+                    chain.fork_point =
+                        Some(ForkPoint { lsn: timeline.fork_lsn, page, max_delta_bytes });
+                }
+            }
             *is_retained = true;
         }
         let mut status = Ok(());
@@ -82,6 +93,11 @@ impl<'a> PageRead<'a> {
             let write = newest.as_write(chain.page_number);
             if newest.is_image() {
                 builder.add_write(write);
+            } else if chain.is_relative {
+                // Byte ranges apply in order, so concatenated deltas are a delta.
+                page.clear();
+                chain.versions.iter().rev().for_each(|it| page.extend_from_slice(&it.payload));
+                builder.add_write(PageWrite { payload: &page, ..write });
             } else {
                 page.resize(self.segment.layout.page_size as usize, 0);
                 self.segment.reconstruct_page(chain, *active_count, ancestry, &mut page)?;

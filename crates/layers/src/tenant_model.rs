@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use pagefork_protocol::{
     retention::{RetainedTimeline, RetentionSnapshot, TimelineLink},
-    storage::{ReadPages, SegmentChange, SegmentRecord},
+    storage::{ForkPointPage, ReadPages, SegmentChange, SegmentRecord},
 };
 use pagefork_types::{
     Lsn, PageBatch, PageBatchBuilder, PageNumber, PageRange, SegmentIndex, SegmentKey, StageId,
@@ -267,17 +267,35 @@ impl TenantModel {
         let records = self.records.get(&index)?;
         let wait_lsn = records[..records.partition_point(|record| record.lsn <= lsn)].last()?.lsn;
         let (segment, timeline) = (self.get_segment_key(index), self.timelines[&id].link);
-        Some(ReadPages { segment, timeline, lsn, wait_lsn, page_numbers })
+        Some(ReadPages {
+            segment,
+            timeline,
+            lsn,
+            wait_lsn,
+            page_numbers,
+            fork_point_pages: Vec::new(),
+        })
     }
 
-    /// Returns a read of one written page of `request`, with the least `wait_lsn` that a client can know.
+    /// Returns a read of some written pages of `request`, with all that a client can know about them.
     pub fn narrow_read(&self, request: &ReadPages) -> Option<ReadPages> {
-        let page_map = self.get_page_map((request.timeline.id, request.lsn));
+        let ReadPages { timeline, lsn, .. } = *request;
+        let page_map = self.get_page_map((timeline.id, lsn));
         let entries = request.page_numbers.iter().filter_map(|it| page_map.get_key_value(it));
-        let entries = Vec::from_iter(entries);
-        let index = (request.lsn.0 as usize).checked_rem(entries.len())?;
-        let (&page_number, &(wait_lsn, _)) = entries[index];
-        Some(ReadPages { wait_lsn, page_numbers: vec![page_number], ..*request })
+        let entries = Vec::from_iter(entries.map(|(&number, &(lsn, _))| (number, lsn)));
+        let start = (lsn.0 as usize).checked_rem(entries.len())?;
+        let entries = &entries[start..entries.len().min(start + 1 + lsn.0 as usize % 3 * 6)];
+        let fork_point_map = self.get_page_map((timeline.id, timeline.fork_lsn));
+        let describe_page = |&(number, _): &(PageNumber, Lsn)| ForkPointPage {
+            last_change_lsn: fork_point_map.get(&number).map_or(timeline.fork_lsn, |entry| entry.0),
+            is_cached: (u64::from(number) + lsn.0) % 4 != 0,
+        };
+        Some(ReadPages {
+            wait_lsn: entries.iter().map(|&(_, lsn)| lsn).max()?,
+            page_numbers: entries.iter().map(|&(number, _)| number).collect(),
+            fork_point_pages: entries.iter().map(describe_page).collect(),
+            ..*request
+        })
     }
 
     /// Returns reads that together cover `position`.
@@ -292,8 +310,11 @@ impl TenantModel {
         let mut writes = response.iter();
         let is_page_exact = |(&page_number, (_, expected_page)): (&PageNumber, &(Lsn, Bytes))| {
             writes.next().is_some_and(|write| {
-                let mut page = vec![0; expected_page.len()];
-                write.is_image()
+                let TimelineLink { id, fork_lsn, .. } = request.timeline;
+                let mut page = self.get_page((id, fork_lsn), page_number);
+                let mut known_pages = request.page_numbers.iter().zip(&request.fork_point_pages);
+                (write.is_image()
+                    || known_pages.any(|(&number, it)| number == page_number && it.is_cached))
                     && write.apply_to(&mut page).is_ok()
                     && (write.page_number, &page[..]) == (page_number, expected_page)
                     && write.checksum == compute_page_checksum(self.tenant_id, page_number, &page)

@@ -134,8 +134,19 @@ pub struct ReadPages {
     pub wait_lsn: Lsn,
     /// Ascending, at most [`MAX_PAGES_PER_READ`].
     pub page_numbers: Vec<PageNumber>,
+    /// Empty, or one for each of `page_numbers`.
+    pub fork_point_pages: Vec<ForkPointPage>,
 }
 define_request!(303, ReadPages => PageBatch);
+
+/// What a reader knows about a page as of its timeline's fork point.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ForkPointPage {
+    /// No visible change lies between this LSN and the fork point.
+    pub last_change_lsn: Lsn,
+    /// The reader has that content, so the response may hold a delta against it instead of an image.
+    pub is_cached: bool,
+}
 
 impl ReadPages {
     /// A bulk read has a connection of its own, and shares a storage node's time with background work.

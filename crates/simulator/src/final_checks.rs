@@ -94,6 +94,7 @@ async fn check_snapshot_on_replicas(
             timeline: info.timeline,
             lsn: info.lsn,
             wait_lsn: segment.last_write_lsn,
+            fork_point_pages: Vec::new(),
             page_numbers: info.layout.get_segment_pages(segment.index).collect(),
         };
         let goal = format!("node_id={node_id} serves segment {}", request.segment);

@@ -85,7 +85,14 @@ impl Node {
                 let (timeline, page_numbers) = (range.timeline, chunk.to_vec());
                 self.sum_checksums(
                     segment,
-                    ReadPages { segment: segment.key, timeline, lsn, wait_lsn, page_numbers },
+                    ReadPages {
+                        segment: segment.key,
+                        timeline,
+                        lsn,
+                        wait_lsn,
+                        page_numbers,
+                        fork_point_pages: Vec::new(),
+                    },
                 )
             };
             digest = digest.wrapping_add(sum_checksums(range.lsn).await?);

@@ -32,8 +32,14 @@ pub async fn keep_pinned_branch_during_collection() {
             send_request(client, &DescribePin { tenant_id, pin_id }).await.unwrap();
         let ((index, wait_lsn), fork) = (description.segments[0], &description.timelines[1]);
         let (segment, page_numbers) = (SegmentKey { tenant_id, index }, (500..600).collect());
-        let read =
-            ReadPages { segment, timeline: fork.link, lsn: fork.head_lsn, wait_lsn, page_numbers };
+        let read = ReadPages {
+            segment,
+            timeline: fork.link,
+            lsn: fork.head_lsn,
+            wait_lsn,
+            page_numbers,
+            fork_point_pages: Vec::new(),
+        };
         reads.push((send_request(client, &read).await.unwrap(), read));
     }
 
