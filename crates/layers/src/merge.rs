@@ -48,7 +48,7 @@ enum FoldBase {
 /// The dropped versions of one page and timeline since the last kept one.
 struct Fold {
     base: FoldBase,
-    /// Byte ranges apply in order, so concatenated deltas are a delta.
+    /// Concatenated deltas are a delta.
     deltas: Vec<u8>,
 }
 

@@ -94,7 +94,7 @@ impl<'a> PageRead<'a> {
             if newest.is_image() {
                 builder.add_write(write);
             } else if chain.is_relative {
-                // Byte ranges apply in order, so concatenated deltas are a delta.
+                // Concatenated deltas are a delta.
                 page.clear();
                 chain.versions.iter().rev().for_each(|it| page.extend_from_slice(&it.payload));
                 builder.add_write(PageWrite { payload: &page, ..write });

@@ -42,7 +42,7 @@ pub enum PageEncoding {
     Image = 0,
     /// The whole page as one LZ4 block.
     CompressedImage = 1,
-    /// Byte ranges that replace those of the previous visible version.
+    /// Operations on the previous visible version.
     Delta = 2,
 }
 
@@ -71,11 +71,7 @@ impl PageWrite<'_> {
     /// the checksum.
     pub fn apply_to(&self, page: &mut [u8]) -> Result<()> {
         let image_length = match self.encoding {
-            PageEncoding::Delta => {
-                return delta::visit_ranges(self.payload, page.len(), |offset, bytes| {
-                    page[offset..][..bytes.len()].copy_from_slice(bytes);
-                });
-            }
+            PageEncoding::Delta => return delta::apply_delta(self.payload, page),
             PageEncoding::Image if self.payload.len() == page.len() => {
                 page.copy_from_slice(self.payload);
                 return Ok(());
@@ -137,7 +133,7 @@ impl PageBatch {
             let is_valid = match encoding {
                 PageEncoding::Image => payload.len() == page_size,
                 PageEncoding::CompressedImage => payload.len() < page_size,
-                PageEncoding::Delta => delta::visit_ranges(payload, page_size, |_, _| ()).is_ok(),
+                PageEncoding::Delta => delta::validate_delta(payload, page_size).is_ok(),
             };
             ensure!(
                 is_valid,

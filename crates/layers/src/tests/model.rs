@@ -111,6 +111,9 @@ impl ModelTest {
             }
             let offset = self.random.random_range(0..page.len() - 3);
             self.random.fill(&mut page[offset..][..3]);
+            if offset % 4 == 0 {
+                page[offset / 2..].rotate_right(5);
+            }
             pages.insert(page_number, page.into());
         }
         pages
