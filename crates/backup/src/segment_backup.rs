@@ -166,6 +166,7 @@ impl PinnedTenant {
             wait_lsn,
             page_numbers,
             fork_point_pages: Vec::new(),
+            is_fallback: false,
         };
         let mut block = PageBatchBuilder::default();
         visit_cluster_pages(&self.job.client, &request, self.description.layout, |write, page| {

@@ -299,6 +299,7 @@ impl TenantRestore {
                 wait_lsn: lsn,
                 page_numbers,
                 fork_point_pages: Vec::new(),
+                is_fallback: false,
             };
             let add_checksum = |write: PageWrite<'_>, _: &[u8]| digest += u64::from(write.checksum);
             visit_cluster_pages(&self.job.client, &request, layout, add_checksum).await?;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pagefork_protocol::storage::ReadPages;
-use pagefork_types::NodeId;
+use pagefork_types::{NodeId, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time::Instant;
 
@@ -25,7 +25,10 @@ pub(crate) const UNPAID_HEDGE_DELAY: Duration = Duration::from_millis(250);
 /// hedge would only add to the overload.
 const QUEUED_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A replica that failed is tried last for this long.
-const DEMOTION_DURATION: Duration = Duration::from_millis(250);
+pub(crate) const DEMOTION_DURATION: Duration = Duration::from_millis(250);
+/// A node with this many demoted replicas is tried last for every segment. One replica may only be
+/// behind, and the other nodes do not cache what this one serves.
+const NODE_DEMOTION_COUNT: usize = 3;
 
 pub(crate) struct HedgePolicy {
     hedge_delay: Duration,
@@ -35,9 +38,8 @@ pub(crate) struct HedgePolicy {
 
 #[derive(Default)]
 struct NodeState {
-    /// The unanswered reads that another replica has answered.
-    late_read_count: u32,
-    failure_time: Option<Instant>,
+    /// The segments for which the node is tried last, each until a time.
+    demotions: Vec<(SegmentKey, Instant)>,
     bulk_response_time: Option<Instant>,
 }
 
@@ -59,8 +61,9 @@ impl HedgePolicy {
         self.hedge_credits = MAX_HEDGE_CREDITS.min(self.hedge_credits + 1);
         replicas.sort_by_key(|node_id| {
             self.nodes.get(node_id).is_some_and(|node| {
-                node.late_read_count > 0
-                    || node.failure_time.is_some_and(|time| now < time + DEMOTION_DURATION)
+                let mut demotions = node.demotions.iter().filter(|(_, end_time)| now < *end_time);
+                demotions.clone().count() >= NODE_DEMOTION_COUNT
+                    || demotions.any(|(segment, _)| *segment == request.segment)
             })
         });
         self.get_hedge_delay(request)
@@ -82,19 +85,13 @@ impl HedgePolicy {
         }
     }
 
-    pub fn record_failure(&mut self, node_id: NodeId) {
-        self.nodes.entry(node_id).or_default().failure_time = Some(Instant::now());
-    }
-
-    /// Demotes the node until the matching [`Self::end_late_read`].
-    pub fn begin_late_read(&mut self, node_id: NodeId) {
-        self.nodes.entry(node_id).or_default().late_read_count += 1;
-    }
-
-    pub fn end_late_read(&mut self, node_id: NodeId, has_succeeded: bool) {
-        self.nodes.entry(node_id).or_default().late_read_count -= 1;
-        if !has_succeeded {
-            self.record_failure(node_id);
+    /// Replaces the replica's demotion with one that lasts for `duration`.
+    pub fn demote_replica(&mut self, node_id: NodeId, segment: SegmentKey, duration: Duration) {
+        let (now, demotions) =
+            (Instant::now(), &mut self.nodes.entry(node_id).or_default().demotions);
+        demotions.retain(|&(other_segment, end_time)| other_segment != segment && now < end_time);
+        if !duration.is_zero() && demotions.len() < NODE_DEMOTION_COUNT {
+            demotions.push((segment, now + duration));
         }
     }
 
@@ -115,7 +112,7 @@ impl HedgePolicy {
 #[cfg(test)]
 mod tests {
     use pagefork_protocol::retention::TimelineLink;
-    use pagefork_types::{Lsn, SegmentIndex, SegmentKey, TenantId, TimelineId};
+    use pagefork_types::{Lsn, SegmentIndex, TenantId, TimelineId};
 
     use super::*;
 
@@ -129,6 +126,7 @@ mod tests {
             wait_lsn: Lsn(2),
             page_numbers: vec![0],
             fork_point_pages: Vec::new(),
+            is_fallback: false,
         }
     }
 
@@ -150,18 +148,24 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn demote_a_node_exactly_while_it_has_a_late_read() {
+    async fn demote_a_whole_node_only_for_several_segments() {
         let (mut policy, request) = (HedgePolicy::default(), create_request());
         let choose_replica = |policy: &mut HedgePolicy, delay| {
             let mut replicas = REPLICAS;
             policy.begin_read(&request, &mut replicas, Instant::now() + delay);
             replicas[0]
         };
-        policy.begin_late_read(REPLICAS[0]);
-        assert_eq!(choose_replica(&mut policy, 10 * DEMOTION_DURATION), REPLICAS[1]);
-        policy.end_late_read(REPLICAS[0], true);
-        assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[0]);
-        policy.record_failure(REPLICAS[0]);
+        let demote_replica = |policy: &mut HedgePolicy, index, duration| {
+            let segment = SegmentKey { index: SegmentIndex(index), ..request.segment };
+            policy.demote_replica(REPLICAS[0], segment, duration);
+        };
+        demote_replica(&mut policy, 0, DEMOTION_DURATION);
+        assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[1]);
+        demote_replica(&mut policy, 0, Duration::ZERO);
+        for index in 1..=3 {
+            assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[0]);
+            demote_replica(&mut policy, index, DEMOTION_DURATION);
+        }
         assert_eq!(choose_replica(&mut policy, Duration::ZERO), REPLICAS[1]);
         assert_eq!(choose_replica(&mut policy, DEMOTION_DURATION), REPLICAS[0]);
     }

@@ -229,6 +229,7 @@ impl Snapshot {
             wait_lsn: last_change_lsn.min(segment.last_write_lsn),
             page_numbers,
             fork_point_pages: Vec::new(),
+            is_fallback: false,
         };
         let mut base_pages = Vec::new();
         if may_use_cache

@@ -10,7 +10,8 @@ use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnord
 use pagefork_membership::Cluster;
 use pagefork_protocol::storage::{MAX_PAGES_PER_READ, ReadPages};
 use pagefork_types::{
-    ErrorCode, NodeId, PageBatch, Result, TenantLayout, ensure, error, verify_page_checksum,
+    ErrorCode, NodeId, PageBatch, Result, SegmentKey, TenantLayout, ensure, error,
+    verify_page_checksum,
 };
 use parking_lot::Mutex;
 use smallvec::SmallVec;
@@ -20,13 +21,16 @@ use tokio::{
 };
 
 use crate::{
-    hedge_policy::{HedgePolicy, UNPAID_HEDGE_DELAY},
+    hedge_policy::{DEMOTION_DURATION, HedgePolicy, UNPAID_HEDGE_DELAY},
     metrics::ClientMetrics,
 };
 
 const READ_TIMEOUT: Duration = Duration::from_secs(10);
 /// The delay before another round, once every replica has been tried.
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// A replica that lost a race is demoted unless it answers within this time. Most losses are short
+/// stalls, and a read from another replica usually needs its disk.
+const DEMOTION_DELAY: Duration = Duration::from_millis(10);
 
 static ZERO_BYTES: [u8; TenantLayout::MAX_PAGE_SIZE as usize] =
     [0; TenantLayout::MAX_PAGE_SIZE as usize];
@@ -111,9 +115,12 @@ impl ReadChannel {
         replicas: &mut [NodeId],
     ) -> Result<Vec<Bytes>> {
         let start_time = Instant::now();
+        let preferred_id = replicas[0];
         let hedge_delay = self.policy.lock().begin_read(request, replicas, start_time);
-        let (mut attempt, (sender, hedge_signal)) =
-            (self.send_attempt(replicas[0], request), oneshot::channel());
+        let (mut attempt, (sender, hedge_signal)) = (
+            self.send_attempt(replicas[0], request, replicas[0] != preferred_id),
+            oneshot::channel(),
+        );
         let _ = self.hedge_deadlines.send((start_time + hedge_delay, sender));
         let result = 'result: {
             tokio::select! {
@@ -143,7 +150,9 @@ impl ReadChannel {
         result
     }
 
-    fn send_attempt(&self, node_id: NodeId, request: &ReadPages) -> Attempt {
+    fn send_attempt(&self, node_id: NodeId, request: &ReadPages, is_fallback: bool) -> Attempt {
+        let fallback_request = is_fallback.then(|| ReadPages { is_fallback, ..request.clone() });
+        let request = fallback_request.as_ref().unwrap_or(request);
         self.cluster.send_to_node(node_id, request).map(move |result| (node_id, result)).boxed()
     }
 
@@ -170,7 +179,7 @@ impl ReadChannel {
                     self.metrics.hedged_reads.inc();
                 }
                 pending_sends.push((node_id, send_time));
-                attempts.push(self.send_attempt(node_id, request));
+                attempts.push(self.send_attempt(node_id, request, true));
             }
             let is_last_replica = index + 1 == replicas.len();
             let mut may_hedge = false;
@@ -196,14 +205,22 @@ impl ReadChannel {
                     Ok(pages) => {
                         self.policy.lock().record_response(request, node_id, send_time);
                         let late_node_ids = pending_sends[..send_index].iter().map(|&(id, _)| id);
-                        self.demote_until_answered(late_node_ids.collect(), attempts);
+                        self.demote_until_answered(
+                            request.segment,
+                            late_node_ids.collect(),
+                            attempts,
+                        );
                         return Ok(pages);
                     }
                     Err(error) if error.code == ErrorCode::PositionNotRetained => {
                         return Err(error);
                     }
                     Err(error) => {
-                        self.policy.lock().record_failure(node_id);
+                        self.policy.lock().demote_replica(
+                            node_id,
+                            request.segment,
+                            DEMOTION_DURATION,
+                        );
                         last_error = Some(error);
                         if !is_last_replica {
                             break;
@@ -220,28 +237,33 @@ impl ReadChannel {
         ))
     }
 
-    /// Demotes the nodes that lost a race until their `attempts` end. A stall therefore diverts reads from
-    /// a node's cache only while it lasts, and no read has to probe a paused node.
+    /// Demotes the nodes that lost a race until their `attempts` end, so that no read has to probe a
+    /// paused node.
     fn demote_until_answered(
         &self,
+        segment: SegmentKey,
         mut node_ids: Vec<NodeId>,
         mut attempts: FuturesUnordered<Attempt>,
     ) {
         if node_ids.is_empty() {
             return;
         }
-        let (policy, deadline) = (self.policy.clone(), Instant::now() + READ_TIMEOUT);
-        node_ids.iter().for_each(|&node_id| policy.lock().begin_late_read(node_id));
+        let policy = self.policy.clone();
+        let demote_node = move |id, duration| policy.lock().demote_replica(id, segment, duration);
         tokio::spawn(async move {
-            while !node_ids.is_empty()
-                && let Ok(Some((node_id, response))) =
-                    time::timeout_at(deadline, attempts.next()).await
+            for (timeout, next_duration) in
+                [(DEMOTION_DELAY, READ_TIMEOUT), (READ_TIMEOUT, DEMOTION_DURATION)]
             {
-                if let Some(index) = node_ids.iter().position(|&id| id == node_id) {
-                    policy.lock().end_late_read(node_ids.swap_remove(index), response.is_ok());
+                let deadline = Instant::now() + timeout;
+                while !node_ids.is_empty()
+                    && let Ok(Some((node_id, response))) =
+                        time::timeout_at(deadline, attempts.next()).await
+                {
+                    node_ids.retain(|&id| id != node_id);
+                    demote_node(node_id, response.map_or(DEMOTION_DURATION, |_| Duration::ZERO));
                 }
+                node_ids.iter().for_each(|&node_id| demote_node(node_id, next_duration));
             }
-            node_ids.into_iter().for_each(|node_id| policy.lock().end_late_read(node_id, false));
         });
     }
 }

@@ -54,7 +54,7 @@ impl From<ReadError> for Error {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ReadPurpose {
     /// A page read. It never blocks: it lists the ranges that it lacks, and its caller reads them.
-    Foreground { tenant_id: TenantId, is_bulk: bool },
+    Foreground { tenant_id: TenantId, is_bulk: bool, is_fallback: bool },
     /// A random read by a job.
     Lookup(TenantId),
     /// A sequential read by a job. It reads ahead, and bypasses the cache.
@@ -80,7 +80,7 @@ pub(crate) struct BlockReader {
     windows: Vec<Window>,
     window_capacity: usize,
     missing_ranges: Vec<FileRange>,
-    /// The blocks of a job's lookups, whose page numbers ascend. Most recently used last.
+    /// The blocks of lookups whose page numbers ascend. Most recently used last.
     recent_blocks: Vec<(BlockKey, CachedBlock)>,
 }
 
@@ -123,12 +123,14 @@ impl BlockReader {
         let key = object.location.get_block_key(handle);
         let tenant_id = match self.purpose {
             ReadPurpose::Scan => return Ok(decode(self.read_block(files, object, handle)?)?),
-            ReadPurpose::Foreground { tenant_id, .. } => {
+            ReadPurpose::Foreground { tenant_id, is_fallback: false, .. } => {
                 return self.load_through_cache(files, object, handle, Some(tenant_id), decode);
             }
             // Every replica merges, but only one serves the segment's reads. The others keep its index
             // blocks encoded, in a third of the space.
-            ReadPurpose::Lookup(tenant_id) => (handle == object.location.root).then_some(tenant_id),
+            ReadPurpose::Lookup(tenant_id) | ReadPurpose::Foreground { tenant_id, .. } => {
+                (handle == object.location.root).then_some(tenant_id)
+            }
         };
         let block = match self.recent_blocks.iter().rposition(|(other_key, _)| *other_key == key) {
             Some(index) => self.recent_blocks.remove(index).1,
@@ -175,7 +177,7 @@ impl BlockReader {
         entry: &IndexEntry,
     ) -> ReadResult<Bytes> {
         let (tenant_id, is_bulk) = match self.purpose {
-            ReadPurpose::Foreground { tenant_id, is_bulk } => (tenant_id, is_bulk),
+            ReadPurpose::Foreground { tenant_id, is_bulk, .. } => (tenant_id, is_bulk),
             ReadPurpose::Lookup(tenant_id) => (tenant_id, true),
             ReadPurpose::Scan => {
                 return Ok(Bytes::copy_from_slice(self.read_block(files, object, entry.block)?));

@@ -42,12 +42,15 @@ impl<'a> PageRead<'a> {
         let ReadPages { timeline, lsn, .. } = request;
         validate_link(timeline)?;
         ensure!(*lsn >= timeline.fork_lsn, PositionNotRetained, "lsn={lsn} precedes {timeline:?}");
-        let (tenant_id, is_bulk) = (segment.key.tenant_id, request.is_bulk());
+        let (tenant_id, is_bulk, is_fallback) =
+            (segment.key.tenant_id, request.is_bulk(), request.is_fallback);
         if !is_bulk {
             segment.read_page_count.fetch_add(request.page_numbers.len(), Ordering::Relaxed);
         }
-        let reader =
-            BlockReader::new(&segment.files, ReadPurpose::Foreground { tenant_id, is_bulk });
+        let reader = BlockReader::new(
+            &segment.files,
+            ReadPurpose::Foreground { tenant_id, is_bulk, is_fallback },
+        );
         Ok(Self { segment, request, reader, lineage_stack: None, search: None })
     }
 

@@ -274,6 +274,7 @@ impl TenantModel {
             wait_lsn,
             page_numbers,
             fork_point_pages: Vec::new(),
+            is_fallback: false,
         })
     }
 

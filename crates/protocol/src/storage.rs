@@ -136,6 +136,8 @@ pub struct ReadPages {
     pub page_numbers: Vec<PageNumber>,
     /// Empty, or one for each of `page_numbers`.
     pub fork_point_pages: Vec<ForkPointPage>,
+    /// The segment's reads usually go to another replica, so this one should spend little cache on them.
+    pub is_fallback: bool,
 }
 define_request!(303, ReadPages => PageBatch);
 

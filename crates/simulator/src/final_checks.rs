@@ -95,6 +95,7 @@ async fn check_snapshot_on_replicas(
             lsn: info.lsn,
             wait_lsn: segment.last_write_lsn,
             fork_point_pages: Vec::new(),
+            is_fallback: false,
             page_numbers: info.layout.get_segment_pages(segment.index).collect(),
         };
         let goal = format!("node_id={node_id} serves segment {}", request.segment);

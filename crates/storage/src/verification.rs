@@ -92,6 +92,7 @@ impl Node {
                         wait_lsn,
                         page_numbers,
                         fork_point_pages: Vec::new(),
+                        is_fallback: false,
                     },
                 )
             };

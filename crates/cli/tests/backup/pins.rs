@@ -39,6 +39,7 @@ pub async fn keep_pinned_branch_during_collection() {
             wait_lsn,
             page_numbers,
             fork_point_pages: Vec::new(),
+            is_fallback: false,
         };
         reads.push((send_request(client, &read).await.unwrap(), read));
     }
