@@ -29,7 +29,8 @@ const PROBATION_DIVISOR: u64 = 8;
 const MAX_READ_COUNT: u8 = 3;
 /// Once space is contended, a read in this first fraction of an entry's probation belongs to the use that inserted it.
 const FIRST_USE_DIVISOR: usize = 8;
-const TYPICAL_ENTRY_BYTES: u64 = 4096;
+/// The cache remembers one evicted key per this many bytes of capacity: four for each typical entry.
+const BYTES_PER_EVICTED_HASH: u64 = 1024;
 
 pub struct TenantCache<K, V> {
     shards: Box<[AlignedShard<K, V>]>,
@@ -80,7 +81,8 @@ impl<K: Copy + Eq + Hash, V: Clone> TenantCache<K, V> {
                 insertion_count: 0,
                 evicted_hashes: vec![
                     0;
-                    (capacity_bytes / shard_count / TYPICAL_ENTRY_BYTES) as usize
+                    (capacity_bytes / shard_count / BYTES_PER_EVICTED_HASH)
+                        as usize
                         + 1
                 ],
                 capacity_bytes: capacity_bytes / shard_count,
