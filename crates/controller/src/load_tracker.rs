@@ -25,7 +25,9 @@ const CHECKS_PER_OFFLOAD_STEP: u64 = 30;
 const OFFLOAD_STEP_PERCENT: u8 = 10;
 const MAX_OFFLOADED_PERCENT: u8 = 90;
 /// A partition with less load is published as idle.
-const MIN_PUBLISHED_REQUEST_RATE: f64 = 2000.0;
+const MIN_PUBLISHED_REQUEST_RATE: f64 = 200.0;
+/// The rates divide the query nodes, so the published one must not be far below the measured one.
+const MAX_RATE_EXCESS: f64 = 1.15;
 const FULL_DISK_SHARE: f64 = 0.85;
 const NOT_FULL_DISK_SHARE: f64 = 0.80;
 /// A storage node below both limits is never offloaded.
@@ -124,7 +126,7 @@ impl LoadTracker {
             let requests_per_second = new_rate as u32;
             let low_count = self.low_rate_update_counts.entry(partition_id).or_default();
             *low_count = if rate < old_rate / 2.0 { *low_count + 1 } else { 0 };
-            (new_rate > old_rate * 1.5 || *low_count >= UPDATES_BEFORE_RATE_DECREASE)
+            (new_rate > old_rate * MAX_RATE_EXCESS || *low_count >= UPDATES_BEFORE_RATE_DECREASE)
                 .then_some(LoadChange::Partition { partition_id, requests_per_second })
         };
         rates.into_iter().filter_map(create_change).collect()
@@ -244,7 +246,7 @@ mod tests {
     #[test]
     fn publish_only_large_changes_of_a_partition() {
         let mut trial = Trial::new();
-        let change_counts = [1500, 9000, 11_000, 6000].map(|it| trial.run_minute(it, 100, 30));
+        let change_counts = [150, 9000, 10_000, 6000].map(|it| trial.run_minute(it, 100, 30));
         assert_eq!(change_counts, [0, 1, 0, 0]);
         assert_eq!([100; 5].map(|it| trial.run_minute(it, 100, 30)), [0, 0, 0, 0, 1]);
         assert_eq!(trial.get_published_load().0, 0);

@@ -1,14 +1,14 @@
-//! What a node derives from the cells of the cluster map: its peers, and a tenant's query nodes.
+//! What a node derives from the cells of the cluster map: its partitions and its peers.
 
 use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_protocol::{
-    cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping},
+    cluster::{ClusterMap, NodeRole, NodeState, PartitionInfo, Ping},
     define_request,
 };
 use pagefork_rpc::Router;
-use pagefork_types::{NodeId, TenantId, mix_bits};
+use pagefork_types::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::time;
 
@@ -17,29 +17,6 @@ use crate::Cluster;
 /// Some networks forget a pair of peers after 30 s of silence, and then delay its next packet.
 const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const PEER_TIMEOUT: Duration = Duration::from_secs(1);
-const MIN_QUERY_NODE_COUNT: usize = 2;
-/// A tenant gets one more query node for this much load on its partition.
-const REQUESTS_PER_QUERY_NODE: u32 = 4000;
-
-/// Returns the query nodes that should serve the tenant, best first: those of its partition's cell
-/// with the lowest rendezvous hash, and those of other cells only if that cell has too few.
-pub fn list_preferred_query_nodes(map: &ClusterMap, tenant_id: TenantId) -> Vec<&NodeInfo> {
-    let Some(partition) = map.get_partition(tenant_id.get_partition_id()) else {
-        return Vec::new();
-    };
-    let count =
-        MIN_QUERY_NODE_COUNT + (partition.requests_per_second / REQUESTS_PER_QUERY_NODE) as usize;
-    let is_in_cell = |node: &&NodeInfo| node.assignment.cell_id == partition.cell_id;
-    let candidates = || map.list_nodes(NodeRole::Query).filter(|node| node.is_assignable());
-    let mut nodes: Vec<_> = candidates().filter(is_in_cell).collect();
-    if nodes.len() < count {
-        nodes = candidates().collect();
-    }
-    let tenant_hash = mix_bits(tenant_id.0);
-    nodes.sort_by_key(|node| (!is_in_cell(node), mix_bits(tenant_hash ^ u64::from(node.id.0))));
-    nodes.truncate(count);
-    nodes
-}
 
 /// Returns the partitions of the cell of the query or storage node at `address`.
 pub fn list_cell_partitions<'a>(

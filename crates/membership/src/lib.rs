@@ -7,17 +7,19 @@ mod cluster;
 mod health;
 mod heartbeat;
 mod leader_route;
+mod query_routes;
 mod relay;
 mod segment_statuses;
 
 use std::path::PathBuf;
 
-pub use cell::{add_reachability_route, list_cell_partitions, list_preferred_query_nodes};
+pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;
 use pagefork_scheduler::Isolation;
+pub use query_routes::QueryRoutes;
 pub use relay::RelayListener;
 pub use segment_statuses::fetch_segment_statuses;
 

@@ -137,6 +137,7 @@ pub async fn start_query_node(
         postgres: postgres.clone(),
         public_url,
         url_prefix,
+        routes: Default::default(),
         registry,
         readiness,
     };

@@ -106,6 +106,10 @@ impl JobError {
     }
 }
 
+pub fn choose_any_node(random_index: usize, excluded_index: Option<usize>) -> usize {
+    excluded_index.map_or(random_index, |index| index + 1)
+}
+
 /// Fails a request that takes longer than `timeout`.
 pub async fn apply_timeout<T>(
     timeout: Duration,
@@ -119,6 +123,16 @@ pub async fn apply_timeout<T>(
 pub trait Backend: Send + Sync {
     /// Creates a tenant with an empty branch `main`.
     async fn create_tenant(&self, name: &str) -> Result<(), JobError>;
+
+    /// Returns the [`BranchRef::node_index`] of one of the tenant's query nodes, other than `excluded_index`.
+    fn choose_node(
+        &self,
+        _tenant: &str,
+        random_index: usize,
+        excluded_index: Option<usize>,
+    ) -> usize {
+        choose_any_node(random_index, excluded_index)
+    }
 
     /// Creates `branch` at the head of `parent`.
     async fn fork_branch(

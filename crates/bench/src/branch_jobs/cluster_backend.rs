@@ -1,6 +1,12 @@
 //! Runs the job against Pagefork, through the REST API and Hrana, with each tenant's own token.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::Context;
 use async_trait::async_trait;
@@ -21,7 +27,9 @@ use serde::Serialize;
 use tokio_postgres::error::SqlState;
 
 use super::{
-    backend::{Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement},
+    backend::{
+        Answer, Backend, BranchRef, ForkAnswer, JobError, Session, Statement, choose_any_node,
+    },
     http_client::{HttpClient, HttpRequest, HttpResponse},
     postgres_backend::PostgresBackend,
 };
@@ -45,7 +53,7 @@ pub struct ClusterBackend {
     /// In the same order.
     http_clients: Vec<HttpClient>,
     /// The names of tenants and branches need no percent-encoding.
-    tenants: RwLock<FxHashMap<String, TenantAccess>>,
+    tenants: RwLock<FxHashMap<String, Arc<TenantAccess>>>,
     retention_seconds: u64,
     engine: Engine,
     postgres_version: Option<u8>,
@@ -58,9 +66,18 @@ pub struct ClusterBackend {
 }
 
 struct TenantAccess {
-    token: Arc<str>,
-    /// The query nodes that [`BranchRef::node_index`] selects from. It only grows.
-    node_indexes: Vec<usize>,
+    token: String,
+    /// The nodes of its `query_urls`, with `--follow-urls`.
+    node_indexes: Mutex<Vec<usize>>,
+    is_refreshing: AtomicBool,
+}
+
+impl TenantAccess {
+    fn set_query_urls(&self, clients: &[ApiClient], urls: &[String]) {
+        let find_index = |url| clients.iter().position(|client| client.get_url() == url);
+        *self.node_indexes.lock() =
+            urls.iter().map(String::as_str).filter_map(find_index).collect();
+    }
 }
 
 impl ClusterBackend {
@@ -125,7 +142,7 @@ impl ClusterBackend {
         deletions.buffer_unordered(MAX_CONCURRENT_DELETION_COUNT).try_collect().await
     }
 
-    /// Returns the [`BranchRef::node_index`] of the query node that `url`, the URL of `branch`, names.
+    /// Returns the index of the query node that `url`, which is the URL of `branch`, names.
     fn find_node_index(&self, branch: BranchRef, url: &str) -> Result<usize, JobError> {
         let is_named = |client: &ApiClient| match self.engine {
             Engine::Sqlite => {
@@ -133,21 +150,27 @@ impl ClusterBackend {
             }
             Engine::Postgres => url == client.format_postgres_url(branch.tenant, branch.name),
         };
-        let find_in = |indexes: &[usize]| {
-            indexes.iter().position(|&index| is_named(&self.admin_clients[index]))
-        };
-        if let Some(position) = find_in(&self.tenants.read()[branch.tenant].node_indexes) {
-            return Ok(position);
-        }
-        let node_index = self.admin_clients.iter().position(is_named).ok_or_else(|| {
+        self.admin_clients.iter().position(is_named).ok_or_else(|| {
             JobError::Failure(format!("--follow-urls needs the query node of url={url} in --url"))
-        })?;
-        let mut tenants = self.tenants.write();
-        let indexes = &mut tenants.get_mut(branch.tenant).expect("it was found above").node_indexes;
-        Ok(find_in(indexes).unwrap_or_else(|| {
-            indexes.push(node_index);
-            indexes.len() - 1
-        }))
+        })
+    }
+
+    /// Gets the tenant's `query_urls` again, in the background, unless they include `node_index`.
+    fn refresh_query_urls(&self, tenant: &str, node_index: usize) {
+        let access = self.get_access(tenant);
+        let is_outdated = |indexes: &[usize]| indexes.len() > 1 && !indexes.contains(&node_index);
+        if !is_outdated(&access.node_indexes.lock())
+            || access.is_refreshing.swap(true, Ordering::AcqRel)
+        {
+            return;
+        }
+        let (clients, tenant) = (self.admin_clients.clone(), tenant.to_owned());
+        tokio::spawn(async move {
+            if let Ok(tenant) = clients[node_index].get_tenant(&tenant).await {
+                access.set_query_urls(&clients, &tenant.query_urls);
+            }
+            access.is_refreshing.store(false, Ordering::Release);
+        });
     }
 
     /// A query node that does not respond is left out, unless the benchmark has started it.
@@ -177,15 +200,13 @@ impl ClusterBackend {
         Ok(())
     }
 
-    /// Returns the index of the branch's query node, and the tenant's token.
-    fn get_access(&self, branch: BranchRef) -> (usize, Arc<str>) {
-        let TenantAccess { token, node_indexes } = &self.tenants.read()[branch.tenant];
-        (node_indexes[branch.node_index % node_indexes.len()], token.clone())
+    fn get_access(&self, tenant: &str) -> Arc<TenantAccess> {
+        self.tenants.read()[tenant].clone()
     }
 
     fn get_client(&self, branch: BranchRef) -> ApiClient {
-        let (node_index, token) = self.get_access(branch);
-        self.admin_clients[node_index].with_token(&token).expect("a token is ASCII")
+        let client = &self.admin_clients[branch.node_index % self.admin_clients.len()];
+        client.with_token(&self.get_access(branch.tenant).token).expect("a token is ASCII")
     }
 
     /// The job and the loader apply timeouts of their own.
@@ -197,9 +218,11 @@ impl ClusterBackend {
         json: Option<&(impl Serialize + Sync)>,
         decode_response: impl FnOnce(HttpResponse) -> Result<T, ApiError>,
     ) -> Result<T, ApiError> {
-        let (node_index, token) = self.get_access(branch);
-        let request = HttpRequest { method, path, token: &token, json };
-        self.http_clients[node_index].send_request(request, decode_response).await
+        let access = self.get_access(branch.tenant);
+        let request = HttpRequest { method, path, token: &access.token, json };
+        self.http_clients[branch.node_index % self.http_clients.len()]
+            .send_request(request, decode_response)
+            .await
     }
 }
 
@@ -216,18 +239,31 @@ impl Backend for ClusterBackend {
             ..CreateTenantRequest::new(name)
         };
         let created = self.admin_clients[0].create_tenant(&request).await?;
-        let all_indexes = 0..self.admin_clients.len();
-        let is_preferred = |&index: &usize| {
-            created.tenant.query_urls.iter().any(|url| url == self.admin_clients[index].get_url())
+        let access = TenantAccess {
+            token: created.token,
+            node_indexes: Mutex::default(),
+            is_refreshing: false.into(),
         };
-        let mut node_indexes: Vec<_> = all_indexes.clone().filter(is_preferred).collect();
-        // The last read of a job needs a second node.
-        if !self.follows_urls || node_indexes.len() < 2 {
-            node_indexes = all_indexes.collect();
+        if self.follows_urls {
+            access.set_query_urls(&self.admin_clients, &created.tenant.query_urls);
         }
-        let access = TenantAccess { token: created.token.into(), node_indexes };
-        self.tenants.write().insert(name.to_owned(), access);
+        self.tenants.write().insert(name.to_owned(), access.into());
         Ok(())
+    }
+
+    fn choose_node(
+        &self,
+        tenant: &str,
+        random_index: usize,
+        excluded_index: Option<usize>,
+    ) -> usize {
+        let mut indexes = self.get_access(tenant).node_indexes.lock().clone();
+        // In a small cluster, `query_urls` names only the node that answered.
+        if indexes.len() < 2 {
+            return choose_any_node(random_index, excluded_index);
+        }
+        indexes.retain(|&index| Some(index) != excluded_index);
+        indexes[random_index % indexes.len()]
     }
 
     async fn fork_branch(
@@ -249,6 +285,7 @@ impl Backend for ClusterBackend {
             true => self.find_node_index(branch, &fork.url)?,
             false => branch.node_index,
         };
+        self.refresh_query_urls(branch.tenant, node_index);
         Ok(ForkAnswer { position: fork.fork_lsn.into(), node_index })
     }
 

@@ -62,8 +62,8 @@ pub struct Job<'a> {
     parent: &'a Parent,
     number: u64,
     name: String,
-    /// The query node that creates the fork. It also determines that of the parent's requests.
-    node_index: usize,
+    /// Selects the query nodes of the fork request, the parent's requests and the last read.
+    random_index: usize,
     /// The query node of the fork's later requests, except the last read.
     fork_node_index: OnceLock<usize>,
     statistics: &'a SharedStatistics,
@@ -82,14 +82,14 @@ impl<'a> Job<'a> {
             if context.data_set.only_deepest_parent { tenant.parents.len() - 1 } else { 0 };
         let parent =
             tenant.parents[first_level..].choose(random).expect("a tenant has the parent main");
-        let node_index = random.random::<u16>().into();
+        let random_index = random.random::<u16>().into();
         Self {
             context,
             tenant,
             parent,
             number,
             name: format!("{JOB_FORK_PREFIX}{number}"),
-            node_index,
+            random_index,
             fork_node_index: OnceLock::new(),
             statistics,
         }
@@ -156,7 +156,7 @@ impl<'a> Job<'a> {
     }
 
     async fn send_to_parent(&self, step: Step, query: Query) -> Result<Answer, JobError> {
-        let node_index = self.node_index / 2;
+        let node_index = self.choose_node(self.random_index / 2, None);
         let branch = BranchRef { tenant: &self.tenant.name, name: &self.parent.name, node_index };
         self.send_queries(branch, step, &[query], None).await
     }
@@ -325,7 +325,7 @@ impl<'a> Job<'a> {
         queries.extend(fork.migration.map(Query::ReadMigration));
         queries.push(Query::Commit);
         let mut branch = self.get_branch();
-        branch.node_index += 1;
+        branch.node_index = self.choose_node(self.random_index / 4, Some(branch.node_index));
         self.context.backend.close_connections(branch);
         let answer = self.send_queries(branch, Step::FinalRead, &queries, None).await?;
         self.context.backend.close_connections(branch);
@@ -405,8 +405,13 @@ impl<'a> Job<'a> {
         result.map_err(|error| error.add_context(format_args!("{step:?}")))
     }
 
+    fn choose_node(&self, random_index: usize, excluded_index: Option<usize>) -> usize {
+        self.context.backend.choose_node(&self.tenant.name, random_index, excluded_index)
+    }
+
     fn get_branch(&self) -> BranchRef<'_> {
-        let node_index = *self.fork_node_index.get().unwrap_or(&self.node_index);
+        let node_index = self.fork_node_index.get().copied();
+        let node_index = node_index.unwrap_or_else(|| self.choose_node(self.random_index, None));
         BranchRef { tenant: &self.tenant.name, name: &self.name, node_index }
     }
 

@@ -68,6 +68,7 @@ pub(crate) struct RestState {
     pub public_url: Option<String>,
     /// `http://` or `https://`, for a `url` whose host comes from the request.
     pub url_prefix: &'static str,
+    pub routes: routing::RouteCache,
     pub registry: Registry,
     pub readiness: Readiness,
 }

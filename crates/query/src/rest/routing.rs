@@ -1,14 +1,32 @@
 //! Directs a tenant's clients to a few query nodes, so that their caches stay warm. Any node still
 //! serves any branch.
 
-use pagefork_membership::list_preferred_query_nodes;
-use pagefork_protocol::cluster::NodeRole;
-use pagefork_types::{TenantId, mix_bits};
+use std::sync::Arc;
+
+use pagefork_membership::QueryRoutes;
+use pagefork_protocol::cluster::{ClusterMap, NodeRole};
+use pagefork_types::{NodeId, TenantId, mix_bits};
+use parking_lot::Mutex;
 
 use super::RestState;
 
 /// With this many query nodes or fewer, a URL names the node that answered, which is known to be up.
 const MAX_UNROUTED_NODE_COUNT: usize = 3;
+
+/// The routes of the last map that was used.
+#[derive(Default)]
+pub(crate) struct RouteCache(Mutex<Option<(Arc<ClusterMap>, QueryRoutes)>>);
+
+impl RouteCache {
+    fn list_nodes(&self, map: &Arc<ClusterMap>, tenant_id: TenantId) -> Vec<NodeId> {
+        let mut entry = self.0.lock();
+        entry.take_if(|(cached_map, _)| !Arc::ptr_eq(cached_map, map));
+        entry
+            .get_or_insert_with(|| (map.clone(), QueryRoutes::compute(map)))
+            .1
+            .list_nodes(tenant_id)
+    }
+}
 
 impl RestState {
     /// Returns the base URLs of the tenant's preferred query nodes, best first. Returns none in a small
@@ -23,8 +41,9 @@ impl RestState {
         if !is_routed {
             return Vec::new();
         }
-        let nodes = list_preferred_query_nodes(&map, tenant_id).into_iter();
-        let urls = nodes.filter_map(|node| node.descriptor.public_url.as_deref());
+        let nodes = self.routes.list_nodes(&map, tenant_id).into_iter();
+        let urls =
+            nodes.filter_map(|node_id| map.get_node(node_id)?.descriptor.public_url.as_deref());
         urls.map(|url| url.trim_end_matches('/').to_owned()).collect()
     }
 

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_client::{BranchAddress, Client, CommitBuilder};
-use pagefork_membership::{Cluster, ClusterHealth, list_preferred_query_nodes};
+use pagefork_membership::{Cluster, ClusterHealth, QueryRoutes};
 use pagefork_node::NODE_ROLES;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole},
@@ -112,8 +112,9 @@ impl Trial {
         operation: impl Fn(Client, BranchAddress) -> F,
     ) {
         let map = self.get_observer().1.get_map();
+        let routes = QueryRoutes::compute(&map);
         let run_operation = |&tenant_id: &TenantId| {
-            let descriptor = &list_preferred_query_nodes(&map, tenant_id)[0].descriptor;
+            let descriptor = &map.get_node(routes.list_nodes(tenant_id)[0]).unwrap().descriptor;
             let node =
                 self.nodes.iter().find(|node| node.config.descriptor == *descriptor).unwrap();
             let branch =
