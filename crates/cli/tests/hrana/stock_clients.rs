@@ -79,6 +79,16 @@ async fn run_python_libsql() {
     run_client_program(&[".venv/bin/python", "python_client.py"]).await;
 }
 
+#[tokio::test]
+async fn run_branch_jobs_with_libsql_client() {
+    run_command(&mut create_command(&["./install.sh"])).await;
+    let fixture = Fixture::start().await;
+    let url = fixture.clients[0].get_url();
+    let mut command = create_command(&["node", "branch-jobs.js", url, "http", "10", "1"]);
+    command.env("PAGEFORK_TOKEN", &fixture.cluster.get_description().admin_token);
+    time::timeout(TEST_TIMEOUT, run_command(&mut command)).await.unwrap();
+}
+
 /// Each driver idles inside and outside a transaction, on a node that stays up and on one that restarts.
 #[tokio::test]
 async fn keep_idle_clients_working() {
