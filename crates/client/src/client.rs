@@ -220,7 +220,6 @@ impl Client {
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         let (tenant_id, is_branch_operation) =
             (request.tenant_id, request.record.is_branch_operation());
-        self.0.head_lookups.witnesses.schedules.wait_for_send_time(partition_id).await;
         let response = match deferred_lock {
             None => cluster.submit_to_partition(partition_id, &request).await,
             Some(lock) => {

@@ -39,7 +39,7 @@ struct Waiter {
 }
 
 pub(crate) struct HeadLookups {
-    pub witnesses: Witnesses,
+    witnesses: Witnesses,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
 }
@@ -81,9 +81,7 @@ impl Client {
     }
 
     async fn send_batches(self, partition_id: PartitionId) {
-        let schedules = &self.0.head_lookups.witnesses.schedules;
         loop {
-            let is_scheduled = schedules.wait_for_send_time(partition_id).await;
             let (requests, waiters): (Vec<_>, Vec<_>) = {
                 let mut queues = self.0.head_lookups.queues.lock();
                 let queue =
@@ -95,12 +93,9 @@ impl Client {
                 queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).unzip()
             };
             let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
-            let elapsed_time = schedules.record_batch(partition_id);
-            let request =
-                OpenHeads { partition_id, requests, witness_ids: Vec::new(), elapsed_time };
+            let request = OpenHeads { partition_id, requests, witness_ids: Vec::new() };
             let mut batch = Box::pin(self.clone().send_batch(request, waiters));
-            if is_full || is_scheduled || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err()
-            {
+            if is_full || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err() {
                 tokio::spawn(batch);
             } else if self.count_pending_appends(partition_id) >= MIN_BUSY_APPEND_COUNT {
                 // The timer rounds this up to its next tick.

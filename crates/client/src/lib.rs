@@ -17,7 +17,6 @@ mod quota;
 mod recent_heads;
 mod renewal;
 mod request_ids;
-mod send_schedule;
 mod snapshot;
 mod storage_reader;
 mod tenant_view;

@@ -8,17 +8,14 @@ use futures_util::future::try_join_all;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     confirmation::{Confirmation, GetTerm, Witness},
-    lookup::{OpenHeads, OpenedHeads, SnapshotResponse},
+    lookup::{OpenHeads, SnapshotResponse},
 };
 use pagefork_types::{PartitionId, Result};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 
-use crate::send_schedule::SendSchedules;
-
-/// If the witnesses respond this much later than the leader, and take three times as long, the leader is
-/// asked to confirm itself.
+/// If the witnesses respond this much later than the leader, the leader is asked to confirm itself.
 const HEDGE_DELAY: Duration = Duration::from_millis(2);
 /// After a witness has failed, the leader confirms itself for this long. It may have a link that this
 /// node lacks.
@@ -33,17 +30,12 @@ pub(crate) struct Witnesses {
     /// A batch is paced before it is formed, so its write is not.
     cluster: Cluster,
     states: Mutex<FxHashMap<PartitionId, WitnessState>>,
-    pub schedules: SendSchedules,
 }
 
 impl Witnesses {
     pub fn new(cluster: &Cluster) -> Self {
         let rpc = cluster.get_rpc_client().create_unpaced_client();
-        Self {
-            cluster: cluster.with_rpc_client(rpc),
-            states: Mutex::default(),
-            schedules: SendSchedules::default(),
-        }
+        Self { cluster: cluster.with_rpc_client(rpc), states: Mutex::default() }
     }
 
     pub async fn open_heads(&self, batch: &mut OpenHeads) -> Result<Vec<SnapshotResponse>> {
@@ -55,7 +47,6 @@ impl Witnesses {
                 term_requests.push(rpc.send_request(address, &GetTerm(*key)));
             }
         }
-        let start = Instant::now();
         let (responses, pending_term) = self.query_leader(batch).await?;
         let Some(leader_term) = pending_term else { return Ok(responses) };
         batch.witness_ids.clear();
@@ -64,7 +55,7 @@ impl Witnesses {
             terms.is_ok_and(|terms| terms.into_iter().all(|term| term <= leader_term))
         };
         let query_without_witnesses = async {
-            time::sleep(HEDGE_DELAY.max(start.elapsed() * 2)).await;
+            time::sleep(HEDGE_DELAY).await;
             let result = Box::pin(self.query_leader(batch)).await;
             let state = WitnessState::SuspendedUntil(Instant::now() + SUSPENSION_DURATION);
             self.states.lock().insert(partition_id, state);
@@ -83,12 +74,9 @@ impl Witnesses {
         &self,
         batch: &OpenHeads,
     ) -> Result<(Vec<SnapshotResponse>, Option<u64>)> {
-        let OpenedHeads { responses, confirmation, schedule } =
-            self.cluster.query_partition(batch.partition_id, batch).await?;
-        self.schedules.set_schedule(batch.partition_id, schedule);
-        match confirmation {
-            Confirmation::Pending { term } => Ok((responses, Some(term))),
-            Confirmation::Complete { witnesses } => {
+        match self.cluster.query_partition(batch.partition_id, batch).await? {
+            (responses, Confirmation::Pending { term }) => Ok((responses, Some(term))),
+            (responses, Confirmation::Complete { witnesses }) => {
                 let mut states = self.states.lock();
                 let state = states.get(&batch.partition_id);
                 if !matches!(state, Some(WitnessState::SuspendedUntil(end)) if Instant::now() < *end)

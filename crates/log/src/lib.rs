@@ -14,7 +14,6 @@ mod locks;
 mod node;
 mod optimistic_commit;
 mod ownership;
-mod pacing;
 mod partition;
 mod quotas;
 mod replica_status;

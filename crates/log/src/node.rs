@@ -50,7 +50,6 @@ impl Default for LogConfig {
 
 pub(crate) struct LogNode {
     pub context: NodeContext,
-    pub lookup_pacer: crate::pacing::Pacer,
     partitions: RwLock<FxHashMap<PartitionId, OpenPartition>>,
 }
 
@@ -118,11 +117,7 @@ pub async fn start_log_node(
     let host =
         ReplicationHost::open(context.environment.clone(), replication_config, router).await?;
     let mut map_receiver = context.cluster.subscribe_to_map();
-    let node = Arc::new(LogNode {
-        context,
-        lookup_pacer: Default::default(),
-        partitions: RwLock::default(),
-    });
+    let node = Arc::new(LogNode { context, partitions: RwLock::default() });
     add_routes(&node, router);
     crate::quotas::add_routes(&node, router);
     crate::replica_status::add_routes(&node, router);

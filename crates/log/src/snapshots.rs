@@ -3,7 +3,8 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
-    lookup::{OpenHeads, OpenSnapshot, OpenedHeads, SnapshotInfo, SnapshotResponse},
+    confirmation::Confirmation,
+    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     tenant::Position,
 };
 use pagefork_rpc::Router;
@@ -73,8 +74,8 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
 
 async fn open_heads(
     node: Arc<LogNode>,
-    OpenHeads { partition_id, requests, witness_ids, elapsed_time }: OpenHeads,
-) -> Result<OpenedHeads> {
+    OpenHeads { partition_id, requests, witness_ids }: OpenHeads,
+) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let partition = node.find_partition(partition_id)?;
     let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
     // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
@@ -87,10 +88,5 @@ async fn open_heads(
         Ok(info)
     };
     let create_response = |request| state.create_response(request, find_head(request));
-    let responses = requests.iter().map(create_response).collect();
-    Ok(OpenedHeads {
-        responses,
-        confirmation,
-        schedule: node.lookup_pacer.record_batch(elapsed_time),
-    })
+    Ok((requests.iter().map(create_response).collect(), confirmation))
 }

@@ -50,35 +50,8 @@ pub struct OpenHeads {
     pub requests: Vec<OpenSnapshot>,
     /// The replicas that the client asks for their terms meanwhile.
     pub witness_ids: Vec<u64>,
-    /// Since the client's previous batch for this partition.
-    pub elapsed_time: Duration,
 }
-define_request!(209, OpenHeads => OpenedHeads);
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OpenedHeads {
-    pub responses: Vec<SnapshotResponse>,
-    pub confirmation: Confirmation,
-    /// `None` while the leader has few busy clients.
-    pub schedule: Option<SendSchedule>,
-}
-
-/// Asks a client to send its lookups and appends only after `delay` and then once in each `interval`.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct SendSchedule {
-    pub delay: Duration,
-    pub interval: Duration,
-}
-
-impl SendSchedule {
-    /// Returns the time until the next send, when the schedule is `age` old.
-    pub fn get_wait(self, age: Duration) -> Duration {
-        self.delay.checked_sub(age).unwrap_or_else(|| {
-            let nanos = (age - self.delay).as_nanos().checked_rem(self.interval.as_nanos());
-            self.interval - Duration::from_nanos(nanos.unwrap_or(0) as u64)
-        })
-    }
-}
+define_request!(209, OpenHeads => (Vec<SnapshotResponse>, Confirmation));
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {

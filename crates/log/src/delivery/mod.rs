@@ -38,7 +38,6 @@ pub(crate) struct Delivery {
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
     /// The storage nodes that last reported low disk space.
     low_space_nodes: RwLock<FxHashMap<NodeId, (DiskSpaceStatus, time::Instant)>>,
-    pacer: crate::pacing::Pacer,
     queue_added: Notify,
     /// Set when a storage node restarts or becomes reachable again.
     full_check_requested: Notify,

@@ -38,8 +38,6 @@ pub(super) struct Sender {
     cluster: Cluster,
     incarnation: Option<Incarnation>,
     next_status_time: Instant,
-    /// When the node last answered a batch of small records.
-    batch_time: Instant,
     /// When the node last had a cursor, as each of its segments has at every full check.
     last_use_time: Instant,
 }
@@ -60,7 +58,6 @@ impl Sender {
             cluster,
             incarnation: None,
             next_status_time: Instant::now(),
-            batch_time: Instant::now(),
             last_use_time: Instant::now(),
         }
     }
@@ -115,9 +112,7 @@ impl Sender {
             self.queue.cursors.lock().suspend_segment(key);
         }
         if !is_bulk_batch {
-            let previous_time = std::mem::replace(&mut self.batch_time, Instant::now());
-            let schedule = self.delivery.pacer.record_batch(self.batch_time - previous_time);
-            time::sleep(schedule.map_or(BATCH_INTERVAL, |it| it.interval)).await;
+            time::sleep(BATCH_INTERVAL).await;
         }
         Ok(())
     }
