@@ -6,6 +6,7 @@
 mod change_index;
 mod client;
 mod commit;
+mod head_cache;
 mod head_lookups;
 mod hedge_policy;
 mod lock;
