@@ -177,7 +177,6 @@ impl Catalog {
         let needed_measurement = tenant.needs_storage_measurement();
         let output =
             modify(tenant, &mut ApplyContext { now: self.time, settings: &self.settings, effects });
-        effects.detached_timelines.extend(tenant.detached_ids.drain(..).map(|id| (tenant_id, id)));
         let (mut new_deadline, mut new_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());

@@ -109,5 +109,4 @@ pub struct Effects {
     /// Records that entered a backlog, each with the segment's replicas.
     pub segment_records: Vec<(Arc<SegmentRecord>, SmallVec<[NodeId; 4]>)>,
     pub purged_tenants: Vec<TenantId>,
-    pub detached_timelines: Vec<(TenantId, pagefork_types::TimelineId)>,
 }

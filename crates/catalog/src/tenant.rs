@@ -74,9 +74,6 @@ pub struct Tenant {
     pub(crate) pins: OrdMap<PinId, Pin>,
     /// The source and the attempt of the restore that built the tenant, or is building it.
     pub(crate) last_restore: Option<(RestoreSource, Lsn)>,
-    /// The timelines whose branches the current command has changed or removed.
-    #[serde(skip)]
-    pub(crate) detached_ids: Vec<TimelineId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -140,7 +137,6 @@ impl Tenant {
             idempotent_outcomes: OrdMap::new(),
             pins: OrdMap::new(),
             last_restore: None,
-            detached_ids: Vec::new(),
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
         if !tenant.settings.is_restoring {

@@ -262,7 +262,6 @@ impl Tenant {
 
     /// The inverse of [`Self::attach_branch`].
     pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
-        self.detached_ids.push(timeline_id);
         let timeline = self.get_timeline_mut(timeline_id);
         let (branch, attributes) = (
             timeline.branch.take().expect("the timeline has a branch"),

@@ -173,11 +173,6 @@ impl CommitBuilder {
         }
         client.0.views.apply_commit_update(view, update);
         let info = SnapshotInfo { lsn, attributes, ..*info };
-        if let Some(cache) =
-            client.0.head_lookups.caches.lock().get_mut(&tenant_id.get_partition_id())
-        {
-            cache.add_commit(tenant_id, &info);
-        }
         lock.inspect(|lock| client.0.recent_heads.add_head(lock, info, commit_time));
         Ok(Snapshot::new(SnapshotState {
             client: client.clone(),

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
-    lookup::{HeadsResponse, LockRequest, OpenHeads, OpenSnapshot, SnapshotInfo},
+    lookup::{LockRequest, OpenHeads, OpenSnapshot, SnapshotInfo},
     tenant::Position,
 };
 use pagefork_types::{PartitionId, Result, error};
@@ -19,8 +19,8 @@ use tokio::{
 };
 
 use crate::{
-    BranchAddress, Client, Snapshot, head_cache::HeadCache, lock::LockState,
-    tenant_view::SharedTenantView, witnesses::Witnesses,
+    BranchAddress, Client, Snapshot, lock::LockState, tenant_view::SharedTenantView,
+    witnesses::Witnesses,
 };
 
 /// The next batch waits at most this long for the previous one, whose leader may have failed.
@@ -40,18 +40,13 @@ struct Waiter {
 
 pub(crate) struct HeadLookups {
     witnesses: Witnesses,
-    pub caches: Mutex<FxHashMap<PartitionId, HeadCache>>,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
 }
 
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
-        Self {
-            witnesses: Witnesses::new(cluster),
-            caches: Mutex::default(),
-            queues: Mutex::default(),
-        }
+        Self { witnesses: Witnesses::new(cluster), queues: Mutex::default() }
     }
 }
 
@@ -71,27 +66,23 @@ impl Client {
             lock: lock.as_ref().map(|it| LockRequest { owner: it.owner, timeout: Duration::ZERO }),
             known_lsn: None,
         };
-        let view = self.0.views.get_view(tenant_id);
+        let (partition_id, view) = (tenant_id.get_partition_id(), self.0.views.get_view(tenant_id));
         let (sender, receiver) = oneshot::channel();
-        self.queue_lookup((request, Waiter { view: view.clone(), _lock: lock, sender }));
+        let start_sender = || {
+            tokio::spawn(self.clone().send_batches(partition_id));
+            Vec::new()
+        };
+        let lookup = (request, Waiter { view: view.clone(), _lock: lock, sender });
+        let queues = &self.0.head_lookups.queues;
+        queues.lock().entry(partition_id).or_insert_with(start_sender).push(lookup);
         let response =
             async { receiver.await.map_err(|_| error!(Unavailable, "the node is shutting down"))? };
         self.create_snapshot(tenant_id, view, response).await
     }
 
-    fn queue_lookup(&self, lookup: (OpenSnapshot, Waiter)) {
-        let partition_id = lookup.0.tenant_id.get_partition_id();
-        let start_sender = || {
-            tokio::spawn(self.clone().send_batches(partition_id));
-            Vec::new()
-        };
-        let queues = &self.0.head_lookups.queues;
-        queues.lock().entry(partition_id).or_insert_with(start_sender).push(lookup);
-    }
-
     async fn send_batches(self, partition_id: PartitionId) {
         loop {
-            let lookups: Vec<_> = {
+            let (requests, waiters): (Vec<_>, Vec<_>) = {
                 let mut queues = self.0.head_lookups.queues.lock();
                 let queue =
                     queues.get_mut(&partition_id).expect("only this task removes the queue");
@@ -99,10 +90,11 @@ impl Client {
                     queues.remove(&partition_id);
                     return;
                 }
-                queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).collect()
+                queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).unzip()
             };
-            let (start, is_full) = (Instant::now(), lookups.len() == MAX_BATCH_LENGTH);
-            let mut batch = Box::pin(self.clone().send_batch(partition_id, lookups));
+            let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
+            let request = OpenHeads { partition_id, requests, witness_ids: Vec::new() };
+            let mut batch = Box::pin(self.clone().send_batch(request, waiters));
             if is_full || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err() {
                 tokio::spawn(batch);
             } else if self.count_pending_appends(partition_id) >= MIN_BUSY_APPEND_COUNT {
@@ -112,52 +104,25 @@ impl Client {
         }
     }
 
-    async fn send_batch(self, partition_id: PartitionId, mut lookups: Vec<(OpenSnapshot, Waiter)>) {
-        let HeadLookups { witnesses, caches, .. } = &self.0.head_lookups;
-        let (cursor, cached_lookups): (_, Vec<_>) = {
-            let mut caches = caches.lock();
-            let cache = caches.entry(partition_id).or_default();
-            let is_cached = |(request, _): &mut (OpenSnapshot, _)| {
-                request.lock.is_none() && cache.get_head(request).is_some()
-            };
-            (cache.cursor, lookups.extract_if(.., is_cached).collect())
-        };
+    async fn send_batch(self, mut batch: OpenHeads, waiters: Vec<Waiter>) {
         // The update that a tenant's first lookup receives serves the others too.
         let mut tenant_ids = FxHashSet::default();
-        for (request, waiter) in &mut lookups {
+        for (request, waiter) in batch.requests.iter_mut().zip(&waiters) {
             let is_first = tenant_ids.insert(request.tenant_id);
             request.known_lsn = is_first.then(|| waiter.view.read().known_lsn);
         }
-        let (requests, waiters): (_, Vec<_>) = lookups.into_iter().unzip();
-        let mut batch = OpenHeads { partition_id, requests, witness_ids: Vec::new(), cursor };
-        let HeadsResponse { responses, changes } = match witnesses.open_heads(&mut batch).await {
-            Ok(response) => response,
+        match self.0.head_lookups.witnesses.open_heads(&mut batch).await {
+            Ok(responses) => {
+                for ((request, waiter), response) in
+                    batch.requests.iter().zip(waiters).zip(responses)
+                {
+                    let result = self.apply_response(request.tenant_id, &waiter.view, response);
+                    let _ = waiter.sender.send(result);
+                }
+            }
             Err(error) => {
-                let waiters = waiters.into_iter().chain(cached_lookups.into_iter().map(|it| it.1));
-                return waiters.for_each(|waiter| _ = waiter.sender.send(Err(error.clone())));
+                waiters.into_iter().for_each(|waiter| _ = waiter.sender.send(Err(error.clone())))
             }
-        };
-        let results: Vec<_> = (batch.requests.iter().zip(&waiters).zip(responses))
-            .map(|((request, waiter), response)| {
-                self.apply_response(request.tenant_id, &waiter.view, response)
-            })
-            .collect();
-        let mut caches = caches.lock();
-        let (cache, end) = (caches.entry(partition_id).or_default(), changes.end);
-        cache.apply_changes(cursor, changes);
-        for (request, waiter) in cached_lookups {
-            match cache.get_head(&request) {
-                Some(info) => _ = waiter.sender.send(Ok(info)),
-                None => self.queue_lookup((request, waiter)),
-            }
-        }
-        for ((request, waiter), result) in batch.requests.into_iter().zip(waiters).zip(results) {
-            if let Ok(info) = result
-                && cache.cursor == end
-            {
-                cache.add_head(request, info, waiter.view);
-            }
-            let _ = waiter.sender.send(result);
         }
     }
 }

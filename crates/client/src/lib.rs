@@ -6,7 +6,6 @@
 mod change_index;
 mod client;
 mod commit;
-mod head_cache;
 mod head_lookups;
 mod hedge_policy;
 mod lock;

@@ -8,7 +8,7 @@ use futures_util::future::try_join_all;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     confirmation::{Confirmation, GetTerm, Witness},
-    lookup::{HeadsResponse, OpenHeads},
+    lookup::{OpenHeads, SnapshotResponse},
 };
 use pagefork_types::{PartitionId, Result};
 use parking_lot::Mutex;
@@ -38,7 +38,7 @@ impl Witnesses {
         Self { cluster: cluster.with_rpc_client(rpc), states: Mutex::default() }
     }
 
-    pub async fn open_heads(&self, batch: &mut OpenHeads) -> Result<HeadsResponse> {
+    pub async fn open_heads(&self, batch: &mut OpenHeads) -> Result<Vec<SnapshotResponse>> {
         let (partition_id, mut term_requests) = (batch.partition_id, Vec::new());
         if let Some(WitnessState::Known(witnesses)) = self.states.lock().get(&partition_id) {
             for Witness { address, key } in witnesses {
@@ -70,7 +70,10 @@ impl Witnesses {
     }
 
     /// Also returns the term that the batch's witnesses must confirm, if any.
-    async fn query_leader(&self, batch: &OpenHeads) -> Result<(HeadsResponse, Option<u64>)> {
+    async fn query_leader(
+        &self,
+        batch: &OpenHeads,
+    ) -> Result<(Vec<SnapshotResponse>, Option<u64>)> {
         match self.cluster.query_partition(batch.partition_id, batch).await? {
             (responses, Confirmation::Pending { term }) => Ok((responses, Some(term))),
             (responses, Confirmation::Complete { witnesses }) => {

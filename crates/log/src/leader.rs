@@ -30,11 +30,8 @@ pub(crate) async fn run_leader_terms(
     let mut leadership = partition.group.subscribe_to_leadership();
     while leadership.wait_for(Option::is_some).await.is_ok() {
         let delivery = Arc::new(Delivery::new(context.isolation));
-        partition.machine.0.write().leader = Some(LeaderState {
-            change_feed: ChangeFeed::default(),
-            head_feed: crate::head_feed::HeadFeed::new(context.environment.random.generate_u64()),
-            delivery: delivery.clone(),
-        });
+        partition.machine.0.write().leader =
+            Some(LeaderState { change_feed: ChangeFeed::default(), delivery: delivery.clone() });
         let term = *leadership.borrow_and_update();
         tokio::select! {
             biased;

@@ -9,7 +9,6 @@ mod admission;
 mod change_feed;
 mod delivery;
 mod handlers;
-mod head_feed;
 mod leader;
 mod locks;
 mod node;

@@ -36,7 +36,6 @@ pub(crate) struct PartitionState {
 
 pub(crate) struct LeaderState {
     pub change_feed: ChangeFeed,
-    pub head_feed: crate::head_feed::HeadFeed,
     pub delivery: Arc<Delivery>,
 }
 
@@ -90,14 +89,12 @@ impl StateMachine for PartitionMachine {
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
         let PartitionState { catalog, leader } = &mut *self.0.write();
         let mut effects = Effects::default();
-        let is_complete = commands.iter().all(crate::head_feed::has_complete_effects);
         catalog.advance_time(time, &mut effects);
         let outputs = commands
             .into_iter()
             .map(|command| catalog.apply_command(command, &mut effects))
             .collect();
-        if let Some(LeaderState { change_feed, head_feed, delivery }) = leader {
-            head_feed.add_effects(&effects, is_complete);
+        if let Some(LeaderState { change_feed, delivery }) = leader {
             for (tenant_id, lsn, event) in effects.events {
                 change_feed.add_event(tenant_id, lsn, event);
             }

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
     confirmation::Confirmation,
-    lookup::{HeadsResponse, OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
+    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     tenant::Position,
 };
 use pagefork_rpc::Router;
@@ -74,8 +74,8 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
 
 async fn open_heads(
     node: Arc<LogNode>,
-    OpenHeads { partition_id, requests, witness_ids, cursor }: OpenHeads,
-) -> Result<(HeadsResponse, Confirmation)> {
+    OpenHeads { partition_id, requests, witness_ids }: OpenHeads,
+) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let partition = node.find_partition(partition_id)?;
     let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
     // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
@@ -88,7 +88,5 @@ async fn open_heads(
         Ok(info)
     };
     let create_response = |request| state.create_response(request, find_head(request));
-    let changes = state.leader.as_ref().map(|leader| leader.head_feed.list_changes(cursor));
-    let responses = requests.iter().map(create_response).collect();
-    Ok((HeadsResponse { responses, changes: changes.unwrap_or_default() }, confirmation))
+    Ok((requests.iter().map(create_response).collect(), confirmation))
 }

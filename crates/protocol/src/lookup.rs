@@ -50,40 +50,8 @@ pub struct OpenHeads {
     pub requests: Vec<OpenSnapshot>,
     /// The replicas that the client asks for their terms meanwhile.
     pub witness_ids: Vec<u64>,
-    /// The `end` of the newest [`HeadChanges`] that the client holds.
-    pub cursor: HeadCursor,
 }
-define_request!(209, OpenHeads => (HeadsResponse, Confirmation));
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct HeadsResponse {
-    pub responses: Vec<SnapshotResponse>,
-    pub changes: HeadChanges,
-}
-
-/// A position in the changes that one leader has applied in one period of leadership.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct HeadCursor {
-    /// Random.
-    pub feed_id: u64,
-    pub change_count: u64,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct HeadChanges {
-    pub end: HeadCursor,
-    /// Every change after the request's cursor, or `None` if any head may have changed.
-    pub changes: Option<Vec<HeadChange>>,
-}
-
-/// Lookups of the timeline's head that returned an LSN below `min_lsn` are outdated.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct HeadChange {
-    pub tenant_id: TenantId,
-    pub timeline_id: TimelineId,
-    /// `None` outdates all of them.
-    pub min_lsn: Option<Lsn>,
-}
+define_request!(209, OpenHeads => (Vec<SnapshotResponse>, Confirmation));
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct LockRequest {

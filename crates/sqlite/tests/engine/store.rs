@@ -162,7 +162,10 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     })
 }
 
-async fn open_heads(state: SharedState, batch: OpenHeads) -> Result<(HeadsResponse, Confirmation)> {
+async fn open_heads(
+    state: SharedState,
+    batch: OpenHeads,
+) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let mut snapshots = Vec::new();
     for request in &batch.requests {
         snapshots.push(find_snapshot(&state, request).await);
@@ -171,10 +174,7 @@ async fn open_heads(state: SharedState, batch: OpenHeads) -> Result<(HeadsRespon
     let updates = batch.requests.iter().map(|it| it.known_lsn.map(|lsn| state.get_update(lsn)));
     let responses = snapshots.into_iter().zip(updates);
     let responses = responses.map(|(snapshot, update)| SnapshotResponse { snapshot, update });
-    Ok((
-        HeadsResponse { responses: responses.collect(), ..Default::default() },
-        Confirmation::Pending { term: 1 },
-    ))
+    Ok((responses.collect(), Confirmation::Pending { term: 1 }))
 }
 
 async fn append_record(state: SharedState, request: AppendRecord) -> Result<AppendResponse> {
