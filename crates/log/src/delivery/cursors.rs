@@ -1,7 +1,5 @@
 //! One storage node's progress in each segment that it may not hold durably yet.
 
-use std::sync::Arc;
-
 use pagefork_catalog::{Catalog, Segment};
 use pagefork_protocol::storage::{SegmentRecord, SegmentStatus};
 use pagefork_scheduler::{FairQueue, Isolation, Priority, QueueLimits};
@@ -13,15 +11,9 @@ use tokio::time::Instant;
 const MAX_BATCH_BYTES: usize = 768 * 1024;
 /// A segment's turn ends after this many bytes, so that one tenant's backlog does not delay others.
 const SEGMENT_QUANTUM_BYTES: usize = 64 * 1024;
-/// Up to this many bytes of new records join the next batch in the order of their arrival. That saves
-/// finding them in the catalog, and a tenant cannot delay another by more.
-const MAX_DIRECT_BYTES: usize = 256 * 1024;
 
 pub(super) struct Cursors {
     pub by_segment: FxHashMap<SegmentKey, Cursor>,
-    /// The start of the next batch. The cursors are already past these records.
-    direct_records: Vec<Arc<SegmentRecord>>,
-    direct_bytes: usize,
     /// The segments that may have unsent records, each at most once.
     ready_segments: FairQueue<SegmentKey>,
 }
@@ -46,37 +38,7 @@ pub(super) struct Cursor {
 impl Cursors {
     pub fn new(isolation: Isolation) -> Self {
         let ready_segments = FairQueue::new(isolation, QueueLimits::from_item_count(usize::MAX));
-        Self {
-            by_segment: FxHashMap::default(),
-            direct_records: Vec::new(),
-            direct_bytes: 0,
-            ready_segments,
-        }
-    }
-
-    pub fn add_record(&mut self, record: &Arc<SegmentRecord>) {
-        let direct_bytes = self.direct_bytes + record.get_size_bytes();
-        let cursor = self.track_segment(record.segment, record.previous_lsn);
-        if direct_bytes <= MAX_DIRECT_BYTES
-            && cursor.sent_lsn == record.previous_lsn
-            && !cursor.is_suspended
-        {
-            cursor.sent_lsn = record.lsn;
-            self.direct_records.push(record.clone());
-            self.direct_bytes = direct_bytes;
-        } else {
-            self.mark_ready(record.segment);
-        }
-    }
-
-    /// Moves the cursors back before the direct records. Must precede [`Self::apply_status`].
-    pub fn requeue_direct_records(&mut self) {
-        for record in std::mem::take(&mut self.direct_records) {
-            let cursor = self.track_segment(record.segment, record.previous_lsn);
-            cursor.sent_lsn = cursor.sent_lsn.min(record.previous_lsn);
-            self.mark_ready(record.segment);
-        }
-        self.direct_bytes = 0;
+        Self { by_segment: FxHashMap::default(), ready_segments }
     }
 
     /// Starts to track the segment, assuming until the next report that the node has `sent_lsn`.
@@ -93,7 +55,8 @@ impl Cursors {
         })
     }
 
-    fn mark_ready(&mut self, key: SegmentKey) {
+    /// Returns whether the segment was not ready before.
+    pub fn mark_ready(&mut self, key: SegmentKey) -> bool {
         let was_added = self
             .by_segment
             .get_mut(&key)
@@ -102,12 +65,12 @@ impl Cursors {
             let result = self.ready_segments.push_item(key.tenant_id, Priority::High, 0, key);
             result.expect("the queue has no limit");
         }
+        was_added
     }
 
     /// Returns the next records to send, and moves the cursors past them.
     pub fn take_batch(&mut self, catalog: &Catalog) -> Vec<SegmentRecord> {
-        let mut records: Vec<_> = self.direct_records.drain(..).map(Arc::unwrap_or_clone).collect();
-        let mut batch_bytes = std::mem::take(&mut self.direct_bytes);
+        let (mut records, mut batch_bytes) = (Vec::new(), 0);
         while batch_bytes < MAX_BATCH_BYTES
             && let Some(key) = self.ready_segments.pop_item()
         {
@@ -171,40 +134,5 @@ impl Cursors {
 
     pub fn void_reports(&mut self) {
         self.by_segment.values_mut().for_each(|cursor| cursor.durable_lsn = Lsn::ZERO);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use pagefork_protocol::storage::SegmentChange;
-    use pagefork_types::{SegmentIndex, StageId, TenantId, TenantLayout};
-
-    use super::*;
-
-    const KEY: SegmentKey = SegmentKey { tenant_id: TenantId(1), index: SegmentIndex(0) };
-
-    fn add_record(cursors: &mut Cursors, lsn: u64) {
-        cursors.add_record(&Arc::new(SegmentRecord {
-            segment: KEY,
-            layout: TenantLayout { page_size: 4096, pages_per_segment: 16 },
-            previous_lsn: Lsn(lsn - 1),
-            lsn: Lsn(lsn),
-            change: SegmentChange::AbortStage { stage_id: StageId(1) },
-        }));
-    }
-
-    #[test]
-    fn send_directly_only_the_records_that_leave_no_gap() {
-        let (mut cursors, catalog) = (Cursors::new(Isolation::default()), Catalog::default());
-        (1..=2000).for_each(|lsn| add_record(&mut cursors, lsn));
-        let sent_count = cursors.take_batch(&catalog).len() as u64;
-        assert!((1..2000).contains(&sent_count), "sent_count={sent_count}");
-        add_record(&mut cursors, 2001);
-        assert_eq!(cursors.take_batch(&catalog), []);
-
-        add_record(&mut cursors, sent_count + 1);
-        cursors.requeue_direct_records();
-        assert_eq!(cursors.by_segment[&KEY].sent_lsn, Lsn(sent_count));
-        assert_eq!(cursors.ready_segments.pop_item(), Some(KEY));
     }
 }

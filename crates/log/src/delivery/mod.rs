@@ -60,8 +60,11 @@ impl Delivery {
         for (record, replicas) in records {
             for &node_id in replicas.as_ref() {
                 let queue = self.get_queue(node_id);
-                queue.cursors.lock().add_record(record);
-                queue.work_added.notify_one();
+                let mut cursors = queue.cursors.lock();
+                cursors.track_segment(record.segment, record.previous_lsn);
+                if cursors.mark_ready(record.segment) {
+                    queue.work_added.notify_one();
+                }
             }
         }
     }

@@ -164,7 +164,6 @@ impl Sender {
         self.delivery.record_disk_space(self.node_id, response.disk_space);
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
-        cursors.requeue_direct_records();
         for (&key, status) in keys.iter().zip(response.statuses) {
             let segment =
                 catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
