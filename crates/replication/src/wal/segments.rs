@@ -18,7 +18,9 @@ use super::Wal;
 use crate::host::{BACKGROUND_CHUNK_BYTES, DISK_RETRY_DELAY, write_paced_chunk};
 
 pub(super) const SEGMENT_PREFIX: &str = "wal-";
-const MAX_SPARE_COUNT: usize = 2;
+/// A WAL keeps this many spares, or half as many as it has active segments. Its window varies with the size
+/// of the snapshots, and removing a segment or zeroing a new one delays the syncs on that disk.
+const MIN_SPARE_LIMIT: usize = 2;
 
 pub(super) struct Segment {
     pub number: u64,
@@ -100,8 +102,8 @@ impl Wal {
             )
         };
         let spare = if let Some(segment) = obsolete_segment {
-            let is_reusable =
-                spare_count < MAX_SPARE_COUNT && segment.number >= first_intact_number;
+            let spare_limit = MIN_SPARE_LIMIT.max(self.segments.lock().active.len() / 2);
+            let is_reusable = spare_count < spare_limit && segment.number >= first_intact_number;
             let spare_number = is_reusable.then_some(number);
             let spare = self.retire_segment(segment, spare_number).await;
             self.segments.lock().obsolete.pop_front();
