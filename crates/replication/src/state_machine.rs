@@ -126,8 +126,11 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
             self.applied.last_log_id = Some(entry.log_id);
             if let Some(responder) = responder {
                 responder.send(());
+                tokio::task::coop::consume_budget().await;
+            } else {
+                // A follower applies many entries at once, and must answer requests between them.
+                tokio::task::yield_now().await;
             }
-            tokio::task::coop::consume_budget().await;
         }
         Ok(())
     }
