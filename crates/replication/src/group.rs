@@ -119,7 +119,6 @@ pub(crate) struct GroupState {
     pub replica: RwLock<Option<Arc<Replica>>>,
     pub leadership: watch::Sender<Option<u64>>,
     pub read_rounds: ReadRounds,
-    pub loop_inputs: std::sync::OnceLock<std::sync::mpsc::Sender<crate::sync_loop::Input>>,
     pub reset_requests: mpsc::Sender<ResetRequest>,
     pub identity_writer: IdentityWriter,
     /// The operator override is set and undecided, so this process has not run Raft for the group.

@@ -20,21 +20,6 @@ use crate::{
 
 pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     router.add_route(groups.clone(), append_entries);
-    router.add_route(
-        groups.clone(),
-        async |groups, crate::sync_loop::StepMessage(group_id, message)| {
-            let group = loop {
-                match groups.get_group(group_id) {
-                    Ok(group) if group.loop_inputs.get().is_some() => break group,
-                    _ => tokio::time::sleep(std::time::Duration::from_millis(10)).await,
-                }
-            };
-            let (responder, receiver) = oneshot::channel();
-            let _ =
-                group.loop_inputs.wait().send(crate::sync_loop::Input::Request(message, responder));
-            Ok(receiver.await.unwrap_or_default())
-        },
-    );
     router.add_route(groups.clone(), request_vote);
     router.add_route(groups.clone(), transfer_leadership);
     router.add_route(groups.clone(), receive_snapshot_chunk);

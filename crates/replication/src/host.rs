@@ -228,7 +228,6 @@ impl<S: StateMachine> ReplicationHost<S> {
             replica: RwLock::default(),
             leadership: watch::Sender::default(),
             read_rounds: Default::default(),
-            loop_inputs: Default::default(),
             reset_requests,
             identity_writer: Default::default(),
             is_override_pending: has_override.into(),
@@ -241,16 +240,6 @@ impl<S: StateMachine> ReplicationHost<S> {
         let stored_group = self.unopened_groups.lock().remove(&group_id);
         let supervisor = Supervisor::new(group.clone(), proposer.clone());
         tokio::spawn(supervisor.run(stored_group, reset_receiver));
-        if crate::sync_loop::is_enabled::<S>() {
-            let (sender, inputs) = std::sync::mpsc::channel();
-            group.loop_inputs.get_or_init(|| sender);
-            let (group, application, runtime) =
-                (group.clone(), proposer.clone(), tokio::runtime::Handle::current());
-            std::thread::spawn(move || {
-                let _guard = runtime.enter();
-                crate::sync_loop::run_loop(&group, application, inputs);
-            });
-        }
         tokio::spawn(proposer.clone().run());
         tokio::spawn(group.run_read_rounds());
         Ok(Group { proposer })

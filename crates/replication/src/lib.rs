@@ -34,7 +34,6 @@ mod scrubbing;
 mod snapshot_store;
 mod state_machine;
 mod supervisor;
-mod sync_loop;
 mod wal;
 
 pub use config::ReplicationConfig;

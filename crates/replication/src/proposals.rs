@@ -243,20 +243,14 @@ impl<S: StateMachine> Proposer<S> {
             let time = self.group.wait_for_entry_time().await?;
             let (responder, receiver) = ProgressResponder::complete_only();
             let payload = CommandBatch { id, time, commands: commands.into() };
-            if let Some(inputs) = self.group.loop_inputs.get() {
-                let (completion, receiver) = oneshot::channel();
-                let _ = inputs.send(crate::sync_loop::Input::Proposal(payload, completion));
-                return Ok(Err(receiver));
-            }
             raft.client_write_ff(payload, Some(responder)).await.map_err(convert_raft_error)?;
-            Ok(Ok(receiver))
+            Ok(receiver)
         };
         let submission: Result<_> = submit.await;
         async move {
             let error = match submission {
                 Err(error) => error,
-                Ok(Err(completion)) => return completion.await.unwrap_or_default(),
-                Ok(Ok(receiver)) => match receiver.await {
+                Ok(receiver) => match receiver.await {
                     Ok(Ok(_)) => return,
                     Ok(Err(ClientWriteError::ForwardToLeader(_))) => {
                         self.group.create_not_leader_error()
