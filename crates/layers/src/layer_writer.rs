@@ -16,9 +16,6 @@ use crate::{
     version::{Version, VersionKey},
 };
 
-/// A written run is cached if it is at most this fraction of a page. It saves as much as a larger one.
-const CACHED_RUN_DIVISOR: usize = 8;
-
 struct OpenRun {
     key: VersionKey,
     last_lsn: Lsn,
@@ -30,7 +27,7 @@ struct OpenRun {
 pub(crate) struct LayerWriter {
     options: StoreOptions,
     page_size: usize,
-    /// If set, small runs with a version from this LSN on also enter the cache, as the tenant's.
+    /// If set, runs with a version from this LSN on also enter the cache, as the tenant's.
     pub cache_target: Option<(Arc<DataFiles>, TenantId, Lsn)>,
     run: Option<OpenRun>,
     run_bytes: Vec<u8>,
@@ -123,7 +120,6 @@ impl LayerWriter {
         });
         if let Some((files, tenant_id, min_lsn)) = &self.cache_target
             && run.last_lsn >= *min_lsn
-            && self.run_bytes.len() <= self.page_size / CACHED_RUN_DIVISOR
         {
             let key = create_run_key(*tenant_id, entry);
             files.cache.runs.add_block(&key, &self.run_bytes, QueueKind::Written, true);

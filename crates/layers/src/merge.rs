@@ -32,8 +32,9 @@ use crate::{
 };
 
 /// A flush caches its output if the segment had a small read of one page for every so many new versions.
-/// A replica that receives only hedged reads has fewer.
 const MAX_VERSIONS_PER_READ: usize = 8;
+/// Each flush forgets this fraction of those reads.
+const READ_DECAY_DIVISOR: usize = 4;
 
 /// What the dropped deltas since the last kept version apply to.
 enum FoldBase {
@@ -105,8 +106,9 @@ impl Merge {
         let mut writer = LayerWriter::new(file, &files.options, page_size);
         let memory_layers = stack.layers[input.clone()].iter().filter_map(Layer::as_memory);
         let version_count: usize = memory_layers.clone().map(|layer| layer.versions.len()).sum();
+        let decay_count = |count: usize| count - count.div_ceil(READ_DECAY_DIVISOR);
         if let Some(min_lsn) = memory_layers.map(|layer| layer.min_lsn).min()
-            && segment.read_page_count.swap(0, Ordering::Relaxed)
+            && segment.read_page_count.update(Ordering::Relaxed, Ordering::Relaxed, decay_count)
                 >= version_count.div_ceil(MAX_VERSIONS_PER_READ)
         {
             writer.cache_target = Some((files.clone(), segment.key.tenant_id, min_lsn));

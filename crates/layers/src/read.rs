@@ -44,7 +44,7 @@ impl<'a> PageRead<'a> {
         ensure!(*lsn >= timeline.fork_lsn, PositionNotRetained, "lsn={lsn} precedes {timeline:?}");
         let (tenant_id, is_bulk, is_fallback) =
             (segment.key.tenant_id, request.is_bulk(), request.is_fallback);
-        if !is_bulk {
+        if !is_bulk && !is_fallback {
             segment.read_page_count.fetch_add(request.page_numbers.len(), Ordering::Relaxed);
         }
         let reader = BlockReader::new(

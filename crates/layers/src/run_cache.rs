@@ -30,7 +30,7 @@ const SLOT_BYTES: u64 = 48;
 const TYPICAL_BLOCK_BYTES: u64 = 4096;
 const MAX_READ_COUNT: u8 = 3;
 /// A full cache gives these fractions of its capacity to [`QueueKind::Written`] and [`QueueKind::Probation`].
-const WRITTEN_DIVISOR: u64 = 32;
+const WRITTEN_DIVISOR: u64 = 16;
 const PROBATION_DIVISOR: u64 = 16;
 /// Bounds the time of an insertion: blocks of further buffers are evicted even if they were read.
 const MAX_RECYCLED_BUFFERS: usize = 8;

@@ -149,7 +149,7 @@ pub struct Segment {
     pub(crate) lineage: RwLock<Lineage>,
     /// The newest input layer of each detached merge.
     pub(crate) reserved_locations: Mutex<Vec<Location>>,
-    /// The pages of small reads since the last flush.
+    /// The pages of recent small reads that preferred this replica.
     pub(crate) read_page_count: AtomicUsize,
     is_locked: AtomicBool,
 }

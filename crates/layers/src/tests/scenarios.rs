@@ -1,5 +1,6 @@
 //! Specific failures, and bounds on cost, at the default sizes.
 
+use pagefork_protocol::storage::{ForkPointPage, ReadPages};
 use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::{
     ErrorCode, Lsn, PageNumber, SegmentIndex, TenantId, TenantLayout, TimelineId,
@@ -8,7 +9,7 @@ use pagefork_types::{
 use super::replica::{Replica, run_job};
 use crate::{
     DetachedMerge, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
-    tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
+    tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 
 fn create_tenant(page_count: PageNumber) -> (TenantModel, Replica) {
@@ -367,4 +368,60 @@ fn remove_the_indexes_of_replaced_layers_from_the_cache() {
         block_counts.push(replica.store.files.cache.indexes.len());
     }
     assert_eq!(block_counts, [3; 5], "one root and two index blocks");
+}
+
+/// Returns a read of page 0 by a client that has cached it as of the fork point.
+fn create_relative_read(model: &TenantModel, position: Position) -> ReadPages {
+    let request = model.create_read(position, vec![0]).unwrap();
+    let page = ForkPointPage { last_change_lsn: request.timeline.fork_lsn, is_cached: true };
+    ReadPages { fork_point_pages: vec![page], ..request }
+}
+
+#[test]
+fn send_a_delta_only_while_the_fork_point_is_retained() {
+    let (mut model, replica) = create_tenant(4);
+    replica.flush_all(&model).unwrap();
+    // The child's layer then begins before the fork point, so the search can end with it.
+    model.edit_pages(ROOT_ID, [1]);
+    let child_id = fork_at_head(&mut model, ROOT_ID);
+    let is_delta_sent = |model: &TenantModel, position| {
+        replica.catch_up(model);
+        let request = create_relative_read(model, position);
+        let response = replica.read_pages(model, &request).unwrap();
+        assert!(model.is_exact(&request, &response));
+        response.iter().any(|write| !write.is_image())
+    };
+    let position = model.edit_pages(child_id, [0]);
+    assert!(is_delta_sent(&model, position));
+
+    let discards = std::iter::once(0..1).collect();
+    let position = model.apply_commit(child_id, ModelCommit { discards, ..ModelCommit::default() });
+    model.leases.insert(position);
+    let position = model.edit_pages(child_id, [0]);
+    model.leases.insert(position);
+    assert!(!is_delta_sent(&model, position));
+    model.set_retained_from(ROOT_ID, None);
+    model.set_retained_from(child_id, None);
+    replica.collect_all(&model).unwrap();
+    assert!(!is_delta_sent(&model, position));
+}
+
+#[test]
+fn keep_runs_cached_through_a_flush_and_a_merge() {
+    let (mut model, replica) = create_tenant(4);
+    replica.flush_all(&model).unwrap();
+    let count_disk_reads = |model: &TenantModel, position, page_number| {
+        let request = model.create_read(position, vec![page_number]).unwrap();
+        let start_count = replica.store.get_statistics().disk_read_count;
+        assert!(model.is_exact(&request, &replica.read_pages(model, &request).unwrap()));
+        replica.store.get_statistics().disk_read_count - start_count
+    };
+    assert!(count_disk_reads(&model, model.get_head(ROOT_ID), 0) > 0);
+    let child_id = fork_at_head(&mut model, ROOT_ID);
+    let position = model.edit_pages(child_id, [0]);
+    replica.flush_all(&model).unwrap();
+    replica.collect_all(&model).unwrap();
+    // Loads the new layer's index.
+    count_disk_reads(&model, position, 1);
+    assert_eq!(count_disk_reads(&model, position, 0), 0);
 }
