@@ -38,6 +38,17 @@ Two refinements were reasoned about, not measured separately:
   makes every one of its thousands of children store an image.
 - Each index entry records its chain length, so a flush reads data blocks only when it makes an image.
 
+## Moved bytes
+
+The deltas of real jobs were far larger than 4 bytes: a replica ingested 18 kB per job, for 16 pages. A row that grows or is deleted makes
+SQLite shift the page's other rows, so a byte-range delta covered much of the page, or became an image.
+
+A delta can now copy ranges of its base. The encoder indexes the base's aligned words once a change exceeds 24 bytes. Ingest fell to 6 kB
+per job. Together with cheaper merges, the storage nodes' disk writes fell from 130 to 35 kB.
+
+LZ4 with the base as its dictionary would find the same matches, but collection folds deltas by concatenating them. So a delta with moves
+starts with an operation that saves the page, and concatenation still works. Old deltas are valid new ones, but an older release cannot read a move.
+
 ## In memory
 
 Ingest never reads. A read that applies more than 64 in-memory deltas leaves an image after every 64,
