@@ -77,6 +77,7 @@ three diverted segments divert the node.
 A delta as an answer needs the fork point to be retained. Otherwise collection may drop a discard that lies between the two versions.
 
 `page-reads` gained 3% cached and 6% from the disk. `depth` and a short `churn` were unchanged, all side by side.
+With a storage node killed or paused at 300 jobs/s, the worst second had a p99 page read of 7.5 ms, against 15 and 20 ms before.
 
 ## Not done
 
