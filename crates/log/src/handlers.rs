@@ -26,8 +26,9 @@ const BACKLOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
 const MAX_ADMITTED_BACKLOG_SHARE: f64 = 0.9;
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
-    router.add_route(node.clone(), append_record);
-    router.add_route(node.clone(), crate::optimistic_commit::lock_and_append);
+    // An abandoned record may still be applied. Its lock is then released by a retry, or expires.
+    router.add_inline_route(node.clone(), append_record);
+    router.add_inline_route(node.clone(), crate::optimistic_commit::lock_and_append);
     crate::snapshots::add_routes(node, router);
     router.add_route(node.clone(), get_retention);
     router.add_route(node.clone(), list_replaced_segments);

@@ -19,7 +19,7 @@ use crate::{
 };
 
 pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
-    router.add_route(groups.clone(), append_entries);
+    router.add_inline_route(groups.clone(), append_entries);
     router.add_route(groups.clone(), request_vote);
     router.add_route(groups.clone(), transfer_leadership);
     router.add_route(groups.clone(), receive_snapshot_chunk);

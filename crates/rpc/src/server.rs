@@ -74,8 +74,8 @@ impl Router {
         assert!(previous_handler.is_none(), "method={} has two handlers", R::METHOD);
     }
 
-    /// Like [`Self::add_route`], for short requests without effects. The handler stays on its
-    /// connection's task, and is dropped with the connection.
+    /// Like [`Self::add_route`], for short requests that may be abandoned at any wait. The handler stays
+    /// on its connection's task, and is dropped with the connection.
     pub fn add_inline_route<R, S, F>(
         &mut self,
         state: S,
