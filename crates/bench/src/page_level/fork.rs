@@ -155,11 +155,6 @@ impl ForkBatch {
 pub async fn run_fork(options: ForkOptions) -> Result<TargetReport<ForkFigures>> {
     // Memory that an earlier measurement has freed would hide growth, so this has its own cluster.
     let (cluster, tenants) = start_cluster(&options).await?;
-    if let Ok(rate) = std::env::var("LOG_JOBS") {
-        return super::log_jobs::run_log_jobs(cluster, tenants, rate.parse()?)
-            .await
-            .map(|()| unreachable!());
-    }
     let bytes_per_idle_branch = measure_idle_branches(&options, &cluster, &tenants).await?;
     let idle_verified_page_count = cluster.get_verified_page_count();
     drop((cluster, tenants));

@@ -8,7 +8,6 @@ mod churn_workload;
 pub mod depth;
 mod depth_shapes;
 pub mod fork;
-mod log_jobs;
 pub mod page_cluster;
 pub mod page_reads;
 pub mod pages;

@@ -80,20 +80,6 @@ impl PageCluster {
         })
     }
 
-    pub async fn create_client(&self) -> Result<Client> {
-        let (description, rpc) =
-            (self.temporary.nodes.get_description(), self.temporary.nodes.get_rpc_client());
-        let address = &description.list_nodes(NodeRole::Controller).next().unwrap().address;
-        let map = pagefork_node::get_cached_map(rpc, address).await?;
-        let cluster = Cluster::new(rpc.clone(), Vec::new(), watch::channel(map).1);
-        Ok(Client::new(
-            Environment::from_os(),
-            cluster,
-            CLIENT_CACHE_BYTES,
-            &mut Default::default(),
-        ))
-    }
-
     pub fn get_verified_page_count(&self) -> u64 {
         self.verified_page_count.load(Ordering::Relaxed)
     }
