@@ -1,7 +1,14 @@
 //! The HTTP/1.1 listener. A client that stops sending or receiving loses its connection; a slow
 //! handler does not.
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use axum::{
     Router,
@@ -22,10 +29,11 @@ use rustix::process::{Resource, getrlimit};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
+    sync::oneshot,
 };
 use tokio_io_timeout::TimeoutWriter;
 use tokio_rustls::TlsAcceptor;
-use tokio_util::{sync::CancellationToken, task::task_tracker::TaskTrackerToken};
+use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 use tower::ServiceExt;
 
 use crate::{
@@ -75,6 +83,7 @@ pub(crate) struct HttpServer {
     postgres: PostgresService,
     connections: Arc<ConnectionTable>,
     metrics: Arc<HttpMetrics>,
+    is_closing: Arc<AtomicBool>,
 }
 
 impl HttpServer {
@@ -94,6 +103,7 @@ impl HttpServer {
             postgres,
             connections: ConnectionTable::new(max_count as usize),
             metrics,
+            is_closing: Arc::default(),
         }
     }
 
@@ -110,21 +120,35 @@ impl HttpServer {
             let (stream, peer_address) = tokio::select! {
                 biased;
                 connection = Listener::accept(&mut listener) => connection,
-                () = shutdown.closing.cancelled() => return,
+                () = shutdown.closing.cancelled() => return self.is_closing.store(true, Relaxed),
             };
-            // Each connection polls a token of its own, because a token has a lock.
-            let stop_handles = (shutdown.closing.child_token(), shutdown.connections.token());
+            let (close_sender, close_receiver) = oneshot::channel();
+            let stop_handles = (close_receiver, shutdown.connections.token());
             let slot = self.connections.add_connection();
-            let (server, tls_acceptor, router) =
-                (self.clone(), tls_acceptor.clone(), router.clone());
+            let (server, tls_acceptor, router, task_slot) =
+                (self.clone(), tls_acceptor.clone(), router.clone(), slot.clone());
+            let connection = AbortOnDropHandle::new(tokio::spawn(async move {
+                serve_connection(stream, tls_acceptor, &router, &server, &task_slot, stop_handles)
+                    .await
+            }));
+            // A task of its own waits for the cancellation tokens, because each poll of one takes a lock.
+            let (metrics, closing) = (self.metrics.clone(), shutdown.closing.clone());
             tokio::spawn(async move {
-                server.metrics.connections.inc();
-                let connection =
-                    serve_connection(stream, tls_acceptor, &router, &server, &slot, stop_handles);
-                if let Some(Err(error)) = slot.run_until_evicted(connection).await {
+                metrics.connections.inc();
+                let close_later = async {
+                    closing.cancelled().await;
+                    tokio::time::sleep(CLOSE_DELAY).await;
+                    drop(close_sender);
+                    std::future::pending().await
+                };
+                let result = tokio::select! {
+                    result = slot.run_until_evicted(connection) => result,
+                    result = close_later => result,
+                };
+                if let Some(Ok(Err(error))) = result {
                     tracing::debug!(%peer_address, %error, "HTTP connection failed");
                 }
-                server.metrics.connections.dec();
+                metrics.connections.dec();
             });
         }
     }
@@ -150,9 +174,8 @@ async fn serve_connection(
     router: &Router,
     server: &HttpServer,
     slot: &Arc<ConnectionSlot>,
-    (closing, work_token): (CancellationToken, TaskTrackerToken),
+    (close_receiver, work_token): (oneshot::Receiver<()>, TaskTrackerToken),
 ) -> Result<(), axum::BoxError> {
-    let closing = &closing;
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
     let service = service_fn(|mut request: Request<Incoming>| {
@@ -169,7 +192,7 @@ async fn serve_connection(
                 true => server.hrana.handle_request(request).await,
                 false => router.clone().oneshot(request).await?,
             };
-            if closing.is_cancelled() {
+            if server.is_closing.load(Relaxed) {
                 let headers = response.headers_mut();
                 headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
             }
@@ -193,14 +216,10 @@ async fn serve_connection(
         .max_header_size(MAX_HEADER_BYTES)
         .serve_connection(TokioIo::new(Box::pin(stream)), service)
         .with_upgrades();
-    let wait_for_close = async {
-        closing.cancelled().await;
-        tokio::time::sleep(CLOSE_DELAY).await;
-    };
     let result = tokio::select! {
         biased;
         result = &mut connection => result,
-        () = wait_for_close => {
+        _ = close_receiver => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
             (&mut connection).await
         }
