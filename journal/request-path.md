@@ -104,5 +104,5 @@ Spare threads cost about a tenth in wake-ups, and Tokio cannot change their numb
 | 19% | Running statements, with the VFS |
 | 45% | HTTP, JSON, sessions, quotas, the client and Tokio, with no function above 2% |
 
-Not built: a synchronous raft-rs loop, an I/O-free client, reads that run before their confirmation, and routing by tenant inside a node.
-Allocations fell only from 4,200 to 2,600 per job on a query node.
+Allocations fell only from 4,200 to 2,600 per job on a query node. The work continues in [SQL threads](sql-threads.md), [the log](log-cost.md) and
+[storage reads](storage-read-cost.md).

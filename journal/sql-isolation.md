@@ -93,3 +93,4 @@ on new connections, against 21 and 7 ms. Pacing the accept loop was only reasone
 lengthen the backlog in which a light tenant's new connection waits.
 
 The gate later proved to cap a node's throughput, and a run queue replaced it; see [the request path](request-path.md#the-two-ceilings).
+[Preemption](sql-threads.md) then replaced the list of functions.
