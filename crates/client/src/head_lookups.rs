@@ -23,8 +23,10 @@ use crate::{
     witnesses::Witnesses,
 };
 
-/// The next batch waits at most this long for the previous one, whose leader may have failed.
-const MAX_BATCH_DELAY: Duration = Duration::from_millis(5);
+/// The next batch waits for the previous one, whose leader may have failed, at most this long for each
+/// unanswered batch. An overloaded leader therefore gets fewer and larger batches.
+const DELAY_PER_PENDING_BATCH: Duration = Duration::from_millis(5);
+const MAX_BATCH_DELAY: Duration = Duration::from_millis(40);
 /// Bounds the time for which a batch holds the leader's catalog.
 const MAX_BATCH_LENGTH: usize = 256;
 /// With this many pending appends the partition is busy, and gets one batch per millisecond. Lookups do
@@ -42,11 +44,31 @@ pub(crate) struct HeadLookups {
     witnesses: Witnesses,
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
+    pending_batches: PendingBatches,
 }
 
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
-        Self { witnesses: Witnesses::new(cluster), queues: Mutex::default() }
+        let pending_batches = PendingBatches::default();
+        Self { witnesses: Witnesses::new(cluster), queues: Mutex::default(), pending_batches }
+    }
+}
+
+/// Counts each partition's unanswered batches.
+#[derive(Default)]
+struct PendingBatches(Mutex<FxHashMap<PartitionId, u32>>);
+
+impl PendingBatches {
+    /// Returns how long the next batch waits for this one.
+    fn begin_batch(&self, partition_id: PartitionId) -> Duration {
+        let mut counts = self.0.lock();
+        let count = counts.entry(partition_id).or_default();
+        *count += 1;
+        MAX_BATCH_DELAY.min(DELAY_PER_PENDING_BATCH * *count)
+    }
+
+    fn end_batch(&self, partition_id: PartitionId) {
+        self.0.lock().entry(partition_id).and_modify(|count| *count -= 1);
     }
 }
 
@@ -94,8 +116,9 @@ impl Client {
             };
             let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
             let request = OpenHeads { partition_id, requests, witness_ids: Vec::new() };
+            let max_delay = self.0.head_lookups.pending_batches.begin_batch(partition_id);
             let mut batch = Box::pin(self.clone().send_batch(request, waiters));
-            if is_full || time::timeout(MAX_BATCH_DELAY, &mut batch).await.is_err() {
+            if is_full || time::timeout(max_delay, &mut batch).await.is_err() {
                 tokio::spawn(batch);
             } else if self.count_pending_appends(partition_id) >= MIN_BUSY_APPEND_COUNT {
                 // The timer rounds this up to its next tick.
@@ -111,7 +134,9 @@ impl Client {
             let is_first = tenant_ids.insert(request.tenant_id);
             request.known_lsn = is_first.then(|| waiter.view.read().known_lsn);
         }
-        match self.0.head_lookups.witnesses.open_heads(&mut batch).await {
+        let result = self.0.head_lookups.witnesses.open_heads(&mut batch).await;
+        self.0.head_lookups.pending_batches.end_batch(batch.partition_id);
+        match result {
             Ok(responses) => {
                 for ((request, waiter), response) in
                     batch.requests.iter().zip(waiters).zip(responses)
@@ -124,5 +149,20 @@ impl Client {
                 waiters.into_iter().for_each(|waiter| _ = waiter.sender.send(Err(error.clone())))
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lengthen_the_delay_only_while_a_partition_has_unanswered_batches() {
+        let batches = PendingBatches::default();
+        let begin_batch = |id| batches.begin_batch(PartitionId(id)).as_millis();
+        assert_eq!([1; 9].map(begin_batch), [5, 10, 15, 20, 25, 30, 35, 40, 40]);
+        assert_eq!(begin_batch(2), 5);
+        (0..9).for_each(|_| batches.end_batch(PartitionId(1)));
+        assert_eq!(begin_batch(1), 5);
     }
 }
