@@ -70,8 +70,17 @@ impl LogNode {
 
     /// Counts one request toward the partition's load.
     pub fn find_partition(&self, partition_id: PartitionId) -> Result<Arc<Partition>> {
+        self.find_partition_for_batch(partition_id, 1)
+    }
+
+    /// Counts each request of a batch, because a busier partition gets larger batches.
+    pub fn find_partition_for_batch(
+        &self,
+        partition_id: PartitionId,
+        request_count: usize,
+    ) -> Result<Arc<Partition>> {
         let partition = self.partitions.read().get(&partition_id).map(|open| {
-            open.request_count.fetch_add(1, Ordering::Relaxed);
+            open.request_count.fetch_add(request_count as u64, Ordering::Relaxed);
             open.partition.clone()
         });
         partition.ok_or_else(|| {

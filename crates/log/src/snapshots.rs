@@ -76,7 +76,7 @@ async fn open_heads(
     node: Arc<LogNode>,
     OpenHeads { partition_id, requests, witness_ids }: OpenHeads,
 ) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
-    let partition = node.find_partition(partition_id)?;
+    let partition = node.find_partition_for_batch(partition_id, requests.len())?;
     let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
     // While this is held no commit is applied, so a lock that is taken after the lookup covers its head.
     let state = partition.machine.0.read();
