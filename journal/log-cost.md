@@ -46,8 +46,9 @@ Each commit's response used to repeat the tenant's events since the client's las
 positions: one for segments, which every response advances, and one for events, which lookups advance. Only a lookup that waits for a held lock, or reads
 an earlier position, still repeats events.
 
-The follower that a client asks is the one that last completed the leader's own round. If it is 2 ms late, the batch is sent again for the leader to
-confirm, and the client stops asking followers for 500 ms. The leader checks against its current membership that the named followers make a quorum.
+The follower that a client asks is the one that last completed the leader's own round. If it is 2 ms late, an empty batch asks the leader to
+confirm its term, and the client stops asking followers for 500 ms. At first the whole batch was sent again. When the follower then answered first, the
+abandoned copy could take a lock after its release, and the branch's writers waited 3 s for the lease. The leader checks against its current membership that the named followers make a quorum.
 The test of a paused and replaced leader fails if the client ignores the follower's term.
 
 Giving the lookups a connection of their own failed the test of a cut link, probably because only the other connection is probed after a repair.

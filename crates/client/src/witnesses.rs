@@ -47,44 +47,49 @@ impl Witnesses {
                 term_requests.push(rpc.send_request(address, &GetTerm(*key)));
             }
         }
-        let (responses, pending_term) = self.query_leader(batch).await?;
-        let Some(leader_term) = pending_term else { return Ok(responses) };
-        batch.witness_ids.clear();
-        let is_confirmed = async {
+        let (responses, confirmation) = self.query_leader(batch).await?;
+        let Confirmation::Pending { term: leader_term } = confirmation else {
+            return Ok(responses);
+        };
+        let ask_witnesses = async {
             let terms = try_join_all(term_requests).await;
             terms.is_ok_and(|terms| terms.into_iter().all(|term| term <= leader_term))
         };
-        let query_without_witnesses = async {
+        let ask_leader = async {
             time::sleep(HEDGE_DELAY).await;
-            let result = Box::pin(self.query_leader(batch)).await;
+            // This request may be abandoned, so it has no lookup that could take a lock after its release.
+            let request = OpenHeads { partition_id, requests: Vec::new(), witness_ids: Vec::new() };
+            let result = Box::pin(self.query_leader(&request)).await;
             let state = WitnessState::SuspendedUntil(Instant::now() + SUSPENSION_DURATION);
             self.states.lock().insert(partition_id, state);
-            result
+            // Without witnesses, only the sole voter returns `Pending`.
+            let (Confirmation::Pending { term } | Confirmation::Complete { term, .. }) = result?.1;
+            Result::<bool>::Ok(term == leader_term)
         };
-        tokio::select! {
+        let is_confirmed = tokio::select! {
             biased;
-            true = is_confirmed => Ok(responses),
-            // Without witnesses, only the sole voter returns a term.
-            result = query_without_witnesses => Ok(result?.0),
+            true = ask_witnesses => true,
+            result = ask_leader => result?,
+        };
+        if is_confirmed {
+            return Ok(responses);
         }
+        batch.witness_ids.clear();
+        Ok(Box::pin(self.query_leader(batch)).await?.0)
     }
 
-    /// Also returns the term that the batch's witnesses must confirm, if any.
     async fn query_leader(
         &self,
         batch: &OpenHeads,
-    ) -> Result<(Vec<SnapshotResponse>, Option<u64>)> {
-        match self.cluster.query_partition(batch.partition_id, batch).await? {
-            (responses, Confirmation::Pending { term }) => Ok((responses, Some(term))),
-            (responses, Confirmation::Complete { witnesses }) => {
-                let mut states = self.states.lock();
-                let state = states.get(&batch.partition_id);
-                if !matches!(state, Some(WitnessState::SuspendedUntil(end)) if Instant::now() < *end)
-                {
-                    states.insert(batch.partition_id, WitnessState::Known(witnesses));
-                }
-                Ok((responses, None))
+    ) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
+        let mut response = self.cluster.query_partition(batch.partition_id, batch).await?;
+        if let (_, Confirmation::Complete { witnesses, .. }) = &mut response {
+            let mut states = self.states.lock();
+            let state = states.get(&batch.partition_id);
+            if !matches!(state, Some(WitnessState::SuspendedUntil(end)) if Instant::now() < *end) {
+                states.insert(batch.partition_id, WitnessState::Known(std::mem::take(witnesses)));
             }
         }
+        Ok(response)
     }
 }

@@ -31,5 +31,6 @@ pub enum Confirmation {
     /// The response is valid only if every witness of the request reports at most this term.
     Pending { term: u64 },
     /// The request's witnesses were too few, so the leader asked these itself. They suffice for the next one.
-    Complete { witnesses: Vec<Witness> },
+    /// No leader of a later term than `term` had been elected when the request arrived.
+    Complete { term: u64, witnesses: Vec<Witness> },
 }

@@ -52,7 +52,8 @@ impl GroupState {
             Some(Witness { address, key: ReplicaKey { group_id: self.id, replica_id } })
         };
         let witnesses = self.join_next_round().await?.iter().filter_map(create_witness).collect();
-        Ok(Confirmation::Complete { witnesses })
+        // The round may have confirmed a later term than `term`.
+        Ok(Confirmation::Complete { term: self.get_leader_term()?, witnesses })
     }
 
     /// Returns the term, the ID and the membership of a leader that has not voted since its election.

@@ -120,6 +120,38 @@ fn read_no_outdated_head_from_a_replaced_leader() {
 }
 
 #[test]
+fn leave_no_lock_behind_when_a_witness_is_late() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let writer = TestNode::new(&simulation, NodeRole::Query, 1);
+        let client = create_client(&writer.host, writer.start_process().await.unwrap());
+        let address = tenant.get_main_address();
+        let take_and_release_lock = async || {
+            client.lock_branch(&address, Duration::ZERO).await.unwrap();
+            time::sleep(Duration::from_millis(50)).await;
+        };
+        take_and_release_lock().await;
+        take_and_release_lock().await;
+
+        // The leader is asked to confirm itself, and does so only after the witness and the lock's release.
+        let leader = &find_preferred_leader(&cluster, &tenant).host;
+        let mut followers = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
+        followers.retain(|host| host.get_name() != leader.get_name());
+        simulation.partition_network(slice::from_ref(leader), &followers);
+        followers.iter().for_each(Host::pause_process);
+        let resume_followers = async {
+            time::sleep(Duration::from_millis(20)).await;
+            followers.iter().for_each(Host::resume_process);
+        };
+        tokio::join!(take_and_release_lock(), resume_followers);
+        simulation.heal_network();
+        time::sleep(Duration::from_secs(1)).await;
+        take_and_release_lock().await;
+    });
+}
+
+#[test]
 fn reach_the_controller_through_any_one_member() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
