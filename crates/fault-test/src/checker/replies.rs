@@ -65,9 +65,10 @@ fn get_requested_lsn(operation: &Operation) -> Option<u64> {
 }
 
 /// A history does not record the faults that are injected from outside, but a query node that stops
-/// leaves a request unanswered.
+/// leaves a request unanswered. The test's own faults include no `SIGTERM`.
 fn is_near_node_outage(history: &History, operation: &Operation) -> bool {
-    operation.start_us < history.faults_ended_us
+    history.fault_count == 0
+        && operation.start_us < history.faults_ended_us
         && history.operations.iter().any(|other| {
             other.end_us.abs_diff(operation.end_us) <= MAX_SHUTDOWN_US
                 && other.reply.error.as_ref().is_some_and(|error| error.code == "no_response")

@@ -314,10 +314,14 @@ fn detect_lost_head_snapshot_until_a_deleted_branch_expires() {
 
 #[test]
 fn detect_postgres_shutdown_unless_a_query_node_stops() {
-    for (outage_seconds, faults_ended_seconds, expected_kinds) in
-        [(6, 100, &[][..]), (35, 100, &[UnexpectedError]), (6, 4, &[UnexpectedError])]
-    {
+    for (outage_seconds, faults_ended_seconds, fault_count, expected_kinds) in [
+        (6, 100, 0, &[][..]),
+        (35, 100, 0, &[UnexpectedError]),
+        (6, 4, 0, &[UnexpectedError]),
+        (6, 100, 1, &[UnexpectedError]),
+    ] {
         let mut history = TestHistory::new();
+        history.0.fault_count = fault_count;
         history.0.faults_ended_us = faults_ended_seconds * SECOND_US;
         set_error(history.add_operation(0, HEAD_READ), "57P01");
         let unanswered_read = history.add_operation(0, HEAD_READ);

@@ -136,14 +136,18 @@ async fn poll_a_light_task_ahead_of_thousands_of_runnable_ones() {
         }));
     }
     wait_until(async || heavy_poll_count.get_count() > 2000, TEST_TIMEOUT).await;
-    let light_task = async move {
+    // The SQL thread itself starts the light task, so the count includes the wait for its first poll.
+    let poll_count = run_task(engine.clone(), 100, async move {
         let initial_count = heavy_poll_count.get_count();
-        for _ in 0..LIGHT_POLL_COUNT {
-            task::yield_now().await;
-        }
-        heavy_poll_count.get_count() - initial_count
-    };
-    let poll_count = run_task(engine, 0, light_task).await;
+        let light_task = async move {
+            for _ in 0..LIGHT_POLL_COUNT {
+                task::yield_now().await;
+            }
+            heavy_poll_count.get_count() - initial_count
+        };
+        run_task(engine, 0, light_task).await
+    })
+    .await;
     // In the order of arrival, each of its polls would follow 2,000 others.
     assert!(poll_count < LIGHT_POLL_COUNT * 100, "{poll_count}");
     tasks.shutdown().await;
