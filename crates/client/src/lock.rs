@@ -20,6 +20,8 @@ pub(crate) struct LockState {
     /// Set when the lock is granted.
     pub timeline_id: OnceLock<TimelineId>,
     pub is_released: AtomicBool,
+    /// A renewal that reaches the leader after the commit takes the lock again.
+    pub is_renewed: AtomicBool,
 }
 
 impl BranchLock {
@@ -33,10 +35,11 @@ impl BranchLock {
             owner,
             timeline_id: OnceLock::new(),
             is_released: is_deferred.into(),
+            is_renewed: false.into(),
         }))
     }
 
-    /// Records that the leader no longer holds the lock, so that no release request is sent.
+    /// Records that a commit has released the lock.
     pub(crate) fn mark_released(&self) {
         self.0.is_released.store(true, Ordering::Relaxed);
     }
@@ -44,7 +47,7 @@ impl BranchLock {
 
 impl Drop for LockState {
     fn drop(&mut self) {
-        if !*self.is_released.get_mut() {
+        if !*self.is_released.get_mut() || *self.is_renewed.get_mut() {
             let request = ReleaseLock { tenant_id: self.branch.tenant_id, owner: self.owner };
             let cluster = self.client.0.cluster.clone();
             // If the request fails, the lock's lease expires.

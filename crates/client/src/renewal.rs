@@ -61,6 +61,7 @@ async fn renew_lock(lock: Weak<LockState>) {
         else {
             return;
         };
+        lock.is_renewed.store(true, Ordering::Relaxed);
         let timeline_id = lock.timeline_id.get().copied();
         let request =
             RenewLock { tenant_id: lock.branch.tenant_id, timeline_id, owner: lock.owner };

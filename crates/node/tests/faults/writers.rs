@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pagefork_client::CommitBuilder;
 use pagefork_protocol::{cluster::NodeRole, lookup::LOCK_LEASE_DURATION};
 use pagefork_simulated_platform::run_simulation;
 use pagefork_types::ErrorCode;
@@ -29,6 +30,25 @@ fn refuse_a_delayed_writer_whichever_log_node_fails_meanwhile() {
             tenant.verify_pages().await;
             node.start_process();
             cluster.wait_until_serving().await;
+        }
+    });
+}
+
+#[test]
+fn release_a_lock_whose_renewal_follows_its_commit() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let (address, delay) = (tenant.get_main_address(), Duration::from_millis(20));
+        simulation.set_network_delay(delay..=delay);
+        // Some of these commits have been applied, and not yet acknowledged, when the first renewal is sent.
+        for hold_ms in (600..900).step_by(10) {
+            let (base, lock) = tenant.client.lock_branch(&address, Duration::ZERO).await.unwrap();
+            time::sleep(Duration::from_millis(hold_ms)).await;
+            let attributes = base.get_info().attributes;
+            let commit = CommitBuilder::new(base, address.principal, Vec::new());
+            commit.commit(attributes, Some(lock)).await.unwrap();
+            time::sleep(10 * delay).await;
         }
     });
 }
