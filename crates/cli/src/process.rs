@@ -80,19 +80,31 @@ pub fn listen_for_stop_signal() -> Result<impl Future<Output = ()>> {
 mod tests {
     use std::{os::unix::process::ExitStatusExt, process::Command};
 
+    use clap::{Args, FromArgMatches};
     use pagefork_types::RequestScope;
     use rustix::process::Signal;
 
     use super::*;
+    use crate::{node_command::run_node, node_options::NodeOptions};
 
     const CHILD_VARIABLE: &str = "PAGEFORK_TEST_PANICS";
+
+    /// Starts a query node, which installs its panic hook and then fails on the missing secret file.
+    async fn install_query_node_hook() {
+        let arguments = "node --role query --listen 127.0.0.1:1 --join 127.0.0.1:1 --data-dir unused \
+                         --secret-file missing-secret";
+        let parser = NodeOptions::augment_args(clap::Command::new("node"));
+        let matches = parser.get_matches_from(arguments.split(' '));
+        let error = run_node(NodeOptions::from_arg_matches(&matches).unwrap()).await.unwrap_err();
+        assert!(error.to_string().contains("missing-secret"), "{error}");
+    }
 
     /// Runs again in a child process, which installs the hook.
     #[tokio::test]
     async fn abort_on_a_panic_outside_a_request() {
         if env::var_os(CHILD_VARIABLE).is_some() {
             setrlimit(Resource::Core, Rlimit { current: Some(0), maximum: Some(0) }).unwrap();
-            abort_on_panic();
+            install_query_node_hook().await;
             let result = tokio::spawn(RequestScope::new(async { panic!("in a request") })).await;
             println!("request failed: {}", result.is_err());
             let _ = tokio::spawn(async { panic!("in a background task") }).await;

@@ -1,9 +1,11 @@
 use std::{collections::VecDeque, time::Duration};
 
 use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID};
+use pagefork_protocol::define_request;
 use pagefork_simulated_platform::run_simulation;
 use pagefork_storage::{Baselines, admin::CompactEverything};
 use pagefork_types::{ErrorCode, TenantId};
+use serde::{Deserialize, Serialize};
 
 use crate::cluster::{TestCluster, generate_pages, wait_until};
 
@@ -150,5 +152,23 @@ fn keep_a_replaced_segment_only_while_the_log_mentions_it() {
         assert_eq!(cluster.get_statistics(0).await.store.segment_count, 1);
         assert_ne!(cluster.get_status(0, 1, false).await.incarnation, incarnation);
         cluster.check_retained_positions(0, 1).await;
+    });
+}
+
+#[test]
+fn refuse_a_request_to_disable_garbage_collection() {
+    /// The request that release 1f8eafa served.
+    #[derive(Clone, Debug, Serialize, Deserialize)]
+    struct SetBaselines {
+        disable_garbage_collection: bool,
+        naive_ancestor_walk: bool,
+    }
+    define_request!(324, SetBaselines => ());
+
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let request = SetBaselines { disable_garbage_collection: true, naive_ancestor_walk: false };
+        let error = cluster.call(0, &request).await.unwrap_err();
+        assert!(error.message.contains("324"), "{error}");
     });
 }
