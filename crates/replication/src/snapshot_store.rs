@@ -99,7 +99,11 @@ impl SnapshotStore {
         let _guard = self.is_discarded.lock().await;
         self.current.lock().take();
         let (node, path) = (self.node.clone(), self.path.clone());
-        let open = move || node.environment.file_system.open_file(&path, IoMode::Direct);
+        let open = move || {
+            let file = node.environment.file_system.open_file(&path, IoMode::Direct)?;
+            // The sync after the file's rename may have failed, and the log is about to be purged up to it.
+            node.environment.file_system.sync_directory(&node.config.directory).map(|()| file)
+        };
         let file = match self.node.environment.run_blocking(open).await {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
