@@ -8,7 +8,7 @@ use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::ErrorCode;
 use tokio::time;
 
-use crate::cluster::{FILE_PREFIXES, SEGMENT_BYTES, run_seeds};
+use crate::cluster::{Cluster, FILE_PREFIXES, SEGMENT_BYTES, run_seeds};
 
 #[test]
 fn keep_commits_through_repeated_cluster_power_loss_under_load() {
@@ -101,6 +101,32 @@ fn acknowledge_nothing_while_the_disk_fails_and_resume_afterwards() {
         cluster.commit_numbers(150).await;
         disk.clear_faults();
         cluster.nodes[0].lose_power();
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn keep_a_snapshot_whose_installation_failed_at_the_directory_sync() {
+    run_seeds(20, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.isolate_node(2);
+        cluster.commit_numbers(500).await;
+        // The connections time out, so that only a snapshot reaches node 2.
+        time::sleep(Duration::from_secs(12)).await;
+        let disk = cluster.nodes[2].host.get_disk().clone();
+        disk.set_error_probability(DiskOperation::Sync, 0.3);
+        cluster.simulation.heal_network();
+        let has_snapshot = |cluster: &Cluster| {
+            cluster.nodes[2].get_list().restored_lengths.lock().iter().any(|&length| length > 3)
+        };
+        cluster.wait_until("the snapshot", has_snapshot).await;
+        cluster.isolate_node(2);
+        time::sleep(Duration::from_millis(500)).await;
+        disk.clear_faults();
+        // The group needs node 2 for a majority, so it must not conclude that it has lost synced data.
+        cluster.nodes[2].lose_power();
+        cluster.nodes[1].wipe_directory();
+        cluster.simulation.heal_network();
         cluster.start_with_commits(3).await;
     });
 }
