@@ -20,8 +20,13 @@ The wrong guess was that the number of active jobs shows the generator's load. I
 over all threads, and nearly every response woke one.
 
 The p99 to the first row was 47.8 against 46.9, 19.7 against 21.0, and 30.1 against 35.7 ms, so a busier generator thread may add to it on
-a machine without idle cores. The gain should shrink at high rates, where all threads are busy anyway; that was not measured. A handwritten
-HTTP client could save at most hyper's 10%, and was not tried.
+a machine without idle cores. The gain should shrink at high rates, where all threads are busy anyway; that was not measured.
+
+## A client of its own
+
+I had estimated that a handwritten HTTP client could save only hyper's 10%. It saved 30%: 2.72 to 1.89 ms a job, in consecutive runs at 250 jobs/s on one 8-core VM, whose servers cost 4% more in the
+second. The profile had spread hyper's cost over its channels, header maps, shared buffers and cache misses. The client keeps one buffer for each connection and one pool for each thread, and sends the same
+headers and bodies. Of what remains, 0.75 ms is the kernel, which on loopback includes the delivery to the server. At 600 to 900 jobs/s on a machine of its own, a job costs 1.2 to 1.4 ms.
 
 ## Counts per job
 
