@@ -83,7 +83,7 @@ pub(crate) struct Transaction {
     /// `None` in a read-only transaction.
     pub write_access: Option<WriteAccess>,
     pub busy_timeout: Duration,
-    read_ahead: ReadAhead,
+    pub read_ahead: ReadAhead,
     pub dirty_pages: DirtyPages,
     size_bytes: u64,
     /// Truncation has removed the snapshot's pages from this number on.

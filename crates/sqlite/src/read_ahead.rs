@@ -65,6 +65,13 @@ impl ReadAhead {
         self.windows.clear();
     }
 
+    /// Ends a scan for which the tenant's other scans wait, because its transaction may now stay idle.
+    pub fn finish_statement(&mut self) {
+        if self.scan_permit.as_ref().is_some_and(ScanPermit::has_slot) {
+            self.clear();
+        }
+    }
+
     /// Every call must pass the same `snapshot`.
     pub fn read_page(&mut self, snapshot: &Snapshot, page_number: PageNumber) -> SqlResult<Bytes> {
         if let Some(page) = self.read_from_window(snapshot, page_number)? {

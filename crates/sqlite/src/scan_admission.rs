@@ -15,7 +15,7 @@ use crate::{Permit, memory::MemoryBudget};
 
 /// For prefetched pages. The scan's pager cache later grows to half as much.
 const RESERVED_BYTES: usize = 4 << 20;
-/// The running scan may belong to an endless statement or an idle transaction.
+/// The running scan may belong to an endless statement, or to an idle client of the extension.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -25,10 +25,14 @@ pub(crate) struct ScanAdmission(Mutex<FxHashMap<TenantId, Arc<tokio::sync::Mutex
 
 pub(crate) struct ScanPermit {
     memory_permit: Option<Permit>,
-    _slot_guard: Option<OwnedMutexGuard<()>>,
+    slot_guard: Option<OwnedMutexGuard<()>>,
 }
 
 impl ScanPermit {
+    pub fn has_slot(&self) -> bool {
+        self.slot_guard.is_some()
+    }
+
     pub fn get_reserved_bytes(&self) -> usize {
         self.memory_permit.as_ref().map_or(0, Permit::get_amount)
     }
@@ -41,11 +45,11 @@ impl ScanAdmission {
         loop {
             let memory_permit = budget.acquire_uncontended_bytes(tenant_id, RESERVED_BYTES);
             if memory_permit.is_some() || time::Instant::now() >= deadline {
-                return ScanPermit { memory_permit, _slot_guard: None };
+                return ScanPermit { memory_permit, slot_guard: None };
             }
             if let Ok(guard) = time::timeout(MEMORY_POLL_INTERVAL, &mut lock_slot).await {
                 let memory_permit = budget.acquire_spare_bytes(tenant_id, RESERVED_BYTES);
-                return ScanPermit { memory_permit, _slot_guard: Some(guard) };
+                return ScanPermit { memory_permit, slot_guard: Some(guard) };
             }
         }
     }

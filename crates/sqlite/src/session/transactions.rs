@@ -148,6 +148,7 @@ impl Session {
         let has_called_visitor = connection.has_called_visitor;
         let mut has_conflict = false;
         if let Some(mut transaction) = connection.get_transaction() {
+            transaction.read_ahead.finish_statement();
             has_conflict = std::mem::take(&mut transaction.has_conflict) && !has_called_visitor;
             let lsn =
                 if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };

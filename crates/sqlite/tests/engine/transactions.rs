@@ -185,6 +185,22 @@ async fn spill_a_transaction_larger_than_its_memory() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn admit_a_scan_beside_an_idle_transaction_that_has_scanned() {
+    let store = start_with_counter().await;
+    let script = format!("{}; CREATE TABLE u AS SELECT * FROM t", format_bulk_insert(500));
+    run_script(&mut store.open_session("main"), &script).await;
+    // With so little memory, the tenant runs one scan at a time.
+    let engine = store.create_engine(|config| config.memory_budget_bytes = 6 << 20);
+    let [mut idle_session, mut session] =
+        [(); 2].map(|()| engine.open_session(create_address("main"), Position::Head));
+    run_script(&mut idle_session, "BEGIN; SELECT count(*) FROM t").await;
+    // A queued scan would start after 10 s.
+    let timeout = std::time::Duration::from_secs(9);
+    let row_count = tokio::time::timeout(timeout, query(&mut session, "SELECT count(*) FROM u"));
+    assert_eq!(row_count.await.unwrap(), "501");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn prefetch_scans_in_both_directions() {
     // About 5,000 pages: first of leaves only, then mostly of overflow chains.
     for (row_count, row_bytes) in [(20_000, 1000), (1000, 20_000)] {
