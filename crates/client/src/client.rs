@@ -144,7 +144,11 @@ impl Client {
         let send_request = async {
             let partition_id = tenant_id.get_partition_id();
             let response = self.0.cluster.wait_on_partition(partition_id, &request, wait_duration);
-            self.apply_response(tenant_id, &view, response.await?)
+            let mut response = response.await?;
+            if let Some(update) = response.update.take_if(|_| lock.is_some()) {
+                self.0.views.apply_commit_update(&view, update);
+            }
+            self.apply_response(tenant_id, &view, response)
         };
         self.create_snapshot(tenant_id, view.clone(), send_request).await
     }

@@ -120,7 +120,8 @@ impl TenantViews {
         self.enforce_budget();
     }
 
-    /// `update` must answer a commit that carried a `segment_lsn` of this `view`.
+    /// `update` has only commits of one timeline. It must answer a commit or a wait for a lock that carried
+    /// a `segment_lsn` or `known_lsn` of this `view`.
     pub fn apply_commit_update(&self, view: &SharedTenantView, update: TenantUpdate) {
         self.modify_view(view, |view| view.add_changes(update, |_| ()));
         self.enforce_budget();

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
     confirmation::Confirmation,
-    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse},
+    lookup::{OpenHeads, OpenSnapshot, SnapshotInfo, SnapshotResponse, TimelineEvent},
     tenant::Position,
 };
 use pagefork_rpc::Router;
@@ -59,7 +59,16 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
                     if let (Err(_), Some(lock)) = (&snapshot, lock) {
                         partition.locks.release_lock(lock.owner);
                     }
-                    return Ok(state.create_response(&request, snapshot));
+                    let mut response = state.create_response(&request, snapshot);
+                    // The client's other lookups have brought it the events of the wait. Repeating them
+                    // all would slow the leader the more, the longer its writers wait.
+                    if let Some(update) = response.update.as_mut().filter(|_| lock.is_some()) {
+                        update.events.retain(|event| {
+                            matches!(event, TimelineEvent::Committed { timeline_id, .. }
+                                if locked_timeline_id == Some(*timeline_id))
+                        });
+                    }
+                    return Ok(response);
                 }
             }
         };

@@ -2,13 +2,15 @@
 
 use std::{slice, time::Duration};
 
+use pagefork_client::BranchAddress;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
     cluster::{GetPartitionStatus, NodeRole},
+    lookup::{LockRequest, OpenSnapshot, TimelineEvent},
     tenant::Position,
 };
 use pagefork_simulated_platform::{Host, run_simulation};
-use pagefork_types::PartitionId;
+use pagefork_types::{Lsn, PartitionId};
 use tokio::time::{self, Instant};
 
 use crate::{
@@ -148,6 +150,24 @@ fn leave_no_lock_behind_when_a_witness_is_late() {
         simulation.heal_network();
         time::sleep(Duration::from_secs(1)).await;
         take_and_release_lock().await;
+    });
+}
+
+#[test]
+fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let BranchAddress { tenant_id, principal, name: branch } = tenant.get_main_address();
+        let lock = Some(LockRequest { owner: 1, timeout: Duration::from_secs(1) });
+        let (position, known_lsn) = (Position::Head, Some(Lsn::ZERO));
+        let request = OpenSnapshot { tenant_id, principal, branch, position, lock, known_lsn };
+        let node = TestNode::new(&simulation, NodeRole::Query, 1);
+        let node = node.start_process().await.unwrap();
+        let response = node.query_partition(tenant_id.get_partition_id(), &request).await;
+        let events = response.unwrap().update.unwrap().events;
+        assert!(matches!(events[..], [TimelineEvent::Committed { .. }]), "{events:?}");
     });
 }
 
