@@ -243,3 +243,73 @@ without an operator. Only the simulator checked timestamps and TTLs. Promise 4 w
 
 Not checked: promise 5, a release build, 820d4d8 on real processes, the idle timeouts of connections and views, full, rolled-back or
 corrupt disks on real processes, drains, WebSockets, TLS for clients, PostgreSQL 18, import, export, backup and more than one cell.
+
+## The fourth audit: SQL threads, witnesses and relative deltas
+
+Since the third, SQL had moved to threads of its own, query nodes had begun to confirm leaders with witnesses, and storage nodes to answer with
+deltas against a cached fork point. A model that wrote none of those changes read them, and then ran the faults. It also wrote the fixes below,
+which nobody else has reviewed.
+
+### Review
+
+| Finding | How it was found | Outcome |
+|---|---|---|
+| When a witness was late, the batch was sent again. If the witness then answered first, the abandoned copy could take a lock after its release, for 3 s | Reading, then a simulated test | Fixed in 908a8a9 |
+| A renewal that crossed its lock's commit took the lock again, for 3 s. This defect was older | `match_a_local_file` passed 31 times on the busy machine, and failed 2 of 8 times with eight copies on two cores: `database is locked`, just after a long transaction. Then a simulated test | Fixed in 9ac9e35. With both fixes, 24 of 24 such runs passed. The message of the first failure was lost, so its cause is inferred |
+| The checker accepted `57P01` beside any unanswered request, also under the test's own faults, which include no `SIGTERM` | Reading dfe8148 | Restored in c907a57. With outside faults the exception remains broad: any node's outage within 30 s excuses it |
+| The light task's test no longer counted the wait for the first poll | Reading | Restored in c907a57 |
+
+The checker's exception for an expired branch is as narrow as the manual. The bulk load's isolation test (7e3f0da) keeps its bounds under
+twice the writes per round, and samples the layers once per round. The benchmark's HTTP client sends the same requests and checks the same
+answers; only `--follow-urls` routes differently.
+
+I found no defect in the thread pools, the safety of witnesses, the layer search, the run cache, the moves in deltas or the smaller grants of fa091a7. Forced recovery and a
+positive nice value were checked only by reading. Two weaknesses remain, both from reading: a foreground poll is charged its wall time, so a
+paused process overcharges its tenant; and a throttled task that creates a timer just as the runtime shuts down could abort the exit.
+
+| By hand, on four cores of the busy machine | Result |
+|---|---|
+| Another tenant's point read beside 8 clients in `json_patch` (1.0 s each); in a sum of `length` calls (0.5 s) | p99 7.3 ms; 6.7 ms. At most 14 ms. Idle: 2.9 to 7.0 ms |
+| `LIKE` on `main` beside 12 abandoned calls of `json_patch` on a purged fork | Under 0.1 s. Those calls then delayed the node's stop by 25 s |
+| A cluster written by 1f8eafa, then updated and restarted | The same sums, and `cluster verify` passed. 1f8eafa then refused the directory by its format version |
+
+### Real processes
+
+One machine, which other work kept at a load average of 40 to 80; 12 of its cores; a release build without link-time optimization.
+
+- *Own faults*: `fault-test` on its temporary cluster, with 24 clients, on both engines except for seed 33.
+- *Network*: each node in its own network namespace, with 4 storage nodes, 3 query nodes, a spare log node, budgets of 512 MiB, page caches of 8 and 16 MiB
+  and segments of 1 MiB. Beside each other ran 32 SQLite clients, 8 PostgreSQL clients and 20 branch jobs a second. A fault lasted 1 to 5 s: a minority of the
+  log nodes cut off, alone or with a query node; query nodes cut off from some log nodes; one-way and random partitions; pauses; `SIGKILL`; `SIGTERM`; an emptied
+  log or storage node. Each run also drained a log node. The victims were random, and every log node began as a preferred leader.
+
+| Faults | Commit | Log replicas | Seed | Seconds | Fault count | Operations | Verified jobs | Requests of the SQLite clients that timed out |
+|---|---|---|---|---|---|---|---|---|
+| Own | 9ac9e35 | 3; 5; 3 | 31; 32; 33 | 180 each | 51; 47; 52 | 42,638; 46,207; 78,865 | | |
+| Own | f2c08fb | 5; 3 | 34; 35 | 180 each | 50; 43 | 26,950; 39,376 | | |
+| Own | 770d83c | 5 | 36 | 150 | 39 | 30,496 | | |
+| Network | 4f5ed5a | 3 | 11 | 120 | 30 | 20,620 | 2,165 | 30 |
+| Network | 9ac9e35 | 5; 3 | 21; 22 | 180 each | 35; 30 | 31,889; 29,040 | 3,162; 2,972 | 125; 294 |
+| Network | f2c08fb | 5; 3 | 23; 24 | 180 each | 36; 40 | 25,482; 21,866 | 3,155; 3,457 | 30; 197 |
+| Network | 770d83c | 3 | 25 | 150 | 32 | 28,130 | 2,883 | 13 |
+
+No history had a violation, no job a wrong answer, and no node exited by itself. After each network run, `cluster verify` found the replicas equal.
+Between 3 and 21% of the jobs failed. The sampled errors were connections to stopped query nodes, and forks that had passed their shortened TTL.
+
+### Findings
+
+1. **An abandoned transaction stalled its tenant's scans on one query node for 90 s.** The checker does not see this, because it requires progress only after
+   the faults. I noticed a gap of 16 s between a tenant's commits. With seed 22, five tenants' SQL timed out on a healthy node while their page reads worked. My first
+   guesses were the new scheduler and the quotas. The cause is older: while SQL memory is short, a tenant has one slot for scans, an idle transaction kept
+   it, and each other scan waited 10 s. Seeds 21, 23 and 24 show the same pattern. Fixed in df1526b, whose test fails
+   without it. With the fix, a separate run of seed 22 had 2 timeouts and no violation. In the table, only 770d83c has it. It does not cover an idle client of the extension.
+2. **Promise 5 was missed in the one run that measured it.** `noisy-neighbor --phases none,all --phase-seconds 30` at 9ac9e35 gave the quiet tenants a p99 page read
+   of 44 ms beside all four noisy tenants, and 123 ms for the worst. Without noise it was 8.3 and 35 ms, against 1.9 and 9 in the manual, so the busy machine
+   explains a part. No request failed. The run was not repeated, and neither shows nor excludes a regression.
+
+Checked: promises 1 to 4, strict serializability, that a refusal applies nothing, idempotency keys, retained positions, TTLs (by the jobs) and recovery without
+an operator. Promise 4 was checked only by markers and foreign tokens.
+
+Not checked: promise 5 under faults or on an idle machine, the bounds on delays in the manual, timestamps, power loss, clocks, full, slow or corrupt disks, forced
+recovery, packet loss and delay, WebSockets and the extension under faults, TLS for clients, more than one PostgreSQL version, import, export, backup, more than one
+cell, and simulator seeds.
