@@ -36,3 +36,19 @@ and from 38 to 32 MB/s. The disk was shared, so the load needs a quiet run.
 Bulk loops dominate the counts, so LLVM's default threshold treats a block as hot only if it runs about six times per job.
 `-Cllvm-args=-profile-summary-cutoff-hot=999000` would include those that run once. A profile with thin LTO may keep most of the gain in
 less than half the time.
+
+## Full-length runs
+
+On an idle 32-vCPU VM the script took 21 minutes, with two copies running at once. The second copy also gave LLVM `-enable-split-machine-functions` and
+`-enable-ext-tsp-block-placement`, which move cold blocks out of hot functions. These are all runs of both at 6290569, in order, on the standard data at full length.
+
+| Build | Offered jobs/s | Per core-second | p99 first row, commit (ms) | Failed jobs | CPUs waited for the host (s) |
+|---|---|---|---|---|---|
+| With the two flags | 2,000 | 110.6 | 25.5, 20.9 | 0 | 69 |
+| As released | 2,000 | 107.1 | 57.1, 46.6 | 13,196 | 647 |
+| With the two flags | 1,800 | 111.3 | 18.1, 14.2 | 0 | 28 |
+| As released | 1,800 | 112.5 | 16.8, 13.3 | 0 | 26 |
+| With the two flags | 2,000 | 107.3 | 37.9, 31.0 | 222 | 130 |
+
+The flags gained nothing, and were not kept. A plain build on another such VM had 102.4 at 2,000 jobs/s, so the profile now gains 5% to 8%, not 16%. The query
+node gains about a tenth and the log 3%; storage gains nothing. Its training data of 300 MB may be too small to reach the code that matters on 8 GB.

@@ -136,3 +136,17 @@ Tying an exemption to the intervals of the injected faults was rejected by reaso
 have been checked. The checks use the history as evidence instead. An acknowledged record shows that its partition applied an entry, so every
 earlier deadline has passed. Regular acknowledgements to one host show that it could have renewed its leases. With that, the planted bug fails
 5 of the first 48 seeds, all of which pass without it.
+
+## Two failures in 10,008 seeds
+
+Both were at 6290569, after the changes to lookups and storage reads. Neither gave a wrong answer.
+
+| Seed | Failure | Outcome |
+|---|---|---|
+| 6150 | A log group never had a leader again. One member's disk was erased. Another had failed to sync the directory after installing a snapshot, restarted its replica from the renamed file, purged its log, and lost the rename in a power loss | Fixed: loading a snapshot syncs the directory. A test of the replication crate fails without that. The seed itself was not replayed with the fix |
+| 9777 | A read at a snapshot failed with `PositionNotRetained`. The log had a leader only for moments during 13 s. The snapshot's request for a lease timed out in that time, and the position expired | **Not fixed.** The check excuses a lost lease only if the host had no record acknowledged, and evidently another of its records got through |
+
+For seed 9777 we first blamed the 5 s that the client waits after a failed request. Asking again at once still came too late, so that change was dropped.
+The grace period would have to stop while the log has no leader, or else the check must observe the lease's own request. The check was left as it is.
+
+At 770d83c, seeds 0 to 10,009 of `faults` and 0 to 503 of `model` pass. Other changes have altered every seed's schedule, so that does not show the second failure gone.
