@@ -40,11 +40,18 @@ pub async fn handle_request(service: &Arc<Service>, request: Request) -> Respons
         serve_endpoint(service, &parts, &mut body).await
     };
     result.unwrap_or_else(|error| {
+        let mut response = Reply::from(error).into_response();
         if !body.is_end_stream() {
+            // A long body may outlast the timeout, which closes the connection under the next request.
+            if response.status() == StatusCode::PAYLOAD_TOO_LARGE {
+                response
+                    .headers_mut()
+                    .insert(header::CONNECTION, HeaderValue::from_static("close"));
+            }
             let discard_body = async move { while let Some(Ok(_)) = body.next().await {} };
             tokio::spawn(time::timeout(DISCARD_TIMEOUT, discard_body));
         }
-        Reply::from(error).into_response()
+        response
     })
 }
 

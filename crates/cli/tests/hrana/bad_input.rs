@@ -106,6 +106,7 @@ async fn refuse_requests_past_a_limit() {
     assert_eq!(post_body(client, PIPELINE_PATH, pad_body(MAX_REQUEST_BYTES)).await.status, 200);
     let response = post_body(client, PIPELINE_PATH, pad_body(MAX_REQUEST_BYTES + 1)).await;
     assert_error(&response, 413, "too_large", "16777216 bytes");
+    assert_eq!(response.headers["connection"], "close");
 
     let mut stream = HttpStream::new(MAIN_PATH);
     let response = stream.post_pipeline(client, &vec![json!({"type": "close"}); 100_001]).await;
