@@ -260,11 +260,18 @@ fn recover_directory(
     for (group_id, identity) in &identities {
         let stored_version = identity.format_version.unwrap_or(format_version);
         ensure!(
-            stored_version == format_version,
+            stored_version <= format_version,
             InvalidArgument,
-            "group {group_id} in {} has format version {stored_version}, expected {format_version}",
+            "group {group_id} in {} has format version {stored_version}, expected at most {format_version}",
             directory.display()
         );
+    }
+    // An earlier release must refuse the directory before this one appends an entry.
+    for (&group_id, identity) in &mut identities {
+        if identity.format_version.is_some_and(|stored_version| stored_version < format_version) {
+            identity.format_version = Some(format_version);
+            identity.write_file(file_system, directory, group_id)?;
+        }
     }
 
     let replica_ids = identities.values().map(|identity| identity.replica_id).collect();

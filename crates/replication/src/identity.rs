@@ -50,7 +50,7 @@ impl Origin {
 pub(crate) struct Identity {
     pub replica_id: ReplicaId,
     pub origin: Origin,
-    /// `StateMachine::FORMAT_VERSION`, unless the previous file was corrupt.
+    /// The latest `StateMachine::FORMAT_VERSION` that opened the replica, unless the previous file was corrupt.
     pub format_version: Option<u32>,
     /// The WAL's boot token when the replica was last known to have forgotten nothing.
     pub verified_boot_token: u64,

@@ -22,6 +22,7 @@ use crate::{
     group::GroupState,
     raft_types::CommandBatch,
     replica::convert_raft_error,
+    snapshot_store::SnapshotContent,
     state_machine::{Application, SnapshotEncoder},
 };
 
@@ -294,8 +295,14 @@ impl<S: StateMachine> Application for Proposer<S> {
         Box::new(move |buffer| codec::encode_into(&snapshot, buffer))
     }
 
-    fn restore_state(&self, encoded_state: Option<&[u8]>) -> Result<()> {
-        let snapshot = codec::decode(encoded_state.unwrap_or(&self.initial_state))?;
+    fn restore_state(&self, content: Option<&SnapshotContent>) -> Result<()> {
+        let snapshot = match content {
+            Some(content) if content.format_version < S::FORMAT_VERSION => {
+                S::decode_older_snapshot(content.format_version, content.get_encoded_state())?
+            }
+            Some(content) => codec::decode(content.get_encoded_state())?,
+            None => codec::decode(&self.initial_state)?,
+        };
         self.state_machine.restore_snapshot(snapshot);
         Ok(())
     }

@@ -158,8 +158,7 @@ impl Replica {
     pub async fn restore_application(&self, content: Option<SnapshotContent>) -> Result<()> {
         let handle = self.application.clone();
         let restore = move || {
-            let encoded_state = content.as_ref().map(SnapshotContent::get_encoded_state);
-            handle.with_application(|application| application.restore_state(encoded_state))
+            handle.with_application(|application| application.restore_state(content.as_ref()))
         };
         self.node.environment.run_blocking(restore).await
     }

@@ -45,6 +45,8 @@ pub(crate) struct SnapshotFile {
 
 /// The verified content of a snapshot file.
 pub(crate) struct SnapshotContent {
+    /// The `StateMachine::FORMAT_VERSION` of the node that built the snapshot.
+    pub format_version: u32,
     meta: SnapshotMeta,
     buffer: AlignedBuffer,
     state_range: Range<usize>,
@@ -285,7 +287,7 @@ fn decode_header(buffer: &AlignedBuffer, file_length: usize) -> Result<(u32, usi
     Ok((checksum, end))
 }
 
-fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Result<SnapshotContent> {
+fn decode_snapshot(buffer: AlignedBuffer, max_format_version: u32) -> Result<SnapshotContent> {
     let (checksum, end) = decode_header(&buffer, buffer.len())?;
     let body = &buffer[HEADER_BYTES..end];
     ensure!(
@@ -296,12 +298,12 @@ fn decode_snapshot(buffer: AlignedBuffer, expected_format_version: u32) -> Resul
     let ((format_version, meta), state): ((u32, _), _) = postcard::take_from_bytes(body)
         .map_err(|cause| error!(Corrupt, "cannot decode the snapshot's metadata: {cause}"))?;
     ensure!(
-        format_version == expected_format_version,
+        format_version <= max_format_version,
         InvalidArgument,
-        "the snapshot has format version {format_version}, expected {expected_format_version}"
+        "the snapshot has format version {format_version}, expected at most {max_format_version}"
     );
     let state_range = end - state.len()..end;
-    Ok(SnapshotContent { meta, buffer, state_range })
+    Ok(SnapshotContent { format_version, meta, buffer, state_range })
 }
 
 #[cfg(test)]

@@ -8,7 +8,7 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
     type_config::alias,
 };
-use pagefork_types::{Result, Timestamp, ensure};
+use pagefork_types::{Result, Timestamp, ensure, error};
 use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
@@ -16,7 +16,7 @@ use crate::{
     host::DISK_RETRY_DELAY,
     raft_types::{CommandBatch, LogId, RaftTypes, SnapshotMeta, StoredMembership},
     replica::Replica,
-    snapshot_store::SnapshotFile,
+    snapshot_store::{SnapshotContent, SnapshotFile},
 };
 
 /// A deterministic state machine. It uses interior mutability, and its owner reads it directly.
@@ -24,8 +24,18 @@ pub trait StateMachine: Send + Sync + 'static {
     type Command: Serialize + DeserializeOwned + Clone + Debug + Send + Sync + 'static;
     type Output: Send + 'static;
     type Snapshot: Serialize + DeserializeOwned + Send + 'static;
-    /// The version of the encodings of `Command` and `Snapshot`. It is stored and checked.
+    /// The version of the encodings of `Command` and `Snapshot`. Data of a later version is refused.
+    /// Entries carry no version, so `Command` must decode the commands of every earlier version.
     const FORMAT_VERSION: u32;
+
+    /// Decodes a snapshot whose `format_version` is lower than [`Self::FORMAT_VERSION`]. It comes from
+    /// this node's disk, or from a leader that has built no snapshot since its upgrade.
+    fn decode_older_snapshot(format_version: u32, _bytes: &[u8]) -> Result<Self::Snapshot> {
+        Err(error!(
+            InvalidArgument,
+            "no decoder for a snapshot with format_version={format_version}"
+        ))
+    }
 
     /// Returns the approximate encoded size in bytes.
     fn get_command_size(command: &Self::Command) -> usize;
@@ -58,8 +68,8 @@ pub(crate) type SnapshotEncoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
 pub(crate) trait Application: Send + Sync + 'static {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()>;
     fn capture_state(&self) -> SnapshotEncoder;
-    /// Restores the initial state if `encoded_state` is `None`. Blocks.
-    fn restore_state(&self, encoded_state: Option<&[u8]>) -> Result<()>;
+    /// Restores the initial state if `content` is `None`. Blocks.
+    fn restore_state(&self, content: Option<&SnapshotContent>) -> Result<()>;
 }
 
 /// One replica's access to the application. Tasks of a stopped Raft instance can outlive it, and

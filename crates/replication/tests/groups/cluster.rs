@@ -203,24 +203,32 @@ impl Cluster {
     }
 
     pub async fn start_node(&mut self, index: usize) {
-        let (node, group_count) = (&mut self.nodes[index], self.group_count);
+        self.nodes[index].groups = self.start_process(index).await.unwrap();
+    }
+
+    /// Starts a node's process with state machines of type `S`, and returns its groups.
+    pub async fn start_process<S: StateMachine + Default>(
+        &self,
+        index: usize,
+    ) -> Result<Vec<(Group<S>, Arc<S>)>> {
+        let (node, group_count) = (&self.nodes[index], self.group_count);
         let (environment, members) = (node.host.start_process(), self.members.subscribe());
         let mut config = node.config.clone();
         config.high_water_mark_directory = format!("/run/boot-{}", node.boot_count).into();
         let start = async move {
             let listener = environment.network.listen(&config.address).await.unwrap();
             let mut router = Router::default();
-            let host = ReplicationHost::open(environment, config, &mut router).await.unwrap();
+            let host = ReplicationHost::open(environment, config, &mut router).await?;
             tokio::spawn(router.serve(listener));
             let mut groups = Vec::new();
             for group_id in 0..group_count {
-                let list = Arc::<NumberList>::default();
+                let list = Arc::<S>::default();
                 let group = host.open_group(group_id, list.clone(), members.clone()).await.unwrap();
                 groups.push((group, list));
             }
-            groups
+            Ok(groups)
         };
-        node.groups = node.host.run_task(start).await;
+        node.host.run_task(start).await
     }
 
     pub async fn start_stopped_nodes(&mut self) {

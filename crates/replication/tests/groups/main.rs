@@ -4,6 +4,7 @@ mod cluster;
 mod consensus;
 mod disks;
 mod forced_recovery;
+mod format_versions;
 mod membership;
 mod random_faults;
 mod rejoin;
