@@ -103,11 +103,13 @@ pub(crate) async fn choose_founding_membership(
             format!(
                 "the group is created only when all members respond, and {unreachable:?} do not"
             )
-        } else if members[0] == group.node.config.address {
+        } else if members[0] != group.node.config.address {
+            format!("node {} has not created the group yet", members[0])
+        } else if let Err(reason) = group.node.founding_check.read()(group.id) {
+            reason
+        } else {
             let get_voter = |address| (statuses[address].replica_id, String::as_str(address));
             return create_membership(members.iter().map(get_voter));
-        } else {
-            format!("node {} has not created the group yet", members[0])
         };
         poller.wait_for_next_poll(&reason).await;
     }

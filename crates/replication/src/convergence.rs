@@ -7,7 +7,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::atomic::Ordering,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -18,7 +18,7 @@ use tokio::time;
 use crate::{
     group::{GroupState, Statuses},
     messages::{ReplicaKey, ResetReplica, Trust},
-    raft_types::{LogId, Membership, Raft, ReplicaId, get_address, is_quorum},
+    raft_types::{LogId, Membership, Raft, ReplicaId, StoredMembership, get_address, is_quorum},
     replica::{Replica, convert_raft_error},
 };
 
@@ -32,7 +32,7 @@ const MIN_RESPONSIVE_DURATION: Duration = Duration::from_secs(10);
 
 impl GroupState {
     /// Returns a membership that was committed, and the group's latest, at a time during the call.
-    pub async fn confirm_membership(&self) -> Result<Membership> {
+    pub async fn confirm_membership(&self) -> Result<Arc<StoredMembership>> {
         let raft = self.get_replica()?.get_raft()?;
         let term = self.get_leader_term()?;
         let state = raft.with_raft_state(|state| state.membership_state.clone());
@@ -44,7 +44,7 @@ impl GroupState {
             "the membership of group {} is changing",
             self.id
         );
-        Ok(state.committed().membership().clone())
+        Ok(state.committed().clone())
     }
 }
 
@@ -212,7 +212,7 @@ impl Convergence<'_> {
         };
         // The statuses predate the confirmation, so no newer leader has added these replicas.
         if !retain_replaceable(&view.membership)
-            || !retain_replaceable(&self.group.confirm_membership().await?)
+            || !retain_replaceable(self.group.confirm_membership().await?.membership())
         {
             return Ok(false);
         }

@@ -35,7 +35,9 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     });
     router.add_route(groups.clone(), async |groups, CheckRemoval(key)| {
         let membership = groups.get_group(key.group_id)?.confirm_membership().await?;
-        Ok(membership.get_node(&key.replica_id).is_none())
+        // The initial membership has removed no replica.
+        Ok(membership.log_id().is_some_and(|log_id| log_id.index > 0)
+            && membership.membership().get_node(&key.replica_id).is_none())
     });
 }
 

@@ -50,6 +50,9 @@ pub(crate) async fn write_paced_chunk(
     Ok(())
 }
 
+/// Takes a group ID. The error is the reason not to found that group yet.
+type FoundingCheck = Box<dyn Fn(u32) -> Result<(), String> + Send + Sync>;
+
 /// What the groups of a node share.
 pub(crate) struct Node {
     pub environment: Environment,
@@ -65,6 +68,7 @@ pub(crate) struct Node {
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
     pub is_stopping: AtomicBool,
+    pub founding_check: RwLock<FoundingCheck>,
     start_time: Instant,
 }
 
@@ -165,6 +169,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            founding_check: RwLock::new(Box::new(|_| Ok(()))),
             start_time: Instant::now(),
             environment,
             config,
@@ -184,6 +189,15 @@ impl<S: StateMachine> ReplicationHost<S> {
             recovered_group_ids,
             state_machine_type: PhantomData,
         })
+    }
+
+    /// Makes this node found a group only while `check` accepts the group's ID. Its error is logged as
+    /// the reason to wait. Must precede [`Self::open_group`].
+    pub fn set_founding_check(
+        &self,
+        check: impl Fn(u32) -> Result<(), String> + Send + Sync + 'static,
+    ) {
+        *self.node.founding_check.write() = Box::new(check);
     }
 
     /// Makes this node hand over the groups that it leads, and accept no handover.
