@@ -42,7 +42,7 @@ pub(crate) struct SnapshotState {
 impl Snapshot {
     pub(crate) fn new(state: SnapshotState) -> Self {
         let state = Arc::new(state);
-        // Only its owner reads a PostgreSQL branch, and only at the head, which needs no lease.
+        // Only its owner reads a PostgreSQL branch, at the head or the fork point. Neither needs a lease.
         if !matches!(state.info.engine, Engine::Postgres { .. }) {
             state.client.0.renewals.add_snapshot(&state);
         }
@@ -55,6 +55,15 @@ impl Snapshot {
 
     pub fn get_info(&self) -> &SnapshotInfo {
         &self.0.info
+    }
+
+    /// Returns the timeline as of its `fork_lsn`, which is retained as long as the branch exists. The
+    /// attributes remain those of `self`.
+    pub fn get_fork_point(&self) -> Self {
+        let SnapshotState { client, tenant_id, view, info } = &*self.0;
+        let info = SnapshotInfo { lsn: info.timeline.fork_lsn, is_writable: false, ..*info };
+        let (client, view) = (client.clone(), view.clone());
+        Self::new(SnapshotState { client, tenant_id: *tenant_id, view, info })
     }
 
     pub(crate) fn get_quota(&self) -> TenantQuota {

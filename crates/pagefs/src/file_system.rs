@@ -180,6 +180,12 @@ impl Transaction<'_> {
         Ok(None)
     }
 
+    /// Returns the page number and content of `pg_control`.
+    pub fn find_control_page(&self) -> FileResult<Option<(PageNumber, Bytes)>> {
+        let Some((id, page)) = self.read_control_file()? else { return Ok(None) };
+        Ok(self.read_inode(id)?.find_page(0).map(|page_number| (page_number, page)))
+    }
+
     /// Makes PostgreSQL's next start a crash recovery, although it was shut down cleanly. PostgreSQL
     /// itself reports a `pg_control` that is missing or invalid.
     pub fn force_recovery(&mut self) -> FileResult<()> {

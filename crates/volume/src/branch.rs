@@ -156,6 +156,25 @@ impl Branch {
         }
     }
 
+    /// Forces a recovery if `pg_control` records a clean shutdown of an ancestor, so that a fork's
+    /// unlogged tables are empty whether or not its parent was running. Each shutdown writes a new
+    /// checkpoint position to that file, so the timeline's own differs from the fork point's.
+    pub async fn discard_inherited_shutdown(&self) -> Result<()> {
+        let head = self.get_snapshot();
+        let is_shut_down = self.state.lock().policy.committed_control.is_shut_down;
+        if !is_shut_down || head.get_info().timeline.parent_id.is_none() {
+            return Ok(());
+        }
+        let control_page = self.run_transaction(|files| files.find_control_page()).await?;
+        if let Some((page_number, page)) = control_page.map_err(convert_file_error)?
+            && head.get_fork_point().read_pages([page_number]).await? == [page]
+        {
+            let result = self.run_transaction(|files| files.force_recovery()).await?;
+            result.map_err(convert_file_error)?;
+        }
+        Ok(())
+    }
+
     /// Makes every operation fail from now on. Returns the first cause.
     pub fn fence_branch(&self, cause: Error) -> Error {
         let cause = self.fence_cause.get_or_init(|| cause).clone();

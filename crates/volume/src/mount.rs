@@ -24,7 +24,7 @@ use tokio::runtime::Handle;
 
 use crate::{
     Volume,
-    branch::{Branch, BranchState, Head, convert_file_error, open_file_system},
+    branch::{Branch, BranchState, Head, open_file_system},
     fuse::FuseAdapter,
     ownership::poll_ownership,
     policy::PersistPolicy,
@@ -183,17 +183,10 @@ impl Mount {
         let file_system = open_file_system(&head, budget).await?;
         let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
         let policy = PersistPolicy::new(&file_system, is_new_fork);
-        // Unlogged tables must not depend on whether the parent was running. A previous owner may
-        // have died before it committed this change.
-        let needs_recovery =
-            policy.committed_control.is_shut_down && (is_new_fork || info.owner.is_some());
         let schema_change_count = head.get_tag().schema_change_count;
         let state = BranchState { file_system, head, policy, schema_change_count, confirmed_time };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
-        if needs_recovery {
-            let result = branch.run_transaction(|files| files.force_recovery()).await?;
-            result.map_err(convert_file_error)?;
-        }
+        branch.discard_inherited_shutdown().await?;
         branch.start_commit_tasks();
         let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
         table.0.write().insert(volume_id, branch.clone());

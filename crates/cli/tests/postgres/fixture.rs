@@ -1,11 +1,14 @@
-use std::{ffi::OsStr, process::Stdio};
+use std::{ffi::OsStr, fs, process::Stdio};
 
 use pagefork_postgres::{Installation, find_installations, select_installation};
 use pagefork_sdk::{
     ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, Engine, Token,
     TokenAccess,
 };
-use pagefork_test_support::{LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster};
+use pagefork_test_support::{
+    LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster, retry_until_success,
+};
+use rustix::process::Pid;
 use tokio::{process::Command, time};
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 
@@ -99,6 +102,23 @@ impl Fixture {
         text.lines().find_map(|line| line.strip_prefix(&prefix)).unwrap().parse().unwrap()
     }
 
+    /// Returns the first query node's prepared sandboxes. The node must run no instance.
+    pub async fn wait_for_prepared_sandboxes(&self) -> Vec<Pid> {
+        const PREPARED_SANDBOX_COUNT: usize = 8;
+        let list_sandboxes = async || {
+            let pids = self.list_sandboxes();
+            if pids.len() == PREPARED_SANDBOX_COUNT { Ok(pids) } else { Err(pids) }
+        };
+        retry_until_success(list_sandboxes, TEST_TIMEOUT).await
+    }
+
+    /// Returns process 1 of each sandbox of the first query node. The spawner has two processes.
+    pub fn list_sandboxes(&self) -> Vec<Pid> {
+        let node_pid = Pid::from_raw(self.cluster.get_node(self.get_node_id(0)).pid as i32);
+        let spawner_pids = node_pid.into_iter().flat_map(list_children).flat_map(list_children);
+        spawner_pids.flat_map(list_children).collect()
+    }
+
     /// Returns a command with the tenant's token in `PGPASSWORD`. `program` is an absolute path, or
     /// one of the installation's programs.
     pub fn create_command(&self, program: impl AsRef<OsStr>) -> Command {
@@ -114,6 +134,13 @@ impl Fixture {
         command.env("PAGEFORK_URL", self.admin.get_url()).args(arguments);
         command
     }
+}
+
+pub fn list_children(pid: Pid) -> Vec<Pid> {
+    let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let children = threads.flat_map(|thread| fs::read_to_string(thread.path().join("children")));
+    let text = String::from_iter(children);
+    text.split_whitespace().filter_map(|pid| Pid::from_raw(pid.parse().unwrap())).collect()
 }
 
 fn is_machine_unsuitable(message: &str) -> bool {

@@ -17,6 +17,7 @@ mod local_server;
 mod regression;
 mod sandbox;
 mod storage;
+mod unlogged;
 
 use std::{env, process::ExitCode};
 
@@ -101,6 +102,8 @@ fn main() -> ExitCode {
         storage::serve_other_branches_while_reads_wait: [15],
         storage::collect_dropped_tables_and_old_wal: [15, 18],
         storage::refuse_growth_at_the_storage_quota: [15, 18],
+        unlogged::keep_rows_after_failed_start: [15, 18],
+        unlogged::empty_fork_after_failed_start: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()
 }

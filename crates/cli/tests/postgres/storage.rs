@@ -9,7 +9,7 @@ use tokio_postgres::Client;
 
 use crate::fixture::*;
 
-const STOP_AT_ONCE: [&str; 1] = ["--postgres-idle-timeout-seconds=0"];
+pub const STOP_AT_ONCE: [&str; 1] = ["--postgres-idle-timeout-seconds=0"];
 /// About 30 MB that does not compress.
 const CREATE_LARGE_TABLE: &str = "CREATE TABLE items WITH (autovacuum_enabled = off) AS
     SELECT id, 0 AS version, sha512(id::text::bytea) || sha512((-id)::text::bytea) AS data
@@ -24,7 +24,7 @@ async fn get_usage(fixture: &Fixture) -> Usage {
     fixture.admin.get_usage(TENANT).await.unwrap()
 }
 
-fn get_mount_point(fixture: &Fixture) -> PathBuf {
+pub fn get_mount_point(fixture: &Fixture) -> PathBuf {
     let nodes = fixture.cluster.get_description().nodes;
     let node = nodes.into_iter().find(|node| node.id == fixture.get_node_id(0));
     node.unwrap().data_dir.join("postgres/volumes")
@@ -32,7 +32,7 @@ fn get_mount_point(fixture: &Fixture) -> PathBuf {
 
 /// Waits until the first node has detached its volumes, which follows their last commits. They are
 /// numbered from 1, and the mount does not list them.
-async fn wait_until_stopped(fixture: &Fixture) {
+pub async fn wait_until_stopped(fixture: &Fixture) {
     let mount_point = get_mount_point(fixture);
     let is_attached = |number: u32| mount_point.join(number.to_string()).exists();
     wait_until(async || !(1..20).any(is_attached), TEST_TIMEOUT).await;
