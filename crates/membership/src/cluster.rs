@@ -137,8 +137,11 @@ impl Cluster {
             let map = self.get_map();
             let members =
                 map.list_nodes(NodeRole::Controller).map(|node| node.descriptor.address.clone());
+            let ClusterState { rpc, join_addresses, .. } = &*self.0;
+            // A join address may be another name of a controller, such as a load balancer's.
+            let resolved = join_addresses.iter().filter_map(|address| rpc.resolve_alias(address));
             let mut addresses: Vec<_> =
-                members.chain(self.0.join_addresses.iter().cloned()).collect();
+                members.chain(join_addresses.iter().cloned()).chain(resolved).collect();
             addresses.sort();
             addresses.dedup();
             addresses

@@ -10,9 +10,10 @@ use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_platform::{Listener, Network, Stream};
 use pagefork_protocol::cluster::Ping;
 use pagefork_rpc::RpcClient;
+use pagefork_types::FoundingId;
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    sync::Mutex,
+    sync::{Mutex, watch},
     time,
 };
 
@@ -58,6 +59,10 @@ impl Network for RelayNetwork {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         self.0.listen(address).await
+    }
+
+    fn subscribe_to_founding_id(&self) -> watch::Receiver<FoundingId> {
+        self.0.subscribe_to_founding_id()
     }
 }
 

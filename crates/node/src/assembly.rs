@@ -64,16 +64,17 @@ pub async fn start_node<T>(
         Ok(cluster.get_map().token_keys.clone())
     });
     add_reachability_route(&mut router, cluster.clone(), address.clone());
+    let founding_ids = environment.network.subscribe_to_founding_id();
     let context = NodeContext {
         environment,
         cluster,
-        address,
+        address: address.clone(),
         data_directory,
         memory_budget_bytes,
         isolation,
     };
     let role = start_role(context, &mut router).await?;
-    tokio::spawn(router.serve(listener));
+    tokio::spawn(router.serve_as_node(listener, address, founding_ids));
     Ok(role)
 }
 
@@ -98,7 +99,9 @@ pub async fn start_controller_node(
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
     start_controller(environment.clone(), controller_config, &mut router).await?;
-    tokio::spawn(router.serve(Box::new(RelayListener::new(listener, environment.network.clone()))));
+    let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
+    let founding_ids = environment.network.subscribe_to_founding_id();
+    tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), founding_ids));
     let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
 }

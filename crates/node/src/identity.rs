@@ -1,6 +1,6 @@
 //! The file that binds a data directory to one role, address and cluster.
 //!
-//! Format: a metadata file named `identity` that holds [`Identity`]. A node reads it first, and its
+//! Format: a metadata file named `identity` that holds [`Identity`] and a [`FoundingId`]. A node reads it first, and its
 //! version stands for the whole directory: a release that can store anything that its predecessor cannot
 //! read raises it, so that the predecessor refuses the directory instead of repairing it.
 
@@ -8,14 +8,14 @@ use std::path::PathBuf;
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::NodeRole;
-use pagefork_types::{ErrorCode, Result, ensure};
+use pagefork_types::{ErrorCode, FoundingId, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeConfig, get_role_name};
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 2 };
-/// Has the same layout. A node replaces such a file before its role writes anything.
-const PREVIOUS_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 3 };
+/// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
+const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -40,8 +40,12 @@ impl IdentityFile {
                 Identity { cluster_id, role: descriptor.role, address: descriptor.address };
             file_system.create_directory(&data_directory)?;
             let path = data_directory.join("identity");
-            let previous_identity =
-                PREVIOUS_FORMAT.read_file::<Identity>(&*file_system, &path).ok().flatten();
+            let previous_identity = PREVIOUS_VERSIONS.into_iter().find_map(|version| {
+                MetadataFormat { version, ..FORMAT }
+                    .read_file::<Identity>(&*file_system, &path)
+                    .ok()
+                    .flatten()
+            });
             let is_outdated = previous_identity.is_some();
             let stored_identity = match FORMAT.read_file(&*file_system, &path) {
                 _ if is_outdated => previous_identity,
@@ -49,7 +53,7 @@ impl IdentityFile {
                     tracing::warn!(%error, "replacing the identity file");
                     None
                 }
-                result => result?,
+                result => result?.map(|(identity, _): (Identity, FoundingId)| identity),
             };
             if let Some(stored_identity) = &stored_identity {
                 stored_identity.check_match(&identity).map_err(|error| {
@@ -71,7 +75,9 @@ impl IdentityFile {
         let Some(identity) = self.unwritten_identity else { return Ok(()) };
         let file_system = environment.file_system.clone();
         environment
-            .run_blocking(move || FORMAT.write_file(&*file_system, &self.path, &identity))
+            .run_blocking(move || {
+                FORMAT.write_file(&*file_system, &self.path, &(identity, FoundingId::Unknown))
+            })
             .await
     }
 }

@@ -1,9 +1,11 @@
 use std::io;
 
 use async_trait::async_trait;
+use pagefork_types::FoundingId;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpSocket, TcpStream},
+    sync::watch,
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -18,6 +20,11 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin + 'static> Stream for T {}
 pub trait Network: Send + Sync + 'static {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Returns the founding ID that this process presents on its connections.
+    fn subscribe_to_founding_id(&self) -> watch::Receiver<FoundingId> {
+        watch::channel(FoundingId::Unknown).1
+    }
 }
 
 #[async_trait]

@@ -14,7 +14,10 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
 use tokio::{sync::oneshot, time};
 
-use crate::frame::{FrameQueue, FrameReader, PING_METHOD, perform_handshake};
+use crate::{
+    frame::{FrameQueue, FrameReader, PING_METHOD, split_stream},
+    handshake::{Handshake, check_handshakes},
+};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// A connection that is silent for this long after a request is pinged, and closed if it stays
@@ -29,10 +32,14 @@ const PING_REQUEST_ID: u64 = 0;
 
 /// Sends requests over one lazily opened connection per address. Clones share the connections; use
 /// a separate client for bulk traffic that must not delay other requests.
+///
+/// An address is the one that the peer advertises. A space and a route for the [`Network`] may follow it.
 #[derive(Clone)]
 pub struct RpcClient {
     network: Arc<dyn Network>,
     connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
+    /// For each address whose last handshake reached another node, the address that this node advertises.
+    aliases: Arc<Mutex<FxHashMap<String, String>>>,
     is_paced: bool,
 }
 
@@ -67,7 +74,7 @@ impl Drop for PendingRequest {
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, connections: Arc::default(), is_paced: false }
+        Self { network, connections: Arc::default(), aliases: Arc::default(), is_paced: false }
     }
 
     /// Returns a client of the same network that opens connections of its own.
@@ -88,6 +95,11 @@ impl RpcClient {
 
     pub fn count_connections(&self) -> usize {
         self.connections.read().len()
+    }
+
+    /// Returns the advertised address of the node that last answered at `address`, if the two differ.
+    pub fn resolve_alias(&self, address: &str) -> Option<String> {
+        self.aliases.lock().get(address).cloned()
     }
 
     /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
@@ -159,15 +171,29 @@ impl RpcClient {
     }
 
     async fn run_connection(self, address: String, connection: Arc<Connection>) {
-        let connect = async { perform_handshake(self.network.connect(&address).await?).await };
+        let mut founding_ids = self.network.subscribe_to_founding_id();
+        let handshake = Handshake {
+            server_address: address.split_once(' ').map_or(&*address, |parts| parts.0).to_owned(),
+            founding_id: *founding_ids.borrow_and_update(),
+        };
+        let connect = async {
+            let mut stream = self.network.connect(&address).await?;
+            let peer = handshake.exchange_with_peer(&mut stream).await?;
+            match peer.server_address == handshake.server_address {
+                true => self.aliases.lock().remove(&address),
+                false => self.aliases.lock().insert(address.clone(), peer.server_address.clone()),
+            };
+            check_handshakes(&handshake, &peer).map(|()| (peer, split_stream(stream)))
+        };
         let error = match time::timeout(CONNECT_TIMEOUT, connect).await {
             Err(_) => {
                 error!(Unavailable, "cannot connect to node {address} within {CONNECT_TIMEOUT:?}")
             }
             Ok(Err(cause)) => error!(Unavailable, "cannot connect to node {address}: {cause}"),
-            Ok(Ok((reader, writer))) => {
+            Ok(Ok((peer, (reader, writer)))) => {
                 let result = tokio::select! {
                     biased;
+                    result = handshake.detect_unverified_peer(&peer, founding_ids) => result,
                     result = connection.frames.write_frames(writer, true) => result,
                     result = connection.read_responses(reader) => result,
                     result = connection.detect_silence() => result,

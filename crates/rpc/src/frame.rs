@@ -1,6 +1,6 @@
 //! The wire format.
 //!
-//! Each side first sends `"PAGEFORK", protocol_version: u32`. Frames follow, little-endian:
+//! Frames follow the [handshake](crate::handshake), little-endian:
 //! `length: u32, request_id: u64, method: u16, payload`, where `length` counts the bytes after it.
 //! A response repeats its request's ID and method, and its payload is a `Result<Response>`.
 
@@ -11,12 +11,11 @@ use std::time::Duration;
 use bytes::{Buf, BytesMut};
 use futures_util::StreamExt;
 use pagefork_platform::Stream;
-use pagefork_protocol::PROTOCOL_VERSION;
 use pagefork_types::{Error, Result, codec, ensure, error};
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf},
+    io::{AsyncWriteExt, ReadHalf, WriteHalf},
     sync::Notify,
 };
 use tokio_util::codec::{Decoder, FramedRead};
@@ -28,7 +27,6 @@ pub const MAX_FRAME_BYTES: usize = 128 * 1024 * 1024;
 /// The method of an empty request that shows whether the peer is alive.
 pub(crate) const PING_METHOD: u16 = 0;
 
-const MAGIC: &[u8; 8] = b"PAGEFORK";
 const LENGTH_BYTES: usize = 4;
 const HEADER_BYTES: usize = 10;
 const INITIAL_READ_BUFFER_BYTES: usize = 32 * 1024;
@@ -72,24 +70,10 @@ impl Decoder for FrameDecoder {
     }
 }
 
-/// Exchanges protocol versions, and splits the stream into its two directions.
-pub(crate) async fn perform_handshake(
-    mut stream: Box<dyn Stream>,
-) -> Result<(FrameReader, WriteHalf<Box<dyn Stream>>)> {
-    stream.write_all(&[&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes()].concat()).await?;
-    stream.flush().await?;
-    let mut magic = [0; MAGIC.len()];
-    stream.read_exact(&mut magic).await?;
-    ensure!(magic == *MAGIC, InvalidArgument, "the peer does not speak the Pagefork node protocol");
-    let version = stream.read_u32_le().await?;
-    ensure!(
-        version == PROTOCOL_VERSION,
-        InvalidArgument,
-        "the peer has protocol version {version}, expected {PROTOCOL_VERSION}"
-    );
+pub(crate) fn split_stream(stream: Box<dyn Stream>) -> (FrameReader, WriteHalf<Box<dyn Stream>>) {
     let (read_half, write_half) = tokio::io::split(stream);
     let reader = FramedRead::with_capacity(read_half, FrameDecoder, INITIAL_READ_BUFFER_BYTES);
-    Ok((FrameReader(reader), write_half))
+    (FrameReader(reader), write_half)
 }
 
 impl FrameReader {
@@ -196,11 +180,16 @@ mod tests {
     use pagefork_fuzz::{mutate_bytes, run_cases};
 
     use super::*;
+    use crate::handshake::Handshake;
 
     /// Returns the number of frames before the first error or the end of `bytes`.
     async fn count_frames(bytes: &[u8]) -> usize {
         let stream = tokio::io::join(std::io::Cursor::new(bytes.to_vec()), tokio::io::sink());
-        let Ok((mut reader, _writer)) = perform_handshake(Box::new(stream)).await else { return 0 };
+        let mut stream: Box<dyn Stream> = Box::new(stream);
+        if Handshake::default().exchange_with_peer(&mut stream).await.is_err() {
+            return 0;
+        }
+        let (mut reader, _writer) = split_stream(stream);
         let mut frame_count = 0;
         while reader.read_frame().await.is_ok() {
             frame_count += 1;
@@ -216,7 +205,8 @@ mod tests {
         }
         assert_eq!(count_encoded_frames(&queue.buffer.lock()), 3);
         let valid_bytes =
-            [&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &queue.buffer.lock()].concat();
+            [&Handshake::default().encode_with_header().unwrap()[..], &queue.buffer.lock()]
+                .concat();
         run_cases("frames", 20_000, |random| {
             let mut bytes = valid_bytes.clone();
             mutate_bytes(&mut bytes, random);

@@ -6,6 +6,7 @@
 mod client;
 mod counters;
 mod frame;
+mod handshake;
 mod self_wake;
 mod server;
 mod tls;

@@ -3,14 +3,18 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_platform::{Listener, Stream};
 use pagefork_protocol::Request;
-use pagefork_types::{Error, Result, codec, error};
+use pagefork_types::{Error, FoundingId, Result, codec, error};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
-use tokio::{sync::Semaphore, time};
+use tokio::{
+    sync::{Semaphore, watch},
+    time,
+};
 
 use crate::{
     counters::{GetProcessCounters, read_process_counters},
-    frame::{Frame, FrameQueue, FrameReader, PING_METHOD, perform_handshake},
+    frame::{Frame, FrameQueue, FrameReader, PING_METHOD, split_stream},
+    handshake::{Handshake, check_handshakes},
     self_wake::absorb_self_wakes,
 };
 
@@ -26,6 +30,7 @@ type Handler = Box<dyn Fn(&[u8], Responder) -> BoxFuture<'static, ()> + Send + S
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     inline_methods: FxHashSet<u16>,
+    member_connections: watch::Sender<()>,
 }
 
 struct Responder {
@@ -89,15 +94,35 @@ impl Router {
         self.inline_methods.insert(R::METHOD);
     }
 
-    /// Serves connections until the returned future is dropped.
-    pub async fn serve(mut self, listener: Box<dyn Listener>) {
+    /// The receiver is notified of each connection from a node that has joined a cluster.
+    pub fn subscribe_to_member_connections(&self) -> watch::Receiver<()> {
+        self.member_connections.subscribe()
+    }
+
+    /// Like [`Self::serve_as_node`], for a server outside any cluster that advertises its bound address.
+    pub async fn serve(self, listener: Box<dyn Listener>) {
+        let address = listener.get_address().expect("a bound listener has an address");
+        self.serve_as_node(listener, address, watch::channel(FoundingId::Unknown).1).await
+    }
+
+    /// Serves the clients that expect `advertised_address` and have a compatible founding ID, until the
+    /// returned future is dropped.
+    pub async fn serve_as_node(
+        mut self,
+        listener: Box<dyn Listener>,
+        advertised_address: String,
+        founding_ids: watch::Receiver<FoundingId>,
+    ) {
         self.add_route((), async |(), GetProcessCounters| read_process_counters());
         let router = Arc::new(self);
         let mut connections = tokio::task::JoinSet::new();
         loop {
             match listener.accept().await {
                 Ok(stream) => {
-                    connections.spawn(absorb_self_wakes(router.clone().serve_connection(stream)));
+                    let (address, founding_ids) =
+                        (advertised_address.clone(), founding_ids.clone());
+                    let serve = router.clone().serve_connection(stream, address, founding_ids);
+                    connections.spawn(absorb_self_wakes(serve));
                     while connections.try_join_next().is_some() {}
                 }
                 Err(error) => {
@@ -108,15 +133,34 @@ impl Router {
         }
     }
 
-    async fn serve_connection(self: Arc<Self>, stream: Box<dyn Stream>) {
-        let (reader, writer) =
-            match time::timeout(HANDSHAKE_TIMEOUT, perform_handshake(stream)).await {
-                Ok(Ok(halves)) => halves,
-                Ok(Err(error)) => return tracing::info!(%error, "refused a connection"),
-                Err(_) => return tracing::info!("refused a connection without a handshake"),
-            };
+    async fn serve_connection(
+        self: Arc<Self>,
+        mut stream: Box<dyn Stream>,
+        server_address: String,
+        mut founding_ids: watch::Receiver<FoundingId>,
+    ) {
+        let handshake =
+            Handshake { server_address, founding_id: *founding_ids.borrow_and_update() };
+        let accept = async {
+            let peer = handshake.exchange_with_peer(&mut stream).await?;
+            check_handshakes(&peer, &handshake).map(|()| peer)
+        };
+        let peer = match time::timeout(HANDSHAKE_TIMEOUT, accept).await {
+            Ok(Ok(peer)) => peer,
+            Ok(Err(error)) => return tracing::info!(%error, "refused a connection"),
+            Err(_) => return tracing::info!("refused a connection without a handshake"),
+        };
+        if peer.founding_id != FoundingId::Unknown {
+            self.member_connections.send_replace(());
+        }
+        let (reader, writer) = split_stream(stream);
         let frames = Arc::<FrameQueue>::default();
-        let result = tokio::try_join!(biased; self.read_requests(reader, &frames), frames.write_frames(writer, false));
+        let result = tokio::try_join!(
+            biased;
+            handshake.detect_unverified_peer(&peer, founding_ids),
+            self.read_requests(reader, &frames),
+            frames.write_frames(writer, false),
+        );
         tracing::debug!(?result, "closed a connection");
     }
 
@@ -147,8 +191,9 @@ impl Router {
                     }
                 }
                 None if method == PING_METHOD => responder.send_response(&Ok(())),
+                // The address may have passed to a node of another role, so the caller must try elsewhere.
                 None => responder.send_error(error!(
-                    InvalidArgument,
+                    Unavailable,
                     "this node's role does not serve method={method}"
                 )),
             }

@@ -4,7 +4,7 @@ use futures_util::future::try_join_all;
 use pagefork_platform::{Network, TcpNetwork};
 use pagefork_protocol::{PROTOCOL_VERSION, define_request};
 use pagefork_rpc::{JoinSecret, Router, RpcClient, TlsNetwork};
-use pagefork_types::{ErrorCode, Result, codec};
+use pagefork_types::{ErrorCode, FoundingId, Result, codec};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -75,12 +75,14 @@ async fn distinguish_unsent_request_from_lost_response() {
 #[tokio::test]
 async fn survive_malformed_frames() {
     let (address, _server) = start_server().await;
-    let handshake = [&b"PAGEFORK"[..], &PROTOCOL_VERSION.to_le_bytes()].concat();
+    let body = codec::encode(&(&address, FoundingId::Unknown));
+    let length = (body.len() as u16).to_le_bytes();
+    let handshake = [&b"PAGEFORK"[..], &PROTOCOL_VERSION.to_le_bytes(), &length, &body].concat();
     let send_bytes = async |bytes: &[u8]| {
         let mut stream = create_network("a").connect(&address).await.unwrap();
         stream.write_all(&[&handshake, bytes].concat()).await.unwrap();
         stream.flush().await.unwrap();
-        stream.read_exact(&mut [0; 12]).await.unwrap();
+        stream.read_exact(&mut vec![0; handshake.len()]).await.unwrap();
         stream
     };
     // An oversized frame and one shorter than the header close the connection.
@@ -88,7 +90,7 @@ async fn survive_malformed_frames() {
         assert!(send_bytes(bytes).await.read_u8().await.is_err());
     }
     // An undecodable payload and an unknown method get an error response.
-    for (method, expected_code) in [(1, ErrorCode::Corrupt), (99, ErrorCode::InvalidArgument)] {
+    for (method, expected_code) in [(1, ErrorCode::Corrupt), (99, ErrorCode::Unavailable)] {
         let mut stream = send_bytes(&[11, 0, 0, 0, 1, 0, 0, 0, 0, 0, 0, 0, method, 0, 0xff]).await;
         let mut frame = vec![0; stream.read_u32_le().await.unwrap() as usize];
         stream.read_exact(&mut frame).await.unwrap();

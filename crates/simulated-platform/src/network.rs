@@ -41,6 +41,8 @@ pub(crate) struct NetworkState {
     pub delay_range: RangeInclusive<Duration>,
     /// Pairs of source and destination host names.
     pub blocked_links: BTreeSet<(Arc<str>, Arc<str>)>,
+    /// The names that resolve to a host of another name.
+    pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
     /// The two ends of a connection have the keys `2n` and `2n + 1`.
     endpoints: BTreeMap<u64, Endpoint>,
@@ -108,6 +110,7 @@ impl NetworkState {
             time: Duration::ZERO,
             delay_range: Duration::ZERO..=Duration::from_millis(2),
             blocked_links: BTreeSet::new(),
+            dns_records: BTreeMap::new(),
             listeners: BTreeMap::new(),
             endpoints: BTreeMap::new(),
             next_endpoint_id: 0,
@@ -254,9 +257,10 @@ pub(crate) struct ProcessNetwork {
 #[async_trait]
 impl Network for ProcessNetwork {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let (local_name, remote_name) = (&self.process.host_name, parse_address(address)?.0.into());
+        let (local_name, (dns_name, port)) = (&self.process.host_name, parse_address(address)?);
         let socket = {
             let mut state = self.network.lock();
+            let remote_name = state.dns_records.get(dns_name).cloned().unwrap_or(dns_name.into());
             let endpoint_id = state.next_endpoint_id;
             state.next_endpoint_id += 2;
             let process = self.process.clone();
@@ -264,7 +268,7 @@ impl Network for ProcessNetwork {
                 (endpoint_id, Endpoint::new(local_name, &remote_name, Some(process.clone()))),
                 (endpoint_id ^ 1, Endpoint::new(&remote_name, local_name, None)),
             ]);
-            state.send_segment(endpoint_id ^ 1, Segment::Connect(address.to_owned()));
+            state.send_segment(endpoint_id ^ 1, Segment::Connect(format!("{remote_name}:{port}")));
             Socket { network: self.network.clone(), process, endpoint_id }
         };
         let poll_connection = |context: &mut Context| {

@@ -191,6 +191,11 @@ impl Simulation {
         }
     }
 
+    /// Makes new connections to `dns_name` reach `host`.
+    pub fn set_dns_record(&self, dns_name: &str, host: &Host) {
+        self.network.lock().dns_records.insert(dns_name.to_owned(), host.name.clone());
+    }
+
     /// Each stream that holds a segment resumes at its next retransmission.
     pub fn heal_network(&self) {
         self.network.lock().unblock_links();

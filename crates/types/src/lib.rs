@@ -3,6 +3,7 @@
 pub mod codec;
 mod delta;
 mod error;
+mod founding;
 mod ids;
 mod layout;
 mod names;
@@ -13,6 +14,7 @@ pub mod sqlite_header;
 mod timestamp;
 
 pub use error::{Error, ErrorCode, Result};
+pub use founding::FoundingId;
 pub use ids::{
     BranchId, CellId, Lsn, NodeId, PartitionId, SegmentIndex, SegmentKey, StageId, TenantId,
     TimelineId, TokenId, mix_bits,

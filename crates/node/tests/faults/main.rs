@@ -1,5 +1,6 @@
 //! Runs whole clusters of real nodes in virtual time, with specific faults.
 
+mod addresses;
 mod admission;
 mod bulk_load;
 mod clocks;

@@ -1,0 +1,96 @@
+//! Proves which node, of which founding of the cluster, has answered a connection.
+//!
+//! Each side first sends `"PAGEFORK", protocol_version: u32, length: u16`, little-endian, and an encoded
+//! [`Handshake`] of `length` bytes. Neither sends or reads a frame unless both handshakes match.
+//!
+//! Invariant: a response comes from the node that advertises the request's address, whatever DNS, a
+//! proxy or a relay has done with the connection.
+
+use pagefork_platform::Stream;
+use pagefork_protocol::PROTOCOL_VERSION;
+use pagefork_types::{FoundingId, Result, codec, ensure, error};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    sync::watch,
+};
+
+const MAGIC: &[u8; 8] = b"PAGEFORK";
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Handshake {
+    /// The address that the server advertises, or that the client expects it to advertise.
+    pub server_address: String,
+    /// The sender's own.
+    pub founding_id: FoundingId,
+}
+
+impl Handshake {
+    pub fn encode_with_header(&self) -> Result<Vec<u8>> {
+        let body = codec::encode(self);
+        let length = u16::try_from(body.len()).map_err(|_| {
+            error!(InvalidArgument, "the handshake has {} bytes, limit {}", body.len(), u16::MAX)
+        })?;
+        Ok([&MAGIC[..], &PROTOCOL_VERSION.to_le_bytes(), &length.to_le_bytes(), &body].concat())
+    }
+
+    /// Sends this handshake, and returns the peer's.
+    pub async fn exchange_with_peer(&self, stream: &mut Box<dyn Stream>) -> Result<Self> {
+        stream.write_all(&self.encode_with_header()?).await?;
+        stream.flush().await?;
+        let mut magic = [0; MAGIC.len()];
+        stream.read_exact(&mut magic).await?;
+        ensure!(
+            magic == *MAGIC,
+            InvalidArgument,
+            "the peer does not speak the Pagefork node protocol"
+        );
+        let version = stream.read_u32_le().await?;
+        ensure!(
+            version == PROTOCOL_VERSION,
+            InvalidArgument,
+            "the peer has protocol version {version}, expected {PROTOCOL_VERSION}"
+        );
+        let mut body = vec![0; stream.read_u16_le().await?.into()];
+        stream.read_exact(&mut body).await?;
+        codec::decode(&body)
+    }
+
+    /// Fails if this node joins a cluster after the handshake, and `peer` has not presented that cluster's
+    /// ID. Otherwise it never returns.
+    pub async fn detect_unverified_peer(
+        &self,
+        peer: &Self,
+        mut founding_ids: watch::Receiver<FoundingId>,
+    ) -> Result<()> {
+        if self.founding_id == FoundingId::Unknown && founding_ids.changed().await.is_ok() {
+            let founding_id = *founding_ids.borrow();
+            ensure!(
+                peer.founding_id == founding_id,
+                Unavailable,
+                "the connection predates this node's founding_id={founding_id}"
+            );
+        }
+        std::future::pending().await
+    }
+}
+
+pub(crate) fn check_handshakes(client: &Handshake, server: &Handshake) -> Result<()> {
+    ensure!(
+        client.server_address == server.server_address,
+        Unavailable,
+        "the connection to {} reached the node that advertises {}",
+        client.server_address,
+        server.server_address
+    );
+    ensure!(
+        client.founding_id.is_compatible_with(server.founding_id),
+        Unavailable,
+        "node {} has founding_id={} and its caller has founding_id={}, so their data directories \
+         belong to different clusters with the same join secret",
+        server.server_address,
+        server.founding_id,
+        client.founding_id
+    );
+    Ok(())
+}
