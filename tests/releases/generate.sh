@@ -52,7 +52,7 @@ write_topology() {
 create_token() { pagefork token create "$1" --json "${@:3}" | tee token.json | jq -r .token > "data/tokens/$1.$2"; }
 
 write_sqlite_tenant() {
-  local tenant=$1 lsn
+  local tenant=$1 lsn creator_id
   pagefork tenant create "$tenant" --retention $MAX_DURATION --json | jq -r .token > "data/tokens/$tenant.rotated"
   pagefork token rotate "$tenant" --yes --json | jq -r .token > "data/tokens/$tenant.tenant"
   pagefork tenant update "$tenant" --quota max_branches=77
@@ -62,7 +62,7 @@ write_sqlite_tenant() {
   pagefork sql "$tenant" main "UPDATE items SET value = 'second' WHERE id % 200 = 0"
   pagefork branch create "$tenant" past --lsn "$lsn"
   pagefork branch create "$tenant" at-time --timestamp "$(date -u +%FT%T.%6NZ)"
-  for branch in feature feature/login deleted purged reset; do
+  for branch in feature team/login deleted purged reset; do
     pagefork branch create "$tenant" $branch
     pagefork sql "$tenant" $branch "INSERT INTO items (value) VALUES ('$branch')"
   done
@@ -73,8 +73,10 @@ write_sqlite_tenant() {
   pagefork branch delete "$tenant" deleted
   pagefork branch reset "$tenant" reset --source past
   pagefork branch update "$tenant" feature --protected
-  pagefork sql "$tenant" feature/login 'DELETE FROM items WHERE id > 50; VACUUM'
+  pagefork sql "$tenant" team/login 'DELETE FROM items WHERE id > 50; VACUUM'
   send_request -H 'Idempotency-Key: key' "$PAGEFORK_URL/v1/tenants/$tenant/branches" -d '{"name": "expiring"}'
+  send_request -X PATCH -H "Pagefork-If: timeline_id=$(pagefork branch show "$tenant" past --json | jq .timeline_id)" \
+    "$PAGEFORK_URL/v1/tenants/$tenant/branches/past" -d '{"protected": true}'
   pagefork branch update "$tenant" expiring --ttl $MAX_DURATION
   pagefork branch create "$tenant" temporary --ttl 1h
   pagefork branch delete "$tenant" temporary
@@ -85,6 +87,10 @@ write_sqlite_tenant() {
   PAGEFORK_TOKEN=$(<"data/tokens/$tenant.fork") pagefork branch create "$tenant" owned
   create_token "$tenant" revoked --access write
   pagefork token revoke "$tenant" "$(jq -r .id token.json)"
+  create_token "$tenant" creator --access tenant
+  creator_id=$(jq -r .id token.json)
+  PAGEFORK_TOKEN=$(<"data/tokens/$tenant.creator") create_token "$tenant" descendant --access read
+  pagefork token revoke "$tenant" "$creator_id"
 
   for suffix in deleted purged; do pagefork tenant create "$tenant-$suffix" --retention $MAX_DURATION; done
   pagefork sql "$tenant-deleted" main "CREATE TABLE items (id, value); INSERT INTO items VALUES (1, 'kept')"
