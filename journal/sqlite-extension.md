@@ -96,3 +96,5 @@ other file's header, because a pragma that names the journal mode would start a 
 A cache spill takes the exclusive lock early, and SQLite makes no further call before a file that is first written after that has
 committed. Disabling spills would hold every large copy from a WAL file in memory. A permanent commit hook would replace the application's.
 The statement callback therefore installs one only once a transaction has written to both, and so cannot commit.
+
+These guards failed twice more. [A branch now commits with no other persistent database](bug-extension-split-transaction.md).

@@ -6,6 +6,7 @@ crates/cli/tests/extension/drivers.rs provides the cluster and the environment v
 import json
 import os
 import random
+import resource
 import sqlite3
 import subprocess
 import sys
@@ -15,6 +16,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
+from itertools import product
 from typing import Any
 
 from extension_loader import load_extension
@@ -25,8 +27,7 @@ SERIES = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE
 
 
 def connect(branch: str = "main", parameters: str = "", timeout: float = 100) -> sqlite3.Connection:
-    url = os.environ["DATABASE_URL"].replace("/main/", f"/{branch}/")
-    name = f"file:{url}?vfs=pagefork{parameters}"
+    name = format_branch_uri(branch) + parameters
     return sqlite3.connect(name, uri=True, isolation_level=None, timeout=timeout)
 
 
@@ -249,20 +250,28 @@ def displace_idle_writer() -> None:
     assert connection.execute("SELECT a FROM t").fetchall() == [(2,), (3,)]
 
 
-def commit_with_attached_files() -> None:
+def format_branch_uri(branch: str) -> str:
+    return f"file:{os.environ['DATABASE_URL'].replace('/main/', f'/{branch}/')}?vfs=pagefork"
+
+
+def open_databases(main_path: str, *attached_paths: str) -> sqlite3.Connection:
+    """The attached databases are `second` and `third`."""
+    connection = sqlite3.connect(main_path, uri=True, isolation_level=None)
+    for name, path in zip(["second", "third"], attached_paths, strict=False):
+        connection.execute(f"ATTACH ? AS {name}", [path])
+    return connection
+
+
+def commit_with_temporary_databases() -> None:
     """A reset makes the branch's commit fail, with the branch as the main or an attached database."""
-    for is_main, mode in [(True, "delete"), (True, "wal"), (False, "delete"), (False, "memory")]:
-        name = f"{mode}-{is_main}"
+    for index, (is_main, path) in enumerate(product([True, False], ["", ":memory:"])):
+        name = f"case-{index}"
         fork_branch(name)
-        directory = tempfile.TemporaryDirectory()
-        url = os.environ["DATABASE_URL"].replace("/main/", f"/{name}/")
-        paths = [f"{directory.name}/local.db", f"file:{url}?vfs=pagefork"]
-        branch, local = ("main", "other") if is_main else ("other", "main")
-        connection = sqlite3.connect(paths[is_main], uri=True, isolation_level=None)
-        connection.execute("ATTACH ? AS other", [paths[not is_main]])
+        paths = [path, format_branch_uri(name)]
+        branch, local = ("main", "second") if is_main else ("second", "main")
+        connection = open_databases(paths[is_main], paths[not is_main])
         connection.executescript(f"""
             PRAGMA synchronous = full; PRAGMA {branch}.auto_vacuum = full;
-            PRAGMA {local}.journal_mode = {mode};
             CREATE TABLE {branch}.orders AS SELECT zeroblob(100000) AS id;
             CREATE TABLE {local}.outbox AS VALUES (1), (2), (3)
         """)
@@ -280,42 +289,85 @@ def commit_with_attached_files() -> None:
         assert query_hrana("SELECT sum(id) FROM orders", name) == [["6"]]
         assert call_api("GET", f"{BRANCHES_PATH}/{name}")["logical_bytes"] == 3 * 4096
 
-        if is_main and mode == "delete":
-            connection.execute("ATTACH ? AS third", [f"{directory.name}/third.db"])
-            connection.executescript("BEGIN; CREATE TABLE third.t(a); DROP TABLE outbox")
-            assert get_error_name(connection.commit) == "SQLITE_CANTOPEN"
-            assert connection.execute(counts).fetchall() == [(3, 0)]
+
+def fail_commit_after_header_eviction() -> None:
+    """After a commit that changes only the header's counter, a scan evicts the cached header."""
+    query_hrana(f"CREATE TABLE large AS {SERIES.format(10000)} SELECT zeroblob(3500) AS a FROM n")
+    query_hrana("CREATE TABLE orders AS SELECT 0 AS id")
+    connection = open_databases(":memory:", format_branch_uri("main"))
+    connection.executescript("""
+        CREATE TABLE outbox AS VALUES (1); UPDATE orders SET id = 1;
+        BEGIN; SELECT sum(length(a)) FROM large;
+        INSERT INTO orders SELECT * FROM outbox; DELETE FROM outbox
+    """)
+    call_api("PATCH", f"{BRANCHES_PATH}/main", {"protected": False})
+    call_api("POST", f"{BRANCHES_PATH}/main/reset", {"source": "main"})
+    assert get_error_name(connection.commit) == "SQLITE_IOERR"
+    assert connection.execute("SELECT count(*) FROM outbox").fetchall() == [(1,)]
 
 
-def refuse_earlier_commits() -> None:
-    """A WAL file or a branch would commit before the attached branch."""
-    query_hrana("CREATE TABLE orders(id)")
-    fork_branch("first")
-    directory, url = tempfile.TemporaryDirectory(), os.environ["DATABASE_URL"]
-    for path in [
-        f"{directory.name}/wal.db",
-        f"file:{url.replace('/main/', '/first/')}?vfs=pagefork",
-    ]:
-        connection = sqlite3.connect(path, uri=True, isolation_level=None)
+def fail_commit_of_temporary_file() -> None:
+    """The temporary file has spilled, and cannot grow when COMMIT writes its other pages."""
+    query_hrana("CREATE TABLE orders AS SELECT 1 AS id")
+    uri, limits = format_branch_uri("main"), resource.getrlimit(resource.RLIMIT_FSIZE)
+    for paths, local in [([uri], "temp"), ([uri, ""], "second"), ([":memory:", uri, ""], "third")]:
+        for kind in ["DEFERRED", "IMMEDIATE"]:
+            connection = open_databases(*paths)
+            connection.executescript(f"""
+                PRAGMA temp_store = file; PRAGMA {local}.cache_size = 20; BEGIN {kind};
+                CREATE TABLE {local}.archive AS {SERIES.format(100)} SELECT zeroblob(3500) FROM n;
+                DELETE FROM orders
+            """)
+            resource.setrlimit(resource.RLIMIT_FSIZE, (4096, limits[1]))
+            error_name = get_error_name(connection.commit)
+            resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+            assert str(error_name).startswith("SQLITE_IOERR"), (local, kind, error_name)
+            assert query_hrana("SELECT count(*) FROM orders") == [["1"]], (local, kind)
+            assert connection.execute("SELECT count(*) FROM orders").fetchall() == [(1,)]
+
+
+def refuse_two_persistent_databases() -> None:
+    """The branch is the main database, or is attached before or after the other database."""
+    modes = ["delete", "wal", "memory", "off", "branch"]
+    for mode, (branch_index, other_index) in product(modes, [(0, 1), (1, 0), (1, 2), (2, 1)]):
+        name, directory = f"{mode}-{branch_index}-{other_index}", tempfile.TemporaryDirectory()
+        fork_branch(name)
+        paths = [":memory:"] * 3
+        paths[branch_index] = format_branch_uri(name)
+        paths[other_index] = f"file:{directory.name}/local.db?cache=private"
+        if mode == "branch":
+            fork_branch(f"{name}-other")
+            paths[other_index] = format_branch_uri(f"{name}-other")
+        branch, other = (
+            ["main", "second", "third"][index] for index in (branch_index, other_index)
+        )
+        connection = open_databases(*paths)
         connection.executescript(f"""
-            PRAGMA journal_mode = wal; CREATE TABLE outbox AS VALUES (1), (2);
-            ATTACH 'file:{url}?vfs=pagefork' AS branch; DELETE FROM branch.orders
+            PRAGMA {other}.journal_mode = {mode}; PRAGMA {branch}.cache_size = 5;
+            CREATE TABLE {other}.outbox AS VALUES (1), (2); CREATE TABLE {branch}.orders(id)
         """)
-        copy, delete = "INSERT INTO branch.orders SELECT * FROM outbox", "DELETE FROM outbox"
-        counts = "SELECT (SELECT count(*) FROM branch.orders), (SELECT count(*) FROM outbox)"
-        for script in [f"BEGIN; {copy}; {delete}", f"BEGIN; {delete}; {copy}", "BEGIN EXCLUSIVE"]:
-            assert get_error_name(partial(connection.executescript, f"{script}; COMMIT")), script
-            connection.rollback()
-            (message,) = connection.execute("PRAGMA branch.pagefork_error").fetchone()
-            assert "separate transactions" in message, message
-            assert connection.execute(counts).fetchall() == [(0, 2)], script
+        copy, delete = "INSERT INTO orders SELECT * FROM outbox", "DELETE FROM outbox"
+        counts = "SELECT (SELECT count(*) FROM orders), (SELECT count(*) FROM outbox)"
         # The spill takes the branch's exclusive lock before the other database is written.
-        spill = "PRAGMA branch.cache_size = 5; INSERT INTO branch.orders VALUES (zeroblob(200000))"
-        connection.executescript(f"BEGIN; {spill}; {delete}")
-        assert get_error_name(connection.commit) == "SQLITE_CONSTRAINT_COMMITHOOK"
-        assert connection.execute(counts).fetchall() == [(0, 2)]
-        connection.executescript(f"BEGIN; {copy}; COMMIT; {delete}")
-        assert connection.execute(counts).fetchall() == [(2, 0)]
+        spill = "INSERT INTO orders VALUES (zeroblob(200000))"
+        for script in [f"{copy}; {delete}", f"{delete}; {spill}", f"{spill}; {delete}"]:
+            transaction = partial(connection.executescript, f"BEGIN; {script}; COMMIT")
+            assert get_error_name(transaction), (name, script)
+            assert not connection.in_transaction, (name, script)
+            for reader in [connection, open_databases(*paths)]:
+                assert reader.execute(counts).fetchall() == [(0, 2)], (name, script)
+        errors = [
+            run_statement(connection, f"PRAGMA {it}.pagefork_error") for it in (branch, other)
+        ]
+        assert "separate transactions" in str(errors), (name, errors)
+
+        paths[other_index] += "&mode=ro"
+        if other_index > 0:
+            open_databases(*paths).executescript(f"BEGIN IMMEDIATE; {copy}; COMMIT")
+        else:
+            connection.executescript(f"BEGIN; {copy}; COMMIT")
+        connection.executescript(f"{delete}; {spill}; VACUUM {branch}; VACUUM {other}")
+        assert open_databases(*paths).execute(counts).fetchall() == [(3, 0)], name
 
 
 def attach_in_exclusive_mode() -> None:

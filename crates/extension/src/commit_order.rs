@@ -1,7 +1,8 @@
-//! Refuses a transaction in which another database would commit before an attached branch.
+//! Refuses a transaction that cannot commit a branch atomically with its other databases.
 //!
-//! SQLite runs the first phase of a commit on each database in turn. A branch and a file in WAL mode are
-//! committed by it, so a later branch that fails could not undo them. Other files roll back.
+//! A branch commits in one step that cannot be undone, so no order is safe beside another persistent
+//! database. Beside temporary databases, that step must follow all of their steps that can fail, and
+//! precede their commits. SQLite runs the first phase on each database in turn, and then the second.
 
 use std::ffi::{c_int, c_void};
 
@@ -13,34 +14,51 @@ use crate::{
     io_methods::{has_branch_methods, report_error},
 };
 
-const WRITE_VERSION_OFFSET: i64 = 18;
-const WAL_VERSION: u8 = 2;
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CommitPhase {
+    First,
+    Second,
+}
 
-/// Runs no SQL, because SQLite is in the middle of a transaction's start or commit.
+/// Returns the phase in which `branch` commits. Runs no SQL, because SQLite is in the middle of a
+/// transaction's start or commit.
 ///
-/// `branch` must be an attached database of the open connection `database`.
-pub unsafe fn check_commit_order(database: *mut sqlite3, branch: *mut sqlite3_file) -> Result<()> {
+/// `branch` must be a database of the open connection `database`.
+pub unsafe fn select_commit_phase(
+    database: *mut sqlite3,
+    branch: *mut sqlite3_file,
+    has_super_journal: bool,
+) -> Result<CommitPhase> {
     let host = get_host();
+    // With a super-journal, SQLite ignores the errors of the second phase.
+    let mut needs_first_phase = has_super_journal;
+    let (mut phase, mut is_after_branch) = (CommitPhase::First, false);
     // SAFETY: by this function's contract.
     unsafe {
         for name in host.list_database_names(database) {
             let file = host.get_file(database, &name);
-            if file == branch {
-                break;
+            is_after_branch |= file == branch;
+            if file == branch || !host.may_be_writing(database, Some(&name)) {
+                continue;
             }
-            if host.may_be_writing(database, Some(&name))
-                && (has_branch_methods(file) || is_wal_file(file))
-            {
+            // A temporary database performs no I/O until it spills, which opens its file.
+            let can_fail_later =
+                is_after_branch && file.as_ref().is_some_and(|file| !file.pMethods.is_null());
+            if host.is_persistent(database, &name) || (can_fail_later && needs_first_phase) {
                 let message = format!(
-                    "database {name:?} is a branch or in WAL mode, and would stay committed if the \
-                     attached branch's commit failed; write to them in separate transactions without \
-                     BEGIN IMMEDIATE, or open the branch as the main database and attach the file"
+                    "a transaction cannot write both to a branch and to database {name:?}, because \
+                     they cannot commit atomically; use separate transactions. BEGIN IMMEDIATE \
+                     counts as a write to each database that is not opened with mode=ro"
                 );
                 return Err(FileError::new("invalid_argument", message));
             }
+            needs_first_phase |= !is_after_branch;
+            if can_fail_later {
+                phase = CommitPhase::Second;
+            }
         }
     }
-    Ok(())
+    Ok(phase)
 }
 
 /// Called after each statement. A cache spill takes a branch's exclusive lock early, and no lock then
@@ -73,21 +91,9 @@ unsafe fn check_attached_writers(database: *mut sqlite3) -> Result<()> {
         for name in host.list_database_names(database) {
             let file = host.get_file(database, &name);
             if has_branch_methods(file) && host.may_be_writing(database, Some(&name)) {
-                check_commit_order(database, file)?;
+                select_commit_phase(database, file, false)?;
             }
         }
     }
     Ok(())
-}
-
-/// `file` must be null or a file of any VFS.
-unsafe fn is_wal_file(file: *mut sqlite3_file) -> bool {
-    let mut version = 0_u8;
-    // SAFETY: by this function's contract. An in-memory database has no methods.
-    unsafe {
-        let read = file.as_ref().and_then(|file| file.pMethods.as_ref()?.xRead);
-        read.is_some_and(|read| {
-            read(file, (&raw mut version).cast(), 1, WRITE_VERSION_OFFSET) == ffi::SQLITE_OK
-        }) && version == WAL_VERSION
-    }
 }

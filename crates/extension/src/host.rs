@@ -20,6 +20,7 @@ const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
 const NEXT_STATEMENT_INDEX: usize = 152;
 const LOG_INDEX: usize = 167;
+const FILE_NAME_INDEX: usize = 180;
 const URI_PARAMETER_INDEX: usize = 189;
 const AUTO_EXTENSION_INDEX: usize = 192;
 const TRACE_INDEX: usize = 214;
@@ -58,6 +59,7 @@ pub struct Host {
         Option<unsafe extern "C" fn(*mut sqlite3, c_uint, TraceCallback, *mut c_void) -> c_int>,
     transaction_state: Option<unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int>,
     database_name: Option<unsafe extern "C" fn(*mut sqlite3, c_int) -> *const c_char>,
+    file_name: unsafe extern "C" fn(*mut sqlite3, *const c_char) -> *const c_char,
     mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char,
     log: unsafe extern "C" fn(c_int, *const c_char, ...),
     uri_parameter: unsafe extern "C" fn(*const c_char, *const c_char) -> *const c_char,
@@ -92,6 +94,7 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
             database_name: transmute_copy(&get_recent_entry(DATABASE_NAME_INDEX)),
             default_vfs: vfs_find(ptr::null()),
             vfs_register: transmute_copy(&*api.add(VFS_REGISTER_INDEX)),
+            file_name: transmute_copy(&*api.add(FILE_NAME_INDEX)),
             mprintf: transmute_copy(&*api.add(MPRINTF_INDEX)),
             log: transmute_copy(&*api.add(LOG_INDEX)),
             uri_parameter: transmute_copy(&*api.add(URI_PARAMETER_INDEX)),
@@ -151,6 +154,13 @@ impl Host {
         // SAFETY: by this function's contract.
         self.transaction_state
             .is_none_or(|get_state| unsafe { get_state(database, name) == ffi::SQLITE_TXN_WRITE })
+    }
+
+    /// `database` must be open. A temporary or in-memory database has no file name.
+    pub unsafe fn is_persistent(&self, database: *mut sqlite3, name: &str) -> bool {
+        // SAFETY: by this function's contract. The result is null or a C string.
+        unsafe { copy_text((self.file_name)(database, convert_text(name).as_ptr())) }
+            .is_some_and(|file_name| !file_name.is_empty())
     }
 
     /// `database` must be open.

@@ -12,7 +12,7 @@ use tempfile::SpooledTempFile;
 
 use crate::{
     branch_file::BranchFile,
-    commit_order::check_commit_order,
+    commit_order::{CommitPhase, select_commit_phase},
     error::{FileError, Result},
     host::{copy_text, get_host},
     settings::{enable_secure_delete, restore_normal_locking, watch_statements},
@@ -30,8 +30,9 @@ pub struct OpenFile {
     /// The first error since the last transaction began. Those that follow it are its consequences.
     error: Option<FileError>,
     has_new_error: bool,
-    /// The connection, if the file is one of its attached databases. Otherwise null.
-    attaching_database: *mut sqlite3,
+    /// The connection. Null for a journal.
+    database: *mut sqlite3,
+    is_attached: bool,
 }
 
 impl OpenFile {
@@ -41,7 +42,8 @@ impl OpenFile {
             content,
             error: None,
             has_new_error: false,
-            attaching_database: ptr::null_mut(),
+            database: ptr::null_mut(),
+            is_attached: false,
         }
     }
 }
@@ -190,18 +192,19 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
-    let database = unsafe { (*file.cast::<OpenFile>()).attaching_database };
+    let &OpenFile { database, is_attached, .. } = unsafe { &*file.cast() };
     // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
     let attachment_result = unsafe {
         match level {
-            _ if database.is_null() => Ok(()),
+            _ if !is_attached => Ok(()),
             ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database, file);
                 watch_statements(database, false);
                 restore_normal_locking(database)
             }
-            // SQLite takes every exclusive lock before it commits any database.
-            _ => check_commit_order(database, file),
+            // SQLite takes every exclusive lock before it commits any database. A main branch is
+            // the first to commit, so its commit is early enough for this check.
+            _ => select_commit_phase(database, file, false).map(drop),
         }
     };
     let lock = |content: &mut FileContent| match content {
@@ -236,33 +239,52 @@ unsafe extern "C" fn check_reserved_lock(_file: *mut sqlite3_file, is_held: *mut
     ffi::SQLITE_OK
 }
 
-/// Commits at `SQLITE_FCNTL_SYNC`, the end of a commit's first phase, where an error still rolls back the
-/// transaction's other databases. In the second phase it does not, and SQLite may even ignore it.
-unsafe extern "C" fn control_file(
+/// Commits a branch if `phase`, which SQLite has just completed, is the one that it commits in.
+///
+/// `file` must be an open database.
+unsafe fn finish_commit_phase(
     file: *mut sqlite3_file,
-    operation: c_int,
-    argument: *mut c_void,
+    phase: CommitPhase,
+    has_super_journal: bool,
 ) -> c_int {
+    // SAFETY: by this function's contract.
+    let commit_phase = unsafe {
+        select_commit_phase((*file.cast::<OpenFile>()).database, file, has_super_journal)
+    };
     let commit = |content: &mut FileContent| match content {
         // A rollback syncs too.
         FileContent::Branch(branch)
-            if operation == ffi::SQLITE_FCNTL_COMMIT_PHASETWO || branch.is_committing() =>
+            if phase == CommitPhase::Second
+                || (branch.is_committing() && commit_phase? == CommitPhase::First) =>
         {
             branch.commit().map(|()| ffi::SQLITE_OK)
         }
         _ => Ok(ffi::SQLITE_NOTFOUND),
     };
+    // SAFETY: by this function's contract.
+    unsafe { run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR), commit) }
+}
+
+unsafe extern "C" fn control_file(
+    file: *mut sqlite3_file,
+    operation: c_int,
+    argument: *mut c_void,
+) -> c_int {
     // SAFETY: SQLite passes an open file. A pragma's argument is its result, its name and its value.
     unsafe {
         match operation {
-            ffi::SQLITE_FCNTL_SYNC | ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
-                run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR), commit)
+            ffi::SQLITE_FCNTL_SYNC => {
+                finish_commit_phase(file, CommitPhase::First, !argument.is_null())
+            }
+            ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
+                finish_commit_phase(file, CommitPhase::Second, false)
             }
             ffi::SQLITE_FCNTL_PDB => {
                 let database = *argument.cast::<*mut sqlite3>();
+                (*file.cast::<OpenFile>()).database = database;
                 // No statement exists yet while a connection opens its main database.
                 if !(get_host().next_statement)(database, ptr::null_mut()).is_null() {
-                    (*file.cast::<OpenFile>()).attaching_database = database;
+                    (*file.cast::<OpenFile>()).is_attached = true;
                     watch_statements(database, true);
                     // The first lock tries again, and reports a failure.
                     let _ = restore_normal_locking(database);
@@ -293,7 +315,7 @@ fn run_pragma(file: &OpenFile, name: &str, value: &str) -> Option<String> {
         // These keep the values of `configure_connection`.
         ("secure_delete", "" | "on") | ("synchronous", "" | "off") => None,
         ("secure_delete", _) => Some("1".to_owned()),
-        ("synchronous", _) if file.attaching_database.is_null() => Some("0".to_owned()),
+        ("synchronous", _) if !file.is_attached => Some("0".to_owned()),
         ("pagefork_lsn", _) => Some(branch.lsn.to_string()),
         ("pagefork_error", _) => {
             Some(file.error.as_ref().map(ToString::to_string).unwrap_or_default())

@@ -91,7 +91,7 @@ unsafe extern "C" fn open_file(
             FileContent::Branch(Box::new(branch))
         } else if flags & ffi::SQLITE_OPEN_SUPER_JOURNAL != 0 {
             let message = "when the main database is a branch, a transaction can write to at most one \
-                           attached database; open a local file as the main database instead";
+                           attached database; use separate transactions";
             return report_error(
                 &FileError::new("invalid_argument", message),
                 ffi::SQLITE_CANTOPEN,

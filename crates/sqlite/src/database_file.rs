@@ -230,7 +230,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged.
+    /// Publishes the writes. `may_change_schema` forces a new tag although the header is unchanged, and
+    /// stores the header's change counter, by which the extension recognizes its next commit.
     pub fn commit(&mut self, may_change_schema: bool) -> SqlResult<()> {
         let base_attributes = self.get_info().attributes;
         if self.dirty_pages.is_empty() && self.visible_page_count == base_attributes.page_count {
@@ -253,7 +254,9 @@ impl Transaction {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
         };
 
-        self.omit_counter_change()?;
+        if !may_change_schema {
+            self.omit_counter_change()?;
+        }
         let mut builder = CommitBuilder::new(self.snapshot.clone(), branch.principal, discards);
         if !self.may_add_data {
             builder.allow_storage_reserve();

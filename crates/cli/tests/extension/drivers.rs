@@ -74,13 +74,23 @@ async fn notice_schema_changes_that_keep_the_cookie() {
 }
 
 #[tokio::test]
-async fn roll_back_an_attached_file_when_the_branch_commit_fails() {
-    run_python_scenario("commit_with_attached_files").await;
+async fn roll_back_a_temporary_database_when_the_branch_commit_fails() {
+    run_python_scenario("commit_with_temporary_databases").await;
 }
 
 #[tokio::test]
-async fn refuse_a_database_that_would_commit_before_an_attached_branch() {
-    run_python_scenario("refuse_earlier_commits").await;
+async fn recognize_a_commit_after_the_header_was_evicted() {
+    run_python_scenario("fail_commit_after_header_eviction").await;
+}
+
+#[tokio::test]
+async fn roll_back_the_branch_when_a_temporary_file_cannot_commit() {
+    run_python_scenario("fail_commit_of_temporary_file").await;
+}
+
+#[tokio::test]
+async fn refuse_to_write_a_branch_and_another_persistent_database() {
+    run_python_scenario("refuse_two_persistent_databases").await;
 }
 
 #[tokio::test]
