@@ -26,6 +26,7 @@ struct ClientState {
     pool: Arc<ConnectionPool>,
     authorization: Option<HeaderValue>,
     idempotency_key: Option<HeaderValue>,
+    generates_idempotency_keys: bool,
     precondition: Option<HeaderValue>,
     timeout: Duration,
 }
@@ -80,6 +81,7 @@ impl ApiClient {
             pool,
             authorization,
             idempotency_key: None,
+            generates_idempotency_keys: false,
             precondition: None,
             timeout: DEFAULT_TIMEOUT,
         };
@@ -110,6 +112,12 @@ impl ApiClient {
     pub fn with_idempotency_key(&self, key: &str) -> Result<Self> {
         let idempotency_key = Some(create_header_value("idempotency key", key)?);
         Ok(Self(Arc::new(ClientState { idempotency_key, ..(*self.0).clone() })))
+    }
+
+    /// Returns a client that gives a random `Idempotency-Key` to each change that has none, so that a
+    /// proxy's repetition of the request applies once.
+    pub fn with_generated_idempotency_keys(&self) -> Self {
+        Self(Arc::new(ClientState { generates_idempotency_keys: true, ..(*self.0).clone() }))
     }
 
     /// Returns a client whose requests fail with `precondition_failed` unless `precondition` holds.
@@ -171,6 +179,7 @@ impl ApiClient {
         uri: &Uri,
         body: Bytes,
     ) -> Request<RequestBody> {
+        let needs_generated_key = self.0.generates_idempotency_keys && !method.is_safe();
         let mut request = Request::new(Either::Left(Full::new(body)));
         (*request.method_mut(), *request.uri_mut()) = (method, uri.clone());
         let headers = request.headers_mut();
@@ -180,6 +189,9 @@ impl ApiClient {
         }
         if let Some(key) = &self.0.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
+        } else if needs_generated_key {
+            let key = format!("{:032x}", rand::random::<u128>());
+            headers.insert(IDEMPOTENCY_KEY_HEADER, key.try_into().expect("the key is ASCII"));
         }
         if let Some(precondition) = &self.0.precondition {
             headers.insert(PRECONDITION_HEADER, precondition.clone());

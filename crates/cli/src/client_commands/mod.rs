@@ -171,7 +171,7 @@ impl ClientOptions {
         if let Some(ca_file) = &self.ca_file {
             client = client.with_ca_file(ca_file)?;
         }
-        Ok(client)
+        Ok(client.with_generated_idempotency_keys())
     }
 
     async fn run_with_output(

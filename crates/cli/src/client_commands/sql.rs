@@ -88,7 +88,9 @@ impl SqlCommand {
             ),
             Err(error) => {
                 let has_stream = stream.get_baton().is_some();
-                if has_stream && matches!(close_stream(&mut stream).await, Ok(false)) {
+                let had_transaction =
+                    has_stream && matches!(close_stream(&mut stream).await, Ok(false));
+                if had_transaction && has_known_outcome(&error) {
                     return Err(error.context("the transaction was rolled back after an error"));
                 }
                 return Err(error);
@@ -96,6 +98,12 @@ impl SqlCommand {
         }
         Ok(print_result?)
     }
+}
+
+/// Returns whether every statement that was sent has a definite result. Otherwise a `COMMIT` may have
+/// applied, whatever the stream's state is. An I/O error of standard output abandons the results.
+fn has_known_outcome(error: &anyhow::Error) -> bool {
+    !error.is::<io::Error>() && !error.downcast_ref().is_some_and(ApiError::may_be_applied)
 }
 
 /// Returns whether the connection was in autocommit mode.
@@ -161,6 +169,9 @@ async fn run_batch(
         (Some(error), Some(line_number)) => {
             Err(ApiError::from(error)).context(format!("line {line_number}"))
         }
-        _ => bail!("the server reported {completed_count} of {} statements", line_numbers.len()),
+        _ => bail!(ApiError::Transport(format!(
+            "the server reported {completed_count} of {} statements",
+            line_numbers.len()
+        ))),
     }
 }

@@ -6,3 +6,4 @@ mod branch_run;
 mod commands;
 mod examples;
 mod fixture;
+mod proxies;
