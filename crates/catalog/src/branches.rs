@@ -12,12 +12,11 @@ use pagefork_types::{
 };
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
-    deadlines::Deadline,
     nested_names::NameRule,
     tenant::{ApplyContext, validate_duration},
-    timelines::{Branch, BranchState, ForkPoint, MAX_REMOVALS_PER_STEP},
+    timelines::{Branch, BranchState, ForkPoint},
 };
 
 pub(crate) fn create_unprotected_state(
@@ -79,7 +78,12 @@ impl Tenant {
         }
 
         self.check_nesting(&name, name_rule)?;
-        let fork_point = self.resolve_position(parent_timeline, fork.position, context.now)?;
+        let fork_point = self.resolve_position(
+            parent_timeline,
+            fork.position,
+            context.now,
+            context.rules_version,
+        )?;
         let parent_name = Some(parent.name.clone());
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id);
@@ -181,14 +185,17 @@ impl Tenant {
         check_is_unprotected(branch)?;
         let (source_timeline, source_branch) =
             self.find_branch(principal, source, Permission::Fork)?;
-        let fork_point = self.resolve_position(source_timeline, position, context.now)?;
+        let fork_point =
+            self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
         let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
         if source != name {
             branch.parent_name = Some(source_branch.name.clone());
         }
         let mut restorable_until = context.now + self.get_retention_period();
-        if let BranchState::Expiring { expires_at, .. } = branch.state {
+        if let BranchState::Expiring { expires_at, .. } = branch.state
+            && context.rules_version < RulesVersion::V2
+        {
             restorable_until = restorable_until.min(expires_at);
         }
         let timeline_id = self.create_timeline(fork_point, context);
@@ -264,26 +271,6 @@ impl Tenant {
         Some((timeline_id, was_replaced))
     }
 
-    pub(crate) fn purge_replaced_timelines(
-        &mut self,
-        name: ArcStr,
-        branch_id: BranchId,
-        context: &mut ApplyContext,
-    ) {
-        let mut timeline_ids: Vec<_> = (self.restorable_branches)
-            .range((name.clone(), TimelineId(0))..=(name, TimelineId(u64::MAX)))
-            .map(|&(_, timeline_id)| timeline_id)
-            .filter(|&timeline_id| self.get_named_timeline(timeline_id).1.id == branch_id)
-            .take(MAX_REMOVALS_PER_STEP + 1)
-            .collect();
-        if timeline_ids.len() > MAX_REMOVALS_PER_STEP
-            && let Some(timeline_id) = timeline_ids.pop()
-        {
-            self.deadlines.insert((context.now, Deadline::PurgeReplacedTimelines(timeline_id)));
-        }
-        timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
-    }
-
     /// Frees the branch's name, and keeps the branch restorable until `until`.
     fn retire_branch(
         &mut self,
@@ -305,11 +292,11 @@ impl Tenant {
     pub(crate) fn restore_branch(
         &mut self,
         principal: Principal,
-        name: &str,
-        timeline_id: Option<TimelineId>,
+        (name, timeline_id): (&str, Option<TimelineId>),
         new_name: Option<String>,
         state: BranchState,
         name_rule: NameRule,
+        context: &ApplyContext,
     ) -> Result<RecordOutcome> {
         require_tenant_scope(principal)?;
         let new_name = new_name.as_deref().unwrap_or(name);
@@ -326,6 +313,10 @@ impl Tenant {
         self.check_nesting(new_name, name_rule)?;
 
         let lsn = self.allocate_lsn();
+        if context.rules_version >= RulesVersion::V2 {
+            let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+            (commits.undelete_lsn, commits.owner) = (Some(lsn), None);
+        }
         let mut branch = self.detach_branch(timeline_id);
         (branch.name, branch.state) = (new_name.into(), state);
         if was_replaced {
@@ -336,7 +327,7 @@ impl Tenant {
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 
-    fn set_branch_state(&mut self, timeline_id: TimelineId, state: BranchState) {
+    pub(crate) fn set_branch_state(&mut self, timeline_id: TimelineId, state: BranchState) {
         let branch = self.detach_branch(timeline_id);
         self.attach_branch(timeline_id, Branch { state, ..branch });
     }

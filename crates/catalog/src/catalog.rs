@@ -4,14 +4,14 @@ use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    record::{Record, RecordOutcome},
+    record::{Record, RecordOutcome, SessionGeneration},
     tenant::Principal,
 };
 use pagefork_types::{ErrorCode, Result, SegmentKey, TenantId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Command, Effects, PartitionSettings, RecordCommand, Segment, Tenant,
+    Command, Effects, PartitionSettings, RecordCommand, RulesVersion, Segment, Tenant,
     access::require_admin,
     sessions::ClientSessions,
     tenant::{ApplyContext, Lifecycle},
@@ -41,6 +41,8 @@ pub struct Catalog {
     backlog_tenant_count: u64,
     /// The most segments that any tenant has had.
     pub(crate) max_segment_count: usize,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) rules_version: RulesVersion,
 }
 
 impl Catalog {
@@ -76,6 +78,10 @@ impl Catalog {
     ) -> Result<RecordOutcome> {
         match command {
             Command::Record(command) => return self.apply_record_once(command, effects),
+            Command::LegacyRecord(command) => {
+                return self.apply_record_once(command.into(), effects);
+            }
+            Command::SetRulesVersion(version) => self.raise_rules_version(version, effects),
             Command::AdvanceTime => {}
             Command::Configure(settings) => self.settings = settings.into(),
             Command::ChangePlacement { segment, epoch, change } => {
@@ -103,10 +109,16 @@ impl Catalog {
 
     /// Makes the catalog safe to use after the entries that followed it were lost.
     pub fn start_new_history(&mut self, time: Timestamp, effects: &mut Effects) {
+        self.modify_all_tenants(effects, |tenant, context| tenant.start_new_history(time, context));
+    }
+
+    pub(crate) fn modify_all_tenants(
+        &mut self,
+        effects: &mut Effects,
+        modify: impl Fn(&mut Tenant, &mut ApplyContext),
+    ) {
         for tenant_id in self.tenants.clone().keys() {
-            self.modify_tenant(*tenant_id, effects, |tenant, context| {
-                tenant.start_new_history(time, context)
-            });
+            self.modify_tenant(*tenant_id, effects, &modify);
         }
     }
 
@@ -124,7 +136,7 @@ impl Catalog {
         let outcome = self.apply_record(command, effects);
         // A client retries after `Unavailable` with the same request ID, and that retry may succeed.
         if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
-            self.sessions.add_outcome(&request_id, outcome.clone(), self.time);
+            self.sessions.add_outcome(&request_id, outcome.clone(), self.time, self.rules_version);
         }
         outcome
     }
@@ -136,14 +148,22 @@ impl Catalog {
     ) -> Result<RecordOutcome> {
         let tenant_id = command.tenant_id;
         match &command.record {
-            Record::CreateTenant { engine, layout, settings }
+            Record::CreateTenant { engine, layout, settings, .. }
+            | Record::LegacyCreateTenant { engine, layout, settings }
                 if !self.tenants.contains_key(&tenant_id) && !self.is_purged(tenant_id) =>
             {
                 require_admin(command.principal)?;
-                let mut context =
-                    ApplyContext { now: self.time, settings: &self.settings, effects };
-                let tenant =
+                let mut context = ApplyContext {
+                    now: self.time,
+                    rules_version: self.rules_version,
+                    settings: &self.settings,
+                    effects,
+                };
+                let mut tenant =
                     Tenant::new(tenant_id, *engine, *layout, settings.clone(), &mut context)?;
+                if let Record::CreateTenant { creation_nonce, .. } = command.record {
+                    tenant.creation_nonce = Some(creation_nonce);
+                }
                 self.tenants.insert(tenant_id, tenant.into());
             }
             // This also fences a delayed CreateTenant for a tenant whose creation was abandoned.
@@ -175,8 +195,8 @@ impl Catalog {
         let (old_deadline, old_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         let needed_measurement = tenant.needs_storage_measurement();
-        let output =
-            modify(tenant, &mut ApplyContext { now: self.time, settings: &self.settings, effects });
+        let (now, rules_version, settings) = (self.time, self.rules_version, &self.settings);
+        let output = modify(tenant, &mut ApplyContext { now, rules_version, settings, effects });
         let (mut new_deadline, mut new_backlog_bytes) =
             (tenant.get_next_deadline(), tenant.segments.backlog_bytes);
         self.max_segment_count = self.max_segment_count.max(tenant.segments.by_index.len());
@@ -224,6 +244,10 @@ impl Catalog {
 
     pub fn get_time(&self) -> Timestamp {
         self.time
+    }
+
+    pub fn get_session_generation(&self) -> SessionGeneration {
+        self.sessions.generation
     }
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {

@@ -13,7 +13,7 @@ use pagefork_types::{CellId, Lsn, NodeId, SegmentKey, TenantId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::UsageUpdate;
+use crate::{RulesVersion, UsageUpdate};
 
 const COMMAND_OVERHEAD_BYTES: usize = 96;
 const USAGE_UPDATE_BYTES: usize = 48;
@@ -22,7 +22,8 @@ const TRIM_POINT_BYTES: usize = 24;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "nearly every command is a record")]
 pub enum Command {
-    Record(RecordCommand),
+    /// A `Record` of format version 1. Only the replay of an older WAL applies it.
+    LegacyRecord(LegacyRecordCommand),
     /// Does nothing. Its entry advances the time, so that deadlines pass in an idle partition.
     AdvanceTime,
     Configure(PartitionSettings),
@@ -35,6 +36,9 @@ pub enum Command {
         epoch: u32,
         change: PlacementChange,
     },
+    /// Applies to the commands and deadlines that follow. It never lowers the version.
+    SetRulesVersion(RulesVersion),
+    Record(RecordCommand),
 }
 
 /// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,
@@ -62,6 +66,30 @@ pub struct RecordCommand {
     pub request_id: Option<RequestId>,
     pub idempotency_key: Option<IdempotencyKey>,
     pub record: Record,
+    /// See `AppendRecord::undelete_lsn`.
+    pub undelete_lsn: Option<Lsn>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LegacyRecordCommand {
+    tenant_id: TenantId,
+    principal: Principal,
+    /// The first three fields of a [`RequestId`].
+    request_id: Option<(u64, u64, u64)>,
+    idempotency_key: Option<IdempotencyKey>,
+    record: Record,
+}
+
+/// Under [`RulesVersion::V1`], the generation stays 0 and no timeline has an `undelete_lsn`.
+impl From<LegacyRecordCommand> for RecordCommand {
+    fn from(command: LegacyRecordCommand) -> Self {
+        let LegacyRecordCommand { tenant_id, principal, request_id, idempotency_key, record } =
+            command;
+        let request_id = request_id.map(|(client_id, sequence_number, acknowledged_below)| {
+            RequestId { client_id, sequence_number, acknowledged_below, generation: 0 }
+        });
+        Self { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn: None }
+    }
 }
 
 impl Command {
@@ -69,12 +97,16 @@ impl Command {
     pub fn get_size_bytes(&self) -> usize {
         COMMAND_OVERHEAD_BYTES
             + match self {
-                Self::Record(command) => {
-                    command.record.get_pages().map_or(0, |pages| pages.as_bytes().len())
+                Self::Record(RecordCommand { record, .. })
+                | Self::LegacyRecord(LegacyRecordCommand { record, .. }) => {
+                    record.get_pages().map_or(0, |pages| pages.as_bytes().len())
                 }
                 Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
-                Self::AdvanceTime | Self::Configure(_) | Self::ChangePlacement { .. } => 0,
+                Self::AdvanceTime
+                | Self::SetRulesVersion(_)
+                | Self::Configure(_)
+                | Self::ChangePlacement { .. } => 0,
             }
     }
 }

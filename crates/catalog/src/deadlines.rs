@@ -33,7 +33,7 @@ impl Tenant {
     pub(crate) fn apply_next_deadline(&mut self, context: &mut ApplyContext) {
         let (_, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
         match deadline {
-            Deadline::PurgeBranch(timeline_id) => self.purge_branch(timeline_id, context),
+            Deadline::PurgeBranch(timeline_id) => self.expire_branch(timeline_id, context),
             Deadline::RemoveTimeline(timeline_id) => {
                 self.remove_unread_timelines(timeline_id, context);
             }

@@ -23,6 +23,7 @@ mod placement;
 mod preconditions;
 mod quotas;
 mod recovery;
+mod replaced_timelines;
 mod retention;
 mod segments;
 mod sessions;
@@ -30,16 +31,16 @@ mod stages;
 mod tenant;
 mod time_index;
 mod timelines;
+mod versions;
 mod written_pages;
 
 pub use catalog::Catalog;
 pub use command::{
-    Command, Effects, PartitionSettings, PlacementChange, RecordCommand, StorageNode, TrimPoint,
+    Command, Effects, LegacyRecordCommand, PartitionSettings, PlacementChange, RecordCommand,
+    StorageNode, TrimPoint,
 };
 pub use placement::PlannedChange;
 pub use quotas::UsageUpdate;
 pub use segments::Segment;
 pub use tenant::Tenant;
-
-/// The version of the serialized [`Catalog`] and [`Command`].
-pub const FORMAT_VERSION: u32 = 1;
+pub use versions::{FORMAT_VERSION, RulesVersion};

@@ -11,7 +11,7 @@ use pagefork_protocol::{
 use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     access::{Permission, has_permission, require_tenant_scope},
     timelines::{BranchState, list_ancestors},
 };
@@ -27,6 +27,10 @@ impl Tenant {
         self.live_branches.get(branch).copied()
     }
 
+    pub fn is_timeline_purged(&self, timeline_id: TimelineId) -> bool {
+        self.timelines.get(&timeline_id).is_none_or(|timeline| timeline.branch.is_none())
+    }
+
     pub fn open_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
         let is_head = request.position == Position::Head;
         ensure!(
@@ -37,12 +41,14 @@ impl Tenant {
         let permission = if request.lock.is_some() { Permission::Write } else { Permission::Read };
         let (timeline, branch) =
             self.find_branch(request.principal, &request.branch, permission)?;
-        let position = self.resolve_position(timeline, request.position, now)?;
+        let position =
+            self.resolve_position(timeline, request.position, now, RulesVersion::CURRENT)?;
         Ok(SnapshotInfo {
             engine: self.engine,
             layout: self.layout,
             branch_id: branch.id,
             timeline: timeline.link,
+            undelete_lsn: timeline.get_undelete_lsn(),
             lsn: position.lsn,
             attributes: position.attributes,
             is_writable: is_head && has_permission(request.principal, branch, Permission::Write),
@@ -92,8 +98,8 @@ impl Tenant {
         });
         let branches = self.restorable_branches.range((start, Bound::Unbounded)).filter_map(
             |&(_, timeline_id)| {
-                let BranchState::Restorable { was_replaced, deleted_at, until } =
-                    self.get_named_timeline(timeline_id).1.state
+                let (_, branch) = self.get_named_timeline(timeline_id);
+                let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state
                 else {
                     return None;
                 };
@@ -101,7 +107,8 @@ impl Tenant {
                     branch: self.describe_branch(timeline_id),
                     was_replaced,
                     deleted_at,
-                    restorable_until: until,
+                    restorable_until: until
+                        .min(self.find_successor_expiry(branch).unwrap_or(until)),
                 })
             },
         );

@@ -18,8 +18,9 @@ use pagefork_types::{Lsn, Result, SegmentIndex, TimelineId, Timestamp, ensure, e
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     deadlines::Deadline,
+    tenant::ApplyContext,
     timelines::{BranchState, Timeline},
 };
 
@@ -82,9 +83,11 @@ impl Tenant {
         &mut self,
         pin_id: PinId,
         action: PinAction,
-        now: Timestamp,
+        context: &ApplyContext,
     ) -> Result<RecordOutcome> {
-        let mut pin = if action == PinAction::Create {
+        let is_repeated =
+            self.pins.contains_key(&pin_id) && context.rules_version >= RulesVersion::V2;
+        let mut pin = if action == PinAction::Create && !is_repeated {
             ensure!(
                 self.pins.len() < MAX_PIN_COUNT,
                 QuotaExceeded,
@@ -96,7 +99,7 @@ impl Tenant {
         };
         self.release_pin(pin_id);
         if action != PinAction::Release {
-            pin.expires_at = now + PIN_DURATION;
+            pin.expires_at = context.now + PIN_DURATION;
             self.deadlines.insert((pin.expires_at, Deadline::ReleasePin(pin_id)));
             self.pins.insert(pin_id, pin);
             self.retention.increment_version();

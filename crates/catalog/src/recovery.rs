@@ -3,10 +3,12 @@
 //! Storage nodes and caches may hold what those entries wrote. To keep it invisible, no LSN of theirs
 //! is used again, and no timeline that they could have written is read past its surviving head.
 
+use std::collections::BTreeSet;
+
 use pagefork_types::{Lsn, Timestamp};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     tenant::ApplyContext,
     timelines::{BranchState, ForkPoint},
 };
@@ -21,10 +23,18 @@ impl Tenant {
         for &stage_id in self.stages.clone().keys() {
             self.abort_stage(stage_id, context);
         }
+        let expiring_ids: BTreeSet<_> = (self.timelines.values())
+            .filter_map(|timeline| timeline.branch.as_ref())
+            .filter(|branch| matches!(branch.state, BranchState::Expiring { .. }))
+            .map(|branch| branch.id)
+            .collect();
         for (&timeline_id, timeline) in &self.timelines.clone() {
             let Some(branch) = &timeline.branch else { continue };
-            // A lost entry may have deleted a branch with a TTL, whose pages are collected at once.
-            if matches!(branch.state, BranchState::Expiring { .. }) {
+            // A lost entry may have deleted a branch with a TTL, whose pages are collected at once,
+            // with those of the timelines that its resets replaced.
+            if expiring_ids.contains(&branch.id)
+                && (branch.state.is_live() || context.rules_version >= RulesVersion::V2)
+            {
                 self.purge_branch(timeline_id, context);
                 continue;
             }

@@ -17,7 +17,7 @@ use pagefork_types::{Lsn, Result, TimelineId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     deadlines::Deadline,
     timelines::{ForkPoint, Timeline},
 };
@@ -102,9 +102,11 @@ impl RetentionState {
 }
 
 impl Timeline {
-    /// Returns whether the branch had another timeline at `position`, and so other data.
-    fn is_replaced_position(&self, position: Position) -> bool {
-        self.branch.as_ref().is_some_and(|branch| branch.created_at < self.created_at)
+    /// Returns whether `position` precedes the timeline, so that its name may have had other data.
+    fn is_replaced_position(&self, position: Position, rules_version: RulesVersion) -> bool {
+        let is_reset =
+            self.branch.as_ref().is_some_and(|branch| branch.created_at < self.created_at);
+        (is_reset || rules_version >= RulesVersion::V2)
             && match position {
                 Position::Head => false,
                 Position::Lsn(lsn) => self.link.fork_lsn < lsn && lsn.0 < self.link.id.0,
@@ -192,6 +194,7 @@ impl Tenant {
         timeline: &Timeline,
         position: Position,
         now: Timestamp,
+        rules_version: RulesVersion,
     ) -> Result<ForkPoint> {
         let (timeline_id, fork_lsn) = (timeline.link.id, timeline.link.fork_lsn);
         let lsn = match position {
@@ -211,10 +214,10 @@ impl Tenant {
             "lsn={lsn} precedes the branch's fork_lsn={fork_lsn}"
         );
         ensure!(
-            !timeline.is_replaced_position(position),
+            !timeline.is_replaced_position(position, rules_version),
             PositionNotRetained,
-            "the position precedes the branch's reset at lsn={timeline_id}; undelete the replaced \
-             timeline under a new name, and use that branch"
+            "the position precedes the branch's reset or creation at lsn={timeline_id}; use its parent, \
+             or undelete the replaced timeline under a new name and use that branch"
         );
         ensure!(
             timeline.is_retained(lsn),

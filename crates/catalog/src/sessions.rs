@@ -1,24 +1,28 @@
 //! Remembers the outcomes of requests that a client may still retry.
-
-use std::time::Duration;
+//!
+//! Invariant: a request applies once, however late a copy of it arrives. A request of generation `g` is
+//! first applied in `g` or later, so its session lasts through `g + 1`. After that, it is refused.
 
 use imbl::OrdMap;
-use pagefork_protocol::record::{RecordOutcome, RequestId};
+use pagefork_protocol::record::{
+    MIN_GENERATION_DURATION, RecordOutcome, RequestId, SessionGeneration,
+};
 use pagefork_types::{Result, Timestamp, error};
 use serde::{Deserialize, Serialize};
 
-/// Clients retry a request for seconds. A session is forgotten after one to two of these periods.
-const SESSION_TIMEOUT: Duration = Duration::from_secs(600);
+use crate::RulesVersion;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct ClientSessions {
     /// The sessions that were used since `rotated_at`, by client ID.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     active: OrdMap<u64, ClientSession>,
-    /// The sessions that were last used in the period before.
+    /// The sessions that were last used in the generation before.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     idle: OrdMap<u64, ClientSession>,
     rotated_at: Timestamp,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub generation: SessionGeneration,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,8 +33,23 @@ struct ClientSession {
 }
 
 impl ClientSessions {
-    /// Returns the response to a request that has been applied before.
+    /// Returns the response to a request that has been applied before, or may have been.
     pub fn get_outcome(&self, request_id: &RequestId) -> Option<Result<RecordOutcome>> {
+        self.get_stored_outcome(request_id).or_else(|| {
+            // A later generation than the log's comes from entries that a forced recovery lost.
+            let age = self.generation.checked_sub(request_id.generation);
+            age.is_none_or(|age| age > 1).then(|| {
+                Err(error!(
+                    OutcomeUnknown,
+                    "the request of generation={} has expired; the log is at generation={}",
+                    request_id.generation,
+                    self.generation
+                ))
+            })
+        })
+    }
+
+    fn get_stored_outcome(&self, request_id: &RequestId) -> Option<Result<RecordOutcome>> {
         let RequestId { client_id, sequence_number, .. } = request_id;
         let session = self.active.get(client_id).or_else(|| self.idle.get(client_id))?;
         if *sequence_number < session.acknowledged_below {
@@ -47,10 +66,12 @@ impl ClientSessions {
         request_id: &RequestId,
         outcome: Result<RecordOutcome>,
         now: Timestamp,
+        rules_version: RulesVersion,
     ) {
-        if now.get_duration_since(self.rotated_at) >= SESSION_TIMEOUT {
+        if now.get_duration_since(self.rotated_at) >= MIN_GENERATION_DURATION {
             self.idle = std::mem::take(&mut self.active);
             self.rotated_at = now;
+            self.generation += u64::from(rules_version >= RulesVersion::V2);
         }
         let client_id = request_id.client_id;
         let session = self

@@ -1,10 +1,12 @@
 //! Transactions too large for one record. Their chunks go to storage nodes at once, and the catalog
 //! keeps only the page ranges and segments that the commit or abort record must reach.
 
-use std::time::Duration;
-
 use imbl::{OrdMap, OrdSet};
-use pagefork_protocol::{record::RecordOutcome, storage::SegmentChange, tenant::Principal};
+use pagefork_protocol::{
+    record::{RecordOutcome, STAGE_TIMEOUT},
+    storage::SegmentChange,
+    tenant::Principal,
+};
 use pagefork_types::{
     PageBatch, PageNumber, PageRange, Result, SegmentIndex, StageId, TimelineId, Timestamp, ensure,
     error,
@@ -12,8 +14,6 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize};
 
 use crate::{Tenant, deadlines::Deadline, tenant::ApplyContext};
-
-const STAGE_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Stage {
@@ -108,6 +108,18 @@ impl Tenant {
         Ok(RecordOutcome::Done)
     }
 
+    pub(crate) fn renew_stage(
+        &mut self,
+        principal: Principal,
+        stage_id: StageId,
+        now: Timestamp,
+    ) -> Result<RecordOutcome> {
+        self.find_writable_timeline(principal, self.find_stage(stage_id)?.timeline_id)?;
+        let stage = self.remove_stage(stage_id).expect("the stage was found");
+        self.insert_stage(stage_id, stage, now);
+        Ok(RecordOutcome::Done)
+    }
+
     pub(crate) fn abort_stage(&mut self, stage_id: StageId, context: &mut ApplyContext) {
         if let Some(stage) = self.remove_stage(stage_id) {
             self.allocate_lsn();
@@ -120,7 +132,7 @@ impl Tenant {
 
     pub(crate) fn find_stage(&self, stage_id: StageId) -> Result<&Stage> {
         self.stages.get(&stage_id).ok_or_else(|| {
-            error!(InvalidArgument, "stage_id={stage_id} does not exist; a stage is aborted after {STAGE_TIMEOUT:?} without a chunk")
+            error!(InvalidArgument, "stage_id={stage_id} does not exist; a stage is aborted after {STAGE_TIMEOUT:?} without a chunk or a renewal")
         })
     }
 

@@ -10,13 +10,13 @@ use pagefork_protocol::{
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
 use pagefork_types::{
-    Lsn, MAIN_BRANCH, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId,
-    ensure, error,
+    BranchId, Lsn, MAIN_BRANCH, Result, StageId, TenantId, TenantLayout, TimelineId, Timestamp,
+    TokenId, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Effects, PartitionSettings, RecordCommand,
+    Effects, PartitionSettings, RecordCommand, RulesVersion,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
     nested_names::NameRule,
@@ -36,6 +36,7 @@ const MAX_DURATION_SECONDS: u64 = 10 * 366 * 24 * 60 * 60;
 /// What a record or deadline sees of the partition while it is applied.
 pub(crate) struct ApplyContext<'a> {
     pub now: Timestamp,
+    pub rules_version: RulesVersion,
     pub settings: &'a PartitionSettings,
     pub effects: &'a mut Effects,
 }
@@ -74,6 +75,12 @@ pub struct Tenant {
     pub(crate) pins: OrdMap<PinId, Pin>,
     /// The source and the attempt of the restore that built the tenant, or is building it.
     pub(crate) last_restore: Option<(RestoreSource, Lsn)>,
+    /// The restorable timelines that resets replaced, each with the branch that had it.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) replaced_timelines: OrdSet<(BranchId, TimelineId)>,
+    /// Distinguishes a repeated `CreateTenant` from one that reuses the ID.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) creation_nonce: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +144,8 @@ impl Tenant {
             idempotent_outcomes: OrdMap::new(),
             pins: OrdMap::new(),
             last_restore: None,
+            replaced_timelines: OrdSet::new(),
+            creation_nonce: None,
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
         if !tenant.settings.is_restoring {
@@ -175,10 +184,11 @@ impl Tenant {
         command: RecordCommand,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
-        let RecordCommand { principal, idempotency_key, record, .. } = command;
+        let RecordCommand { principal, idempotency_key, record, undelete_lsn, .. } = command;
         if matches!(
             record,
             Record::CreateTenant { .. }
+                | Record::LegacyCreateTenant { .. }
                 | Record::DeleteTenant { .. }
                 | Record::RestoreTenant { .. }
         ) {
@@ -189,6 +199,7 @@ impl Tenant {
         } else {
             self.check_admission(principal)?;
         }
+        self.check_undelete_lsn(&record, undelete_lsn)?;
         let Some(IdempotencyKey { key_hash, request_hash }) = idempotency_key else {
             return self.dispatch_record(principal, record, context);
         };
@@ -220,7 +231,17 @@ impl Tenant {
         self.check_catalog_limits(principal, &record)?;
         let name_rule = NameRule::select(self.engine, &record);
         match record {
-            Record::CreateTenant { .. } => Ok(RecordOutcome::Tenant(self.get_info().into())),
+            Record::CreateTenant { creation_nonce, .. }
+                if self.creation_nonce != Some(creation_nonce) =>
+            {
+                Err(error!(
+                    AlreadyExists,
+                    "tenant_id={} already belongs to another tenant", self.id
+                ))
+            }
+            Record::CreateTenant { .. } | Record::LegacyCreateTenant { .. } => {
+                Ok(RecordOutcome::Tenant(self.get_info().into()))
+            }
             Record::UpdateTenant(update) => self.update_settings(principal, update, context.now),
             Record::DeleteTenant { directory_version, purge } => {
                 Ok(self.delete_tenant(directory_version, purge, context.now))
@@ -246,11 +267,12 @@ impl Tenant {
             Record::RestoreBranch { name, timeline_id, new_name } => {
                 let is_main = new_name.as_ref().unwrap_or(&name) == MAIN_BRANCH;
                 let state = if is_main { BranchState::Protected } else { BranchState::Permanent };
-                self.restore_branch(principal, &name, timeline_id, new_name, state, name_rule)
+                let source = (name.as_str(), timeline_id);
+                self.restore_branch(principal, source, new_name, state, name_rule, context)
             }
             Record::LegacyRestoreBranch { name, timeline_id, new_name } => {
-                let state = BranchState::Permanent;
-                self.restore_branch(principal, &name, timeline_id, new_name, state, name_rule)
+                let (source, state) = ((name.as_str(), timeline_id), BranchState::Permanent);
+                self.restore_branch(principal, source, new_name, state, name_rule, context)
             }
             Record::Commit(commit) => self.apply_commit(principal, commit, context),
             Record::BeginStage { timeline_id, may_use_storage_reserve } => {
@@ -259,6 +281,7 @@ impl Tenant {
             Record::AddStageChunk { stage_id, pages } => {
                 self.add_stage_chunk(principal, stage_id, pages, context)
             }
+            Record::RenewStage { stage_id } => self.renew_stage(principal, stage_id, context.now),
             Record::AbortStage { stage_id } => {
                 self.abort_stage(stage_id, context);
                 Ok(RecordOutcome::Done)
@@ -281,7 +304,7 @@ impl Tenant {
             }
             Record::ChangePin { pin_id, action } => {
                 require_admin(principal)?;
-                self.change_pin(pin_id, action, context.now)
+                self.change_pin(pin_id, action, context)
             }
             Record::RestoreBackup(step) => {
                 require_admin(principal)?;

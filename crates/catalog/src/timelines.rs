@@ -10,10 +10,13 @@ use imbl::OrdMap;
 use pagefork_protocol::{
     lookup::TimelineEvent,
     ownership::BranchOwner,
+    record::{Commit, Record},
     retention::TimelineLink,
     tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes},
 };
-use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, error};
+use pagefork_types::{
+    BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, ensure, error,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,7 +35,7 @@ pub(crate) struct Timeline {
     pub created_at: Timestamp,
     pub fork_attributes: TimelineAttributes,
     pub child_count: u32,
-    /// `None` until the first commit, which keeps an idle branch small.
+    /// `None` until the first commit or undelete, which keeps an idle branch small.
     commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
@@ -47,6 +50,9 @@ pub(crate) struct CommitState {
     /// Ascending. `None` for the root, and once there are too many.
     pub written_pages: Option<Vec<PageNumber>>,
     pub owner: Option<Box<BranchOwner>>,
+    /// See `SnapshotInfo::undelete_lsn`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub undelete_lsn: Option<Lsn>,
 }
 
 impl Timeline {
@@ -71,6 +77,10 @@ impl Timeline {
         self.commits.as_ref()?.owner.as_deref()
     }
 
+    pub fn get_undelete_lsn(&self) -> Option<Lsn> {
+        self.commits.as_ref()?.undelete_lsn
+    }
+
     pub fn get_commits_mut(&mut self) -> &mut CommitState {
         self.commits.get_or_insert_with(|| {
             Box::new(CommitState {
@@ -80,6 +90,7 @@ impl Timeline {
                 written_bytes: 0,
                 written_pages: self.link.parent_id.map(|_| Vec::new()),
                 owner: None,
+                undelete_lsn: None,
             })
         })
     }
@@ -108,7 +119,11 @@ impl BranchState {
         !matches!(self, Self::Restorable { .. })
     }
 
-    fn get_purge_time(self) -> Option<Timestamp> {
+    pub fn is_replaced(self) -> bool {
+        matches!(self, Self::Restorable { was_replaced: true, .. })
+    }
+
+    pub fn get_purge_time(self) -> Option<Timestamp> {
         match self {
             Self::Permanent | Self::Protected => None,
             Self::Expiring { expires_at: time, .. } | Self::Restorable { until: time, .. } => {
@@ -186,6 +201,25 @@ impl Tenant {
         Ok(timeline)
     }
 
+    /// Fails if `record` writes a timeline that has lost its branch since the writer looked it up.
+    pub(crate) fn check_undelete_lsn(
+        &self,
+        record: &Record,
+        undelete_lsn: Option<Lsn>,
+    ) -> Result<()> {
+        if let Record::Commit(Commit { timeline_id, .. })
+        | Record::AcquireOwnership { timeline_id, .. } = record
+            && let Some(timeline) = self.timelines.get(timeline_id)
+        {
+            ensure!(
+                timeline.get_undelete_lsn() == undelete_lsn,
+                TimelineReplaced,
+                "the branch was reset or deleted during the transaction"
+            );
+        }
+        Ok(())
+    }
+
     pub(crate) fn get_logical_bytes(&self, attributes: TimelineAttributes) -> u64 {
         let page_count = match self.engine {
             Engine::Sqlite => attributes.page_count,
@@ -245,6 +279,9 @@ impl Tenant {
     /// Gives a timeline its branch, and enters the branch in every index.
     pub(crate) fn attach_branch(&mut self, timeline_id: TimelineId, branch: Branch) {
         let (name, state) = (branch.name.clone(), branch.state);
+        if state.is_replaced() {
+            self.replaced_timelines.insert((branch.id, timeline_id));
+        }
         let timeline = self.get_timeline_mut(timeline_id);
         timeline.branch = Some(branch);
         let attributes = timeline.get_head_attributes();
@@ -276,6 +313,7 @@ impl Tenant {
             self.usage.logical_bytes -= self.get_logical_bytes(attributes);
         } else {
             self.restorable_branches.remove(&(branch.name.clone(), timeline_id));
+            self.replaced_timelines.remove(&(branch.id, timeline_id));
         }
         branch
     }
@@ -321,6 +359,7 @@ impl Tenant {
             let timeline_id = self.timelines.get_min().map(|&(timeline_id, _)| timeline_id);
             timeline_id.and_then(|timeline_id| self.timelines.remove(&timeline_id));
             self.restorable_branches.remove_min();
+            self.replaced_timelines.remove_min();
             self.deadlines.remove_min().is_none() && timeline_id.is_none()
         })
     }

@@ -5,7 +5,9 @@ use pagefork_platform::Environment;
 use pagefork_protocol::{
     lookup::{LockAndAppend, LockRequest, OpenSnapshot, SnapshotInfo, SnapshotResponse},
     quota::Rate,
-    record::{AppendRecord, AppendResponse, IdempotencyKey, Record, RecordOutcome},
+    record::{
+        AppendRecord, AppendResponse, GetSessionGeneration, IdempotencyKey, Record, RecordOutcome,
+    },
     tenant::{Position, Principal},
 };
 use pagefork_scheduler::Priority;
@@ -160,6 +162,7 @@ impl Client {
         response: SnapshotResponse,
     ) -> Result<SnapshotInfo> {
         if let Some(update) = response.update {
+            self.get_request_ids(tenant_id.get_partition_id()).set_generation(update.generation);
             self.0.views.apply_update(tenant_id, view, update, &self.0.cache);
         }
         response.snapshot
@@ -197,10 +200,36 @@ impl Client {
             request_id: None,
             idempotency_key,
             record,
+            undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
         };
         Ok(self.send_append(request, None).await?.outcome)
+    }
+
+    /// Appends a commit or a stage's record that the caller has built on `base`.
+    pub async fn append_write_record(
+        &self,
+        base: &Snapshot,
+        principal: Principal,
+        record: Record,
+    ) -> Result<RecordOutcome> {
+        let request = AppendRecord {
+            tenant_id: base.get_tenant_id(),
+            principal,
+            request_id: None,
+            idempotency_key: None,
+            record,
+            undelete_lsn: base.get_info().undelete_lsn,
+            release_lock: None,
+            known_lsn: None,
+        };
+        Ok(self.send_append(request, None).await?.outcome)
+    }
+
+    fn get_request_ids(&self, partition_id: PartitionId) -> Arc<RequestIds> {
+        let create_ids = || Arc::new(RequestIds::new(self.0.environment.random.generate_u64()));
+        self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone()
     }
 
     pub(crate) fn count_pending_appends(&self, partition_id: PartitionId) -> usize {
@@ -214,10 +243,18 @@ impl Client {
         deferred_lock: Option<&BranchLock>,
     ) -> Result<AppendResponse> {
         let partition_id = request.tenant_id.get_partition_id();
-        let create_ids = || Arc::new(RequestIds::new(self.0.environment.random.generate_u64()));
-        let request_ids =
-            self.0.request_ids.lock().entry(partition_id).or_insert_with(create_ids).clone();
-        let guard = request_ids.begin_request();
+        let request_ids = self.get_request_ids(partition_id);
+        let generation = match request_ids.get_recent_generation() {
+            Some(generation) => generation,
+            None => {
+                let request = GetSessionGeneration { partition_id };
+                let generation =
+                    Box::pin(self.0.cluster.query_partition(partition_id, &request)).await?;
+                request_ids.set_generation(generation);
+                generation
+            }
+        };
+        let guard = request_ids.clone().begin_request(generation);
         request.request_id = Some(guard.request_id);
         let pages = request.record.get_pages();
         let is_bulk = pages.is_some_and(|pages| pages.as_bytes().len() > MAX_SMALL_RECORD_BYTES);
@@ -231,6 +268,11 @@ impl Client {
                 cluster.submit_to_partition(partition_id, &request).await
             }
         };
+        match &response {
+            Ok(response) => request_ids.set_generation(response.generation),
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => request_ids.clear_generation(),
+            Err(_) => {}
+        }
         response.inspect_err(|error| {
             let quota_name = match error.code {
                 ErrorCode::StorageQuotaExceeded => "max_storage_bytes",

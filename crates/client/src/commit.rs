@@ -18,7 +18,10 @@ use tokio::{
     time::{self, Instant},
 };
 
-use crate::{BranchLock, Client, Snapshot, change_index::PagePosition, snapshot::SnapshotState};
+use crate::{
+    BranchLock, Client, Snapshot, change_index::PagePosition, renewal::renew_stage,
+    snapshot::SnapshotState,
+};
 
 /// A batch of this size is complete: one more page still fits `MAX_RECORD_PAGE_BYTES`.
 const FULL_BATCH_BYTES: usize = MAX_RECORD_PAGE_BYTES - 2 * TenantLayout::MAX_PAGE_SIZE as usize;
@@ -45,6 +48,8 @@ pub struct CommitBuilder {
     /// Once `inline_pages` is full, the remaining pages are staged as images.
     chunk_pages: PageBatchBuilder,
     stage_id: Option<StageId>,
+    /// Renews the stage until the builder is dropped, however long its next page takes.
+    stage_renewal: JoinSet<()>,
     chunks_in_flight: JoinSet<Result<RecordOutcome>>,
     may_use_storage_reserve: bool,
     /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
@@ -67,6 +72,7 @@ impl CommitBuilder {
             cached_pages: Vec::new(),
             chunk_pages: PageBatchBuilder::default(),
             stage_id: None,
+            stage_renewal: JoinSet::new(),
             chunks_in_flight: JoinSet::new(),
         }
     }
@@ -149,6 +155,7 @@ impl CommitBuilder {
                 request_id: None,
                 idempotency_key: None,
                 record: Record::Commit(commit.clone()),
+                undelete_lsn: info.undelete_lsn,
                 release_lock: lock.as_ref().map(|lock| lock.0.owner),
                 known_lsn: Some(view.read().segment_lsn),
             };
@@ -204,7 +211,11 @@ impl CommitBuilder {
                     may_use_storage_reserve: self.may_use_storage_reserve,
                 };
                 match append_stage_record(client.clone(), tenant_id, principal, record).await? {
-                    RecordOutcome::StageBegun(stage_id) => *self.stage_id.insert(stage_id),
+                    RecordOutcome::StageBegun(stage_id) => {
+                        let renewal = renew_stage(client.clone(), tenant_id, principal, stage_id);
+                        self.stage_renewal.spawn(renewal);
+                        *self.stage_id.insert(stage_id)
+                    }
                     outcome => return Err(error!(Internal, "BeginStage returned {outcome:?}")),
                 }
             }

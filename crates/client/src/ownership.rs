@@ -38,6 +38,7 @@ impl Client {
                 previous_epoch: info.owner.as_ref().map(|owner| owner.epoch),
                 address,
             },
+            undelete_lsn: info.snapshot.undelete_lsn,
             release_lock: None,
             known_lsn: Some(known_lsn),
         };

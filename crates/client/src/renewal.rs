@@ -1,5 +1,5 @@
-//! Keeps long-lived locks, lock waits and snapshots valid. Those that end within one sweep, which is nearly all
-//! of them, cost no task, timer or request.
+//! Keeps long-lived locks, lock waits, snapshots and stages valid. Locks and snapshots that end within
+//! one sweep, which is nearly all of them, cost no task, timer or request.
 
 use std::{
     sync::{Arc, Weak, atomic::Ordering},
@@ -8,14 +8,14 @@ use std::{
 
 use pagefork_protocol::{
     lookup::{LOCK_LEASE_DURATION, RenewLock},
-    record::Record,
+    record::{Record, STAGE_RENEWAL_INTERVAL},
     tenant::Principal,
 };
-use pagefork_types::ErrorCode;
+use pagefork_types::{ErrorCode, StageId, TenantId};
 use parking_lot::Mutex;
 use tokio::time;
 
-use crate::{lock::LockState, snapshot::SnapshotState};
+use crate::{Client, lock::LockState, snapshot::SnapshotState};
 
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// With one sweep, well below `RETENTION_GRACE_PERIOD`.
@@ -95,5 +95,21 @@ async fn renew_lease(snapshot: Weak<SnapshotState>) {
             return;
         }
         time::sleep(LEASE_RENEWAL_INTERVAL).await;
+    }
+}
+
+/// Runs until it is cancelled. If the stage is aborted nevertheless, its next chunk or its commit fails.
+pub(crate) async fn renew_stage(
+    client: Client,
+    tenant_id: TenantId,
+    principal: Principal,
+    stage_id: StageId,
+) {
+    loop {
+        time::sleep(STAGE_RENEWAL_INTERVAL).await;
+        let record = Record::RenewStage { stage_id };
+        if let Err(error) = client.append_record(tenant_id, principal, record, None).await {
+            tracing::debug!(%error, %stage_id, "cannot renew a stage");
+        }
     }
 }

@@ -177,6 +177,7 @@ mod tests {
         let (view, index) = (views.get_view(TenantId(1)), SegmentIndex(0));
         let create_update = |lsn, timeline_id| TenantUpdate {
             last_lsn: lsn,
+            generation: 0,
             segments: vec![SegmentInfo {
                 index,
                 last_write_lsn: lsn,

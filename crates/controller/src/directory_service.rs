@@ -148,6 +148,7 @@ impl Controller {
             request_id: None,
             idempotency_key: None,
             record: operation.create_record(operation_id),
+            undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
         };

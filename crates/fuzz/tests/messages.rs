@@ -1,6 +1,8 @@
 //! Fuzzes the messages of `pagefork_protocol`, page batches, and the catalog's commands and snapshots.
 
-use pagefork_catalog::{Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode};
+use pagefork_catalog::{
+    Catalog, Command, Effects, PartitionSettings, RecordCommand, RulesVersion, StorageNode,
+};
 use pagefork_fuzz::{fuzz_request, fuzz_type, generate_encoding, mutate_bytes, run_cases};
 use pagefork_protocol::{
     audit, backup, cluster, directory, history, keys, lookup, ownership, quota, record, retention,
@@ -116,6 +118,7 @@ fn create_catalog() -> (Catalog, [record::Record; 3]) {
             engine: Default::default(),
             layout: LAYOUT,
             settings: Default::default(),
+            creation_nonce: 1,
         },
         record::Record::Commit(record::Commit {
             timeline_id: TimelineId(1),
@@ -135,8 +138,9 @@ fn create_catalog() -> (Catalog, [record::Record; 3]) {
         }),
     ];
     let mut catalog = Catalog::default();
-    for command in
-        [Command::Configure(settings)].into_iter().chain(records.clone().map(create_command))
+    for command in [Command::SetRulesVersion(RulesVersion::CURRENT), Command::Configure(settings)]
+        .into_iter()
+        .chain(records.clone().map(create_command))
     {
         catalog.apply_command(command, &mut Effects::default()).unwrap();
     }
@@ -151,6 +155,7 @@ fn create_command(record: record::Record) -> Command {
         request_id: None,
         idempotency_key: None,
         record,
+        undelete_lsn: None,
     })
 }
 

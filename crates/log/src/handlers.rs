@@ -7,9 +7,12 @@ use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint},
     history::ListHistory,
     lookup::{
-        GetBranch, GetWrittenPages, ListBranches, ListDeletedBranches, ReleaseLock, RenewLock,
+        GetBranch, GetWrittenPages, IsTimelinePurged, ListBranches, ListDeletedBranches,
+        ReleaseLock, RenewLock,
     },
-    record::{AppendRecord, AppendResponse, MAX_RECORD_PAGE_BYTES, RecordOutcome},
+    record::{
+        AppendRecord, AppendResponse, GetSessionGeneration, MAX_RECORD_PAGE_BYTES, RecordOutcome,
+    },
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     tenant::Principal,
 };
@@ -38,6 +41,15 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let partition = find_led_partition(&node, request.tenant_id)?;
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
         Ok(tenant.map_or_else(Vec::new, |tenant| tenant.list_written_pages(request.timeline_id)))
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetSessionGeneration| {
+        let partition = node.find_partition(request.partition_id)?;
+        partition.group.confirm_leadership().await?;
+        Ok(partition.machine.0.read().catalog.get_session_generation())
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTimelinePurged| {
+        let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
+        Ok(tenant.is_timeline_purged(request.timeline_id))
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListReplicas| {
         let partition = find_led_partition(&node, request.segment.tenant_id)?;
@@ -130,6 +142,7 @@ pub(crate) async fn append_record(
         request_id,
         idempotency_key,
         record,
+        undelete_lsn,
         release_lock,
         known_lsn,
     } = request;
@@ -152,22 +165,25 @@ pub(crate) async fn append_record(
         }
     }
 
-    let command = RecordCommand { tenant_id, principal, request_id, idempotency_key, record };
+    partition.install_rules().await?;
+    let command =
+        RecordCommand { tenant_id, principal, request_id, idempotency_key, record, undelete_lsn };
     let permit = partition.admission.admit_record(&partition.machine, &command).await?;
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
     if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
     }
+    let state = partition.machine.0.read();
     // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
     let update = known_lsn.and_then(|known_lsn| {
         let commit_lsn = match outcome {
             RecordOutcome::Committed(lsn) => Some(lsn),
             _ => None,
         };
-        partition.machine.0.read().create_update(tenant_id, known_lsn, commit_lsn)
+        state.create_update(tenant_id, known_lsn, commit_lsn)
     });
-    Ok(AppendResponse { outcome, update })
+    Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }
 
 async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<Retention>> {

@@ -47,13 +47,17 @@ pub(crate) async fn run_leader_terms(
     }
 }
 
-/// Releases expired locks, and appends an entry when a catalog deadline passes in an idle partition.
+/// Releases expired locks. In an idle partition, installs the rules and appends an entry when a catalog
+/// deadline passes.
 async fn run_timers(partition: &Partition) {
     loop {
         partition.locks.release_expired_locks();
         let deadline = partition.machine.0.read().catalog.get_next_deadline();
         let is_due = deadline.is_some_and(|deadline| deadline <= partition.group.get_quorum_time());
-        if !is_due || partition.group.propose(Command::AdvanceTime).await.is_err() {
+        if partition.install_rules().await.is_err()
+            || !is_due
+            || partition.group.propose(Command::AdvanceTime).await.is_err()
+        {
             time::sleep(TIMER_INTERVAL).await;
         }
     }

@@ -2,13 +2,13 @@
 
 use std::sync::Arc;
 
-use pagefork_catalog::{Catalog, Command, Effects, RecordCommand};
+use pagefork_catalog::{Catalog, Command, Effects, RecordCommand, RulesVersion};
 use pagefork_protocol::{
     lookup::TenantUpdate,
     record::{Record, RecordOutcome},
 };
 use pagefork_replication::{Group, StateMachine};
-use pagefork_types::{Lsn, Result, TenantId, Timestamp};
+use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, Timestamp};
 use parking_lot::RwLock;
 
 use crate::{
@@ -22,6 +22,22 @@ pub(crate) struct Partition {
     pub locks: LockTable,
     pub admission: Admission,
     pub accounts: Accounts,
+}
+
+impl Partition {
+    /// Returns once the catalog applies this release's rules. It precedes the proposal of each record.
+    pub async fn install_rules(&self) -> Result<()> {
+        if self.machine.0.read().catalog.get_rules_version() == RulesVersion::CURRENT {
+            return Ok(());
+        }
+        match Box::pin(self.group.propose(Command::SetRulesVersion(RulesVersion::CURRENT))).await {
+            // The caller's record has not been proposed.
+            Err(error) if error.code == ErrorCode::OutcomeUnknown => {
+                Err(Error::new(ErrorCode::Unavailable, error.message))
+            }
+            result => result.map(drop),
+        }
+    }
 }
 
 #[derive(Default)]
@@ -48,7 +64,11 @@ impl PartitionState {
         commit_lsn: Option<Lsn>,
     ) -> Option<TenantUpdate> {
         let tenant = self.catalog.get_tenant(tenant_id)?;
-        let mut update = TenantUpdate { last_lsn: tenant.get_last_lsn(), ..Default::default() };
+        let mut update = TenantUpdate {
+            last_lsn: tenant.get_last_lsn(),
+            generation: self.catalog.get_session_generation(),
+            ..Default::default()
+        };
         if update.last_lsn > known_lsn {
             update.segments = tenant.list_segments_changed_after(known_lsn);
         }
@@ -69,6 +89,10 @@ impl StateMachine for PartitionMachine {
     type Snapshot = Catalog;
 
     const FORMAT_VERSION: u32 = pagefork_catalog::FORMAT_VERSION;
+
+    fn decode_older_snapshot(format_version: u32, bytes: &[u8]) -> Result<Catalog> {
+        Catalog::decode_snapshot(format_version, bytes)
+    }
 
     fn get_command_size(command: &Command) -> usize {
         command.get_size_bytes()

@@ -28,6 +28,8 @@ pub const PIN_DURATION: std::time::Duration = std::time::Duration::from_secs(120
 /// if the branch is purged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum PinAction {
+    /// Renews the pin if it exists. A delayed copy may create it again at a later position after it has
+    /// lapsed, so only an unchanged LSN in [`DescribePin`] shows that a position was held throughout.
     Create,
     /// Like `Release`, it fails with `PositionNotRetained` if the pin has lapsed.
     Renew,

@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 use crate::{
     confirmation::Confirmation,
     define_request,
-    record::{AppendRecord, AppendResponse},
+    record::{AppendRecord, AppendResponse, SessionGeneration},
     retention::TimelineLink,
     tenant::{
         BranchInfo, DeletedBranchInfo, Engine, Position, Principal, TenantInfo, TimelineAttributes,
@@ -74,6 +74,9 @@ pub struct SnapshotInfo {
     pub layout: TenantLayout,
     pub branch_id: BranchId,
     pub timeline: TimelineLink,
+    /// The LSN of the timeline's last undelete. With the timeline's ID it identifies one period in which
+    /// one branch had the timeline, so that a transaction cannot outlast a deletion or reset.
+    pub undelete_lsn: Option<Lsn>,
     /// The head LSN, the requested LSN, or the LSN that the timestamp resolved to.
     pub lsn: Lsn,
     pub attributes: TimelineAttributes,
@@ -93,6 +96,8 @@ pub struct TenantUpdate {
     /// Recent events after `known_lsn`, oldest first. Any of them may be missing: they only let a
     /// client keep its cache warm.
     pub events: Vec<TimelineEvent>,
+    /// Saves a commit that follows a lookup its own request for this value.
+    pub generation: SessionGeneration,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -182,6 +187,14 @@ pub struct ListDeletedBranches {
     pub limit: u32,
 }
 define_request!(216, ListDeletedBranches => Vec<DeletedBranchInfo>);
+
+/// Returns whether the timeline has neither a live nor a restorable branch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsTimelinePurged {
+    pub tenant_id: TenantId,
+    pub timeline_id: TimelineId,
+}
+define_request!(204, IsTimelinePurged => bool);
 
 /// Describes a timeline and its nearest ancestors, so that a client that has not seen their events can
 /// still share cached pages between them. Empty if the timeline has been removed. It may be stale.

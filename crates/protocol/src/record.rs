@@ -1,7 +1,10 @@
 //! Log records: every change to a tenant is one record, appended at the leader of its partition.
 
+use std::time::Duration;
+
 use pagefork_types::{
-    Lsn, PageBatch, PageRange, StageId, TenantId, TenantLayout, TimelineId, Timestamp, TokenId,
+    Lsn, PageBatch, PageRange, PartitionId, StageId, TenantId, TenantLayout, TimelineId, Timestamp,
+    TokenId,
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +21,8 @@ use crate::{
 
 /// The largest `PageBatch` in one record. A larger transaction is staged in chunks.
 pub const MAX_RECORD_PAGE_BYTES: usize = 1024 * 1024;
+pub const STAGE_TIMEOUT: Duration = Duration::from_secs(60);
+pub const STAGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Makes a retry of [`AppendRecord`] apply once. The catalog keeps each outcome until the client
 /// acknowledges it, or has been silent for much longer than any client retries.
@@ -29,7 +34,22 @@ pub struct RequestId {
     /// The client will not retry any request below this sequence number. The catalog discards their
     /// outcomes, and rejects a delayed duplicate.
     pub acknowledged_below: u64,
+    /// A generation that the partition had reached before any copy of the request was sent. Two
+    /// generations later the outcome may be forgotten, so the catalog refuses the request.
+    pub generation: SessionGeneration,
 }
+
+/// Counts the times that a partition has forgotten its idle clients, which are at least
+/// [`MIN_GENERATION_DURATION`] apart.
+pub type SessionGeneration = u64;
+pub const MIN_GENERATION_DURATION: Duration = Duration::from_secs(600);
+
+/// Returns a generation that the partition has reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSessionGeneration {
+    pub partition_id: PartitionId,
+}
+define_request!(203, GetSessionGeneration => SessionGeneration);
 
 /// A client's `Idempotency-Key` header. The catalog replays the outcome for the same key and
 /// request for ten minutes, and rejects the same key with another request.
@@ -48,6 +68,9 @@ pub struct AppendRecord {
     pub request_id: Option<RequestId>,
     pub idempotency_key: Option<IdempotencyKey>,
     pub record: Record,
+    /// For a `Commit` or `AcquireOwnership`, the `undelete_lsn` of the snapshot that it builds on. It is
+    /// rejected with `TimelineReplaced` unless the timeline still has that value.
+    pub undelete_lsn: Option<Lsn>,
     /// The leader releases this branch lock once the catalog has accepted the record.
     pub release_lock: Option<LockOwner>,
     /// Requests a [`TenantUpdate`] since this LSN. That of a commit has only the commit's own event,
@@ -60,13 +83,13 @@ define_request!(200, AppendRecord => AppendResponse);
 pub struct AppendResponse {
     pub outcome: RecordOutcome,
     pub update: Option<TenantUpdate>,
+    pub generation: SessionGeneration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Record {
-    /// Creates the tenant with a protected, empty branch `main`. Idempotent; never revives a purged
-    /// tenant. Outcome: `Tenant`.
-    CreateTenant { engine: Engine, layout: TenantLayout, settings: TenantSettings },
+    /// A `CreateTenant` without a nonce. Only the replay of an older WAL applies it.
+    LegacyCreateTenant { engine: Engine, layout: TenantLayout, settings: TenantSettings },
     /// Outcome: `Tenant`.
     UpdateTenant(TenantSettingsUpdate),
     /// Idempotent: ignored if the tenant has seen this `directory_version` or a later one. Outcome:
@@ -92,8 +115,8 @@ pub enum Record {
 
     /// Outcome: `Committed`.
     Commit(Commit),
-    /// Begins a transaction too large for one record. A stage without a new chunk for a minute is
-    /// aborted. Outcome: `StageBegun`.
+    /// Begins a transaction too large for one record. A stage without a chunk or a renewal for
+    /// [`STAGE_TIMEOUT`] is aborted. Outcome: `StageBegun`.
     BeginStage { timeline_id: TimelineId, may_use_storage_reserve: bool },
     /// Adds page images. The chunks of a stage must not overlap, and may arrive in any order.
     /// Outcome: `Done`.
@@ -128,6 +151,17 @@ pub enum Record {
     /// Restores the deleted or replaced timeline `timeline_id`, or else the last one called `name`,
     /// as a branch called `new_name` or else `name`. Outcome: `Branch`.
     RestoreBranch { name: String, timeline_id: Option<TimelineId>, new_name: Option<String> },
+    /// Restarts the stage's [`STAGE_TIMEOUT`]. Idempotent. Outcome: `Done`.
+    RenewStage { stage_id: StageId },
+    /// Creates the tenant with a protected, empty branch `main`. Idempotent; never revives a purged
+    /// tenant. Rejected with `AlreadyExists` if the ID belongs to a tenant without this `creation_nonce`.
+    /// Outcome: `Tenant`.
+    CreateTenant {
+        engine: Engine,
+        layout: TenantLayout,
+        settings: TenantSettings,
+        creation_nonce: u64,
+    },
 }
 
 /// What a client saw of the branches that its record names.
@@ -169,6 +203,7 @@ impl Record {
                 | Self::Commit(_)
                 | Self::BeginStage { .. }
                 | Self::AddStageChunk { .. }
+                | Self::RenewStage { .. }
         )
     }
 

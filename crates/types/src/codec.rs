@@ -2,8 +2,9 @@
 //!
 //! The encoding is positional. Appending an enum variant keeps old bytes readable; any other change
 //! to a serialized type requires a new version of the protocol or of the file that contains it.
+//! [`decode_version`] reads the earlier versions of a file whose structs have only gained fields.
 
-use std::{fmt, marker::PhantomData};
+use std::{cell::Cell, fmt, marker::PhantomData};
 
 use serde::{
     Deserialize, Deserializer, Serialize,
@@ -34,6 +35,39 @@ pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         Ok((_, remainder)) => Err(create_error(format!("{} trailing bytes", remainder.len()))),
         Err(error) => Err(create_error(error.to_string())),
     }
+}
+
+thread_local! {
+    /// The argument of the running [`decode_version`]. Serde passes no context to a nested field.
+    static DECODED_VERSION: Cell<u32> = const { Cell::new(u32::MAX) };
+}
+
+/// Decodes bytes that were written in `format_version`. See [`deserialize_since`].
+pub fn decode_version<T: DeserializeOwned>(bytes: &[u8], format_version: u32) -> Result<T> {
+    struct VersionGuard(u32);
+
+    impl Drop for VersionGuard {
+        fn drop(&mut self) {
+            DECODED_VERSION.set(self.0);
+        }
+    }
+
+    let _guard = VersionGuard(DECODED_VERSION.replace(format_version));
+    decode(bytes)
+}
+
+/// Deserializes a field that `FORMAT_VERSION` added. In an earlier version it has its default value.
+pub fn deserialize_since<'de, const FORMAT_VERSION: u32, D, T>(
+    deserializer: D,
+) -> Result<T, D::Error>
+where
+    D: Deserializer<'de>,
+    T: Deserialize<'de> + Default,
+{
+    if DECODED_VERSION.get() < FORMAT_VERSION {
+        return Ok(T::default());
+    }
+    T::deserialize(deserializer)
 }
 
 /// Must deserialize every `imbl` map, whose own implementation allocates for whatever length the input

@@ -54,7 +54,9 @@ fn fence_earlier_restore_and_hide_incomplete_tenant() {
 
     fixture.tenant_id = TenantId(2);
     let settings = TenantSettings { is_restoring: true, ..Default::default() };
-    fixture.append_record(Record::CreateTenant { engine, layout: LAYOUT, settings }).unwrap();
+    fixture
+        .append_record(Record::CreateTenant { engine, layout: LAYOUT, settings, creation_nonce: 1 })
+        .unwrap();
     let [(old_attempt, _), (attempt, timeline_id)] = [1, 2].map(|source| {
         let Ok(RecordOutcome::RestoreBegun { attempt, .. }) =
             apply_step(&mut fixture, begin(source))

@@ -21,7 +21,8 @@ fn restore_branch(name: &str, new_name: Option<&str>) -> Record {
 fn apply_retried_request_once() {
     let mut fixture = Fixture::new();
     let mut send_fork = |sequence_number, acknowledged_below| {
-        let request_id = Some(RequestId { client_id: 9, sequence_number, acknowledged_below });
+        let request_id =
+            Some(RequestId { client_id: 9, sequence_number, acknowledged_below, generation: 0 });
         let record = Record::Fork(Fork { name: None, ..create_fork("", "main") });
         fixture.apply_command(RecordCommand { request_id, ..fixture.create_command(record) })
     };

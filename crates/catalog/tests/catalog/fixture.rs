@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use pagefork_catalog::{
-    Catalog, Command, Effects, PartitionSettings, RecordCommand, StorageNode, Tenant,
+    Catalog, Command, Effects, PartitionSettings, RecordCommand, RulesVersion, StorageNode, Tenant,
 };
 use pagefork_protocol::{
     cluster::NodeState,
@@ -51,6 +51,10 @@ pub fn get_error_code<T: std::fmt::Debug>(result: Result<T>) -> ErrorCode {
 
 impl Fixture {
     pub fn new() -> Self {
+        Self::with_rules(RulesVersion::CURRENT)
+    }
+
+    pub fn with_rules(rules_version: RulesVersion) -> Self {
         let mut fixture = Self {
             catalog: Catalog::default(),
             effects: Effects::default(),
@@ -71,9 +75,14 @@ impl Fixture {
             max_backlog_bytes: MAX_BACKLOG_BYTES,
         };
         fixture.catalog.apply_command(Command::Configure(settings), &mut fixture.effects).unwrap();
+        fixture.set_rules(rules_version);
         fixture.advance_time(Duration::from_secs(1000));
         fixture.create_tenant().unwrap();
         fixture
+    }
+
+    pub fn set_rules(&mut self, version: RulesVersion) {
+        self.catalog.apply_command(Command::SetRulesVersion(version), &mut self.effects).unwrap();
     }
 
     pub fn create_tenant(&mut self) -> Result<RecordOutcome> {
@@ -83,6 +92,7 @@ impl Fixture {
             engine: Engine::Sqlite,
             layout: LAYOUT,
             settings,
+            creation_nonce: 1,
         })
     }
 
@@ -108,6 +118,7 @@ impl Fixture {
             request_id: None,
             idempotency_key: None,
             record,
+            undelete_lsn: None,
         }
     }
 

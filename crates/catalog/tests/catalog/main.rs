@@ -1,8 +1,11 @@
 mod backups;
+mod branch_identity;
 mod branches;
 mod commits;
+mod delayed_requests;
 mod fixture;
 mod ownership;
 mod placement;
 mod quotas;
 mod retention;
+mod versions;

@@ -45,7 +45,10 @@ fn admit_a_database_of_one_tebibyte_by_default() {
     fixture.tenant_id = TenantId(2);
     let layout = TenantLayout { page_size: 4096, pages_per_segment: 1 << 18 };
     let settings = Default::default();
-    apply_record(&mut fixture, Record::CreateTenant { engine: Engine::Sqlite, layout, settings });
+    apply_record(
+        &mut fixture,
+        Record::CreateTenant { engine: Engine::Sqlite, layout, settings, creation_nonce: 1 },
+    );
     fixture.write_branch("main", TEBIBYTE_PAGE_COUNT).unwrap();
     for name in ["a", "b", "c", "d", "e"] {
         fixture.fork_branch(name, "main").unwrap();

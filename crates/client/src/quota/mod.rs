@@ -32,7 +32,7 @@ use self::{connections::ConnectionCounts, reporter::ReportQueue};
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// New work is refused if it would wait longer than this for the tenant's earlier work.
 const MAX_ADMISSION_DELAY: Duration = Duration::from_secs(1);
-/// Bounds one delay, well below the catalog's timeout for a stage. The debt remains.
+/// Bounds one delay. The debt remains.
 const MAX_DELAY: Duration = Duration::from_secs(30);
 /// Without a grant within this time, the default quota applies until one arrives.
 const FIRST_GRANT_TIMEOUT: Duration = Duration::from_millis(500);

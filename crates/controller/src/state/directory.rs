@@ -73,7 +73,8 @@ impl Operation {
         let directory_version = operation_id;
         match self.change.clone() {
             DirectoryChange::Create { engine, layout, settings } => {
-                Record::CreateTenant { engine, layout, settings }
+                let creation_nonce = self.entry.created_at.0 ^ self.request_key as u64;
+                Record::CreateTenant { engine, layout, settings, creation_nonce }
             }
             DirectoryChange::Delete { purge } | DirectoryChange::DeleteById { purge, .. } => {
                 Record::DeleteTenant { directory_version, purge }

@@ -4,14 +4,19 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pagefork_client::CommitBuilder;
-use pagefork_protocol::{cluster::NodeRole, lookup::LOCK_LEASE_DURATION};
+use pagefork_protocol::{
+    cluster::NodeRole,
+    lookup::LOCK_LEASE_DURATION,
+    record::{MIN_GENERATION_DURATION, STAGE_TIMEOUT},
+    tenant::TimelineAttributes,
+};
 use pagefork_simulated_platform::run_simulation;
 use pagefork_types::ErrorCode;
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{TestCluster, TestNode},
-    tenant::{TestTenant, create_client},
+    tenant::{TestTenant, create_client, generate_page},
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(300);
@@ -100,5 +105,38 @@ fn keep_the_order_of_lock_waiters_for_longer_than_a_lease() {
         let is_exclusive =
             |earlier: &Instant, later: &Instant| *earlier + 2 * LOCK_LEASE_DURATION < *later;
         assert!(grant_times.is_sorted_by(is_exclusive), "{grant_times:?}");
+    });
+}
+
+#[test]
+fn keep_the_stage_of_a_writer_that_waits_for_its_next_page() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let (base, page_count) = (tenant.open_head().await.unwrap(), 400);
+        let mut commit = CommitBuilder::new(base, tenant.get_main_address().principal, Vec::new());
+        for page_number in 0..page_count {
+            commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+        }
+        time::sleep(2 * STAGE_TIMEOUT).await;
+        let head = commit.commit(TimelineAttributes { page_count, engine_tag: 0 }, None).await;
+        assert!(head.unwrap().read_page_uncached(250).await.unwrap() == generate_page(250, 1));
+    });
+}
+
+#[test]
+fn accept_a_writer_that_was_idle_for_several_session_generations() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        let busy_client = create_client(&cluster.query_host, cluster.cluster.clone());
+        let idle_client = std::mem::replace(&mut tenant.client, busy_client);
+        for version in 1..=2 {
+            time::sleep(MIN_GENERATION_DURATION + Duration::from_secs(1)).await;
+            tenant.write_pages(0..1, version).await.unwrap();
+        }
+        tenant.client = idle_client;
+        tenant.write_pages(0..1, 3).await.unwrap();
     });
 }

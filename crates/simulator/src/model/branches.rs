@@ -49,6 +49,8 @@ pub struct Binding {
     pub is_protected: bool,
     /// When the removed binding stops being restorable. `None` if it is not restorable.
     pub purge: Option<Interval>,
+    /// When the retention period of the removed binding ends. Its branch's TTL may end first.
+    retention_end: Option<Interval>,
 }
 
 impl Binding {
@@ -189,6 +191,7 @@ impl TenantModel {
                     (binding.timeline_id, *protected)
                 );
                 (binding.expires_at, binding.is_protected) = (branch.expires_at, branch.protected);
+                self.update_purge_times(branch.id, branch.expires_at.unwrap_or(END_OF_TIME));
             }
             Record::ResetBranch { name, .. } => {
                 let replaced = self.remove_binding(name, interval, true);
@@ -257,6 +260,7 @@ impl TenantModel {
             expires_at: branch.expires_at,
             is_protected: branch.protected,
             purge: None,
+            retention_end: None,
         })
     }
 
@@ -266,17 +270,24 @@ impl TenantModel {
         let binding = self.get_binding_mut(name).expect("the branch exists");
         let expires_at = binding.get_end().start;
         binding.removal = Some(interval);
-        binding.purge = purge.map(|purge| Interval {
-            start: purge.start.min(expires_at),
-            end: purge.end.min(expires_at),
-        });
+        (binding.purge, binding.retention_end) = (purge, purge);
         let removed = binding.clone();
+        self.update_purge_times(removed.branch_id, expires_at);
         if !is_restorable {
-            let is_replaced =
-                |other: &&mut Binding| other.name == name && other.branch_id == removed.branch_id;
+            let is_replaced = |other: &&mut Binding| other.branch_id == removed.branch_id;
             self.bindings.iter_mut().filter(is_replaced).for_each(|other| other.purge = None);
         }
         removed
+    }
+
+    /// Makes the restorable bindings of a branch end with it, at `expires_at`.
+    fn update_purge_times(&mut self, branch_id: BranchId, expires_at: Timestamp) {
+        for binding in self.bindings.iter_mut().filter(|binding| binding.branch_id == branch_id) {
+            binding.purge = binding.purge.and(binding.retention_end).map(|purge| Interval {
+                start: purge.start.min(expires_at),
+                end: purge.end.min(expires_at),
+            });
+        }
     }
 }
 

@@ -178,10 +178,7 @@ impl<'a> History<'a> {
     fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
         let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
         let superseded_at = self.get_superseded_time(timeline_id, lsn);
-        let is_reset = (self.list_timeline_bindings(timeline_id))
-            .any(|binding| binding.name_created_at < binding.creation.end);
-        let first_lsn = if is_reset { Lsn(timeline_id.0) } else { fork_lsn };
-        lsn == fork_lsn || lsn >= first_lsn && time < superseded_at + self.model.retention
+        lsn == fork_lsn || lsn.0 >= timeline_id.0 && time < superseded_at + self.model.retention
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
@@ -210,11 +207,13 @@ impl<'a> History<'a> {
     }
 
     fn is_commit_result_valid(&self, tag: Tag, attempt: &CommitAttempt) -> bool {
-        let &CommitAttempt { timeline_id, base_lsn, interval, .. } = attempt;
+        let &CommitAttempt { timeline_id, base_lsn, lookup, interval, .. } = attempt;
         let mut bindings = self.list_timeline_bindings(timeline_id);
         match &attempt.result {
             None => true,
-            Some(Ok(_)) => bindings.any(|binding| self.may_be_bound(binding, interval)),
+            Some(Ok(_)) => bindings.any(|binding| {
+                self.may_be_bound(binding, lookup) && self.may_be_bound(binding, interval)
+            }),
             Some(Err(error)) => match error.code {
                 ErrorCode::HeadMoved => {
                     self.get_superseded_time(timeline_id, base_lsn) < interval.end
@@ -223,7 +222,7 @@ impl<'a> History<'a> {
                             .is_none_or(|next| next.tag != tag)
                 }
                 ErrorCode::TimelineReplaced => !bindings.any(|binding| {
-                    binding.creation.end < interval.start && interval.end < binding.get_end().start
+                    binding.creation.end < lookup.start && interval.end < binding.get_end().start
                 }),
                 ErrorCode::TenantNotFound => self.is_tenant_deleted(interval) != Certainty::No,
                 _ => {
@@ -287,6 +286,9 @@ impl<'a> History<'a> {
         let (must_precede, must_follow) = match position {
             Position::Lsn(expected_lsn) => {
                 require(lsn == expected_lsn, || "another LSN was requested".to_owned())?;
+                require(lsn == link.fork_lsn || lsn.0 >= link.id.0, || {
+                    "the position precedes the timeline".to_owned()
+                })?;
                 return require(!self.must_be_collected(link.id, lsn, interval), || {
                     "the retention cutoff has not advanced".to_owned()
                 });

@@ -76,6 +76,8 @@ pub struct TimelineModel {
 pub struct CommitAttempt {
     pub timeline_id: TimelineId,
     pub base_lsn: Lsn,
+    /// When the writer resolved the branch's name.
+    pub lookup: Interval,
     pub pages: Pages,
     /// Ends at [`END_OF_TIME`] while the outcome is unknown.
     pub interval: Interval,

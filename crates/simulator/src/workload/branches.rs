@@ -132,12 +132,14 @@ impl Worker {
             request_id: Some(self.last_request_id),
             idempotency_key,
             record: record.clone(),
+            undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
         };
         let append = || self.cluster.submit_to_partition(tenant.id.get_partition_id(), &request);
         let (interval, result) = self.workload.retry_until_definite(append).await;
-        if result.is_ok() {
+        if let Ok(response) = &result {
+            self.last_request_id.generation = response.generation;
             self.record_acknowledgement(tenant, interval);
         }
         (interval, result.map(|response| response.outcome))

@@ -157,11 +157,17 @@ impl Worker {
         lock: Option<BranchLock>,
     ) -> Option<OpenedSnapshot> {
         let (tag, info) = (transaction.attributes.engine_tag, base.snapshot.get_info());
-        let (timeline_id, base_lsn) = (info.timeline.id, info.lsn);
+        let (timeline_id, base_lsn, lookup) = (info.timeline.id, info.lsn, base.lookup);
         let pages = transaction.get_resulting_pages();
         let interval = Interval { start: self.workload.get_time(), end: END_OF_TIME };
-        let attempt =
-            CommitAttempt { timeline_id, base_lsn, pages: pages.clone(), interval, result: None };
+        let attempt = CommitAttempt {
+            timeline_id,
+            base_lsn,
+            lookup,
+            pages: pages.clone(),
+            interval,
+            result: None,
+        };
         base.tenant.model.lock().attempts.insert(tag, attempt);
         tracing::debug!(
             tenant_id = %base.tenant.id, tag, %timeline_id, %base_lsn, page_count = pages.len(),
@@ -192,7 +198,14 @@ impl Worker {
 
         let opened_at = self.record_commit_result(&base.tenant, tag, result).start;
         let (tenant, snapshot) = (base.tenant.clone(), snapshot?);
-        Some(OpenedSnapshot { tenant, snapshot, expected_pages: pages, opened_at, is_head: true })
+        Some(OpenedSnapshot {
+            tenant,
+            snapshot,
+            expected_pages: pages,
+            opened_at,
+            lookup,
+            is_head: true,
+        })
     }
 
     fn record_commit_result(&self, tenant: &Tenant, tag: Tag, result: Result<Lsn>) -> Interval {
@@ -304,7 +317,7 @@ impl Worker {
         let deadline = time::Instant::now() + BACKPRESSURE_TIMEOUT;
         loop {
             let append =
-                self.client.append_record(base.tenant.id, Principal::Admin, record.clone(), None);
+                self.client.append_write_record(&base.snapshot, Principal::Admin, record.clone());
             match append.await {
                 Err(error)
                     if error.code == ErrorCode::QuotaExceeded

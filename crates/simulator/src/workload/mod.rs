@@ -191,7 +191,12 @@ impl Worker {
                 environment: environment.clone(),
                 client: client.clone(),
                 random,
-                last_request_id: RequestId { client_id, sequence_number: 0, acknowledged_below: 0 },
+                last_request_id: RequestId {
+                    client_id,
+                    sequence_number: 0,
+                    acknowledged_below: 0,
+                    generation: 0,
+                },
                 held_snapshots: Vec::new(),
             }
         };

@@ -19,6 +19,8 @@ pub struct OpenedSnapshot {
     pub snapshot: Snapshot,
     pub expected_pages: Pages,
     pub opened_at: Timestamp,
+    /// When the branch's name was resolved, for this snapshot or for the one that its commits began with.
+    pub lookup: Interval,
     /// Whether it was the head when it was opened.
     pub is_head: bool,
 }
@@ -101,6 +103,7 @@ impl Worker {
             snapshot,
             expected_pages,
             opened_at,
+            lookup: interval,
             is_head,
         })
     }

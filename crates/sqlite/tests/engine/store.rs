@@ -80,6 +80,7 @@ impl StoreState {
         let replicas = [NODE_ID].into_iter().collect();
         TenantUpdate {
             last_lsn: self.last_lsn,
+            generation: 0,
             segments: vec![SegmentInfo {
                 index: SegmentIndex(0),
                 last_write_lsn: self.last_lsn,
@@ -155,6 +156,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),
         timeline,
+        undelete_lsn: None,
         lsn,
         attributes: state.versions[&lsn].attributes,
         is_protected: request.branch == "main",
@@ -189,7 +191,8 @@ async fn append_record(state: SharedState, request: AppendRecord) -> Result<Appe
         _ => RecordOutcome::Done,
     };
     request.release_lock.map(|owner| state.locks.remove(&owner));
-    Ok(AppendResponse { outcome, update: request.known_lsn.map(|lsn| state.get_update(lsn)) })
+    let update = request.known_lsn.map(|lsn| state.get_update(lsn));
+    Ok(AppendResponse { outcome, update, generation: 0 })
 }
 
 async fn lock_and_append(state: SharedState, request: LockAndAppend) -> Result<AppendResponse> {
@@ -237,6 +240,7 @@ impl TestStore {
         router.add_route(state.clone(), append_record);
         router.add_route(state.clone(), lock_and_append);
         router.add_route(state.clone(), read_pages);
+        router.add_route((), |(), _: GetSessionGeneration| async { Ok(0) });
         router.add_route((), |(), _: RenewLock| async { Ok(()) });
         router.add_route(state.clone(), |state, request: ReleaseLock| async move {
             state.lock().locks.remove(&request.owner);

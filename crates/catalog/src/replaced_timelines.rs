@@ -1,0 +1,83 @@
+//! The timelines that a branch's resets replaced.
+//!
+//! Invariant: each stays restorable for the retention period, or until its branch is purged.
+
+use std::collections::BTreeSet;
+
+use arcstr::ArcStr;
+use pagefork_types::{BranchId, TimelineId, Timestamp};
+
+use crate::{
+    RulesVersion, Tenant,
+    deadlines::Deadline,
+    tenant::ApplyContext,
+    timelines::{Branch, BranchState, MAX_REMOVALS_PER_STEP},
+};
+
+impl Tenant {
+    pub(crate) fn purge_replaced_timelines(
+        &mut self,
+        name: ArcStr,
+        branch_id: BranchId,
+        context: &mut ApplyContext,
+    ) {
+        let includes_former_names = context.rules_version >= RulesVersion::V2;
+        let mut timeline_ids: Vec<_> = (self.replaced_timelines)
+            .range((branch_id, TimelineId(0))..=(branch_id, TimelineId(u64::MAX)))
+            .map(|&(_, timeline_id)| timeline_id)
+            .filter(|&id| includes_former_names || self.get_named_timeline(id).1.name == name)
+            .take(MAX_REMOVALS_PER_STEP + 1)
+            .collect();
+        if timeline_ids.len() > MAX_REMOVALS_PER_STEP
+            && let Some(timeline_id) = timeline_ids.pop()
+        {
+            self.deadlines.insert((context.now, Deadline::PurgeReplacedTimelines(timeline_id)));
+        }
+        timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
+    }
+
+    /// Purges a replaced timeline, or a branch with the timelines that its resets replaced.
+    pub(crate) fn expire_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
+        let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
+        self.purge_branch(timeline_id, context);
+        if !state.is_replaced() && context.rules_version >= RulesVersion::V2 {
+            self.purge_replaced_timelines(name, id, context);
+        }
+    }
+
+    /// Returns when the TTL of the live branch with the name and ID of `replaced` ends.
+    pub(crate) fn find_successor_expiry(&self, replaced: &Branch) -> Option<Timestamp> {
+        let (_, successor) = self.get_named_timeline(*self.live_branches.get(&replaced.name)?);
+        successor.state.get_purge_time().filter(|_| successor.id == replaced.id)
+    }
+
+    /// Builds the index that a snapshot of format version 1 lacks.
+    pub(crate) fn index_replaced_timelines(&mut self) {
+        let keys = self.restorable_branches.iter().filter_map(|&(_, timeline_id)| {
+            let branch = self.timelines.get(&timeline_id)?.branch.as_ref()?;
+            branch.state.is_replaced().then_some((branch.id, timeline_id))
+        });
+        self.replaced_timelines = keys.collect();
+    }
+
+    /// Gives the full retention period to the timelines that `RulesVersion::V1` limited to the TTL which
+    /// their branch had at the reset.
+    pub(crate) fn extend_replaced_timelines(&mut self) {
+        if self.replaced_timelines.is_empty() {
+            return;
+        }
+        let branches = self.timelines.values().filter_map(|timeline| timeline.branch.as_ref());
+        let branch_ids: BTreeSet<_> =
+            branches.filter(|branch| !branch.state.is_replaced()).map(|branch| branch.id).collect();
+        for (branch_id, timeline_id) in self.replaced_timelines.clone() {
+            if let BranchState::Restorable { was_replaced, deleted_at, until } =
+                self.get_named_timeline(timeline_id).1.state
+                && branch_ids.contains(&branch_id)
+            {
+                let until = until.max(deleted_at + self.get_retention_period());
+                let state = BranchState::Restorable { was_replaced, deleted_at, until };
+                self.set_branch_state(timeline_id, state);
+            }
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What lets this release continue the log and the snapshots of an earlier one.
+//!
+//! Invariant: an entry has the same effect in every release that applies it.
+//!
+//! | Change | What it requires |
+//! |---|---|
+//! | A record or deadline gets another effect | A test of `ApplyContext::rules_version` that keeps the former effect |
+//! | A struct of the snapshot gains a field | `codec::deserialize_since` with [`FORMAT_VERSION`]. Under earlier rules, the field must keep the value that [`Catalog::decode_snapshot`] gives it |
+//! | A struct of a command gains a field | A new variant at the end of `Command` or `Record`, because entries have no version |
+//!
+//! The first such change after a release adds a version. Later ones share it until the next release.
+
+use pagefork_types::{Result, codec};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Effects};
+
+/// The version of the serialized [`Catalog`].
+pub const FORMAT_VERSION: u32 = 2;
+
+/// Selects the effects of records and deadlines. A log begins under the first version, and
+/// `Command::SetRulesVersion` raises it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum RulesVersion {
+    #[default]
+    V1,
+    /// - An undelete fences the timeline's earlier writers and its owner.
+    /// - A replaced timeline is purged with its branch, whatever name and TTL that has by then.
+    /// - No position from before a fork's creation resolves, except its fork point.
+    /// - A repeated `PinAction::Create` keeps the pin's position.
+    V2,
+}
+
+impl RulesVersion {
+    /// A leader commits this version before it proposes a record.
+    pub const CURRENT: Self = Self::V2;
+}
+
+impl Catalog {
+    /// Decodes a snapshot of this or an earlier [`FORMAT_VERSION`].
+    pub fn decode_snapshot(format_version: u32, bytes: &[u8]) -> Result<Self> {
+        let mut catalog: Self = codec::decode_version(bytes, format_version)?;
+        if format_version < 2 {
+            catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
+                tenant.index_replaced_timelines();
+            });
+        }
+        Ok(catalog)
+    }
+
+    pub fn get_rules_version(&self) -> RulesVersion {
+        self.rules_version
+    }
+
+    pub(crate) fn raise_rules_version(&mut self, version: RulesVersion, effects: &mut Effects) {
+        if self.rules_version < RulesVersion::V2 && version >= RulesVersion::V2 {
+            self.modify_all_tenants(effects, |tenant, _| tenant.extend_replaced_timelines());
+        }
+        self.rules_version = self.rules_version.max(version);
+    }
+}

@@ -1,0 +1,151 @@
+//! A branch is not its name or its timeline, each of which can pass to another branch.
+
+use std::time::Duration;
+
+use pagefork_catalog::{RecordCommand, RulesVersion};
+use pagefork_protocol::{
+    ownership::OwnershipClaim,
+    record::{Fork, Record, RecordOutcome},
+    tenant::{DeletedBranchInfo, Position, Principal},
+};
+use pagefork_types::ErrorCode;
+
+use crate::fixture::*;
+
+const TTL_SECONDS: u64 = 5;
+
+fn reset_branch(fixture: &mut Fixture) {
+    let (name, source) = ("a".into(), "main".into());
+    fixture.change_branch(Record::ResetBranch { name, source, position: Position::Head }).unwrap();
+}
+
+fn undelete_branch(fixture: &mut Fixture, new_name: &str) {
+    let (name, new_name) = ("a".into(), Some(new_name.into()));
+    fixture.change_branch(Record::RestoreBranch { name, timeline_id: None, new_name }).unwrap();
+}
+
+fn create_ttl_update(ttl_seconds: Option<u64>) -> Record {
+    Record::UpdateBranch { name: "a".into(), ttl_seconds: Some(ttl_seconds), protected: None }
+}
+
+fn create_expiring_fork(ttl_seconds: u64) -> Record {
+    let ttl_seconds = Some(ttl_seconds);
+    Record::Fork(Fork { ttl_seconds, if_not_exists: true, ..create_fork("a", "main") })
+}
+
+fn list_deleted_branches(fixture: &Fixture) -> Vec<DeletedBranchInfo> {
+    fixture.get_tenant().list_deleted_branches(Principal::Admin, None, 1000).unwrap()
+}
+
+#[test]
+fn fence_earlier_writers_after_an_undelete() {
+    for (is_reset, new_name) in [(true, "rescue"), (false, "rescue"), (false, "a")] {
+        let mut fixture = Fixture::new();
+        let timeline_id = fixture.fork_branch("a", "main").unwrap().timeline_id;
+        let acquisition =
+            Record::AcquireOwnership { timeline_id, previous_epoch: None, address: "q".into() };
+        let Ok(RecordOutcome::OwnershipAcquired { epoch, .. }) =
+            fixture.append_record(acquisition.clone())
+        else {
+            panic!("the branch has no owner yet");
+        };
+        let open_commit = Record::Commit(fixture.create_commit("a", 1));
+        if is_reset {
+            reset_branch(&mut fixture);
+        } else {
+            fixture.delete_branch("a", false).unwrap();
+        }
+        undelete_branch(&mut fixture, new_name);
+
+        for record in [open_commit, acquisition] {
+            assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::TimelineReplaced);
+        }
+        assert!(!fixture.catalog.is_claim_valid(OwnershipClaim {
+            tenant_id: TENANT_ID,
+            timeline_id,
+            epoch
+        }));
+
+        // A change of the TTL ends no transaction.
+        let undelete_lsn = fixture.open_snapshot(new_name, Position::Head).unwrap().undelete_lsn;
+        let command = fixture.create_command(Record::Commit(fixture.create_commit(new_name, 1)));
+        let (name, ttl_seconds) = (new_name.into(), Some(Some(TTL_SECONDS)));
+        fixture.change_branch(Record::UpdateBranch { name, ttl_seconds, protected: None }).unwrap();
+        fixture.apply_command(RecordCommand { undelete_lsn, ..command }).unwrap();
+    }
+}
+
+#[test]
+fn keep_a_replaced_timeline_after_a_ttl_change() {
+    let protection =
+        Record::UpdateBranch { name: "a".into(), ttl_seconds: None, protected: Some(true) };
+    for record in [create_ttl_update(None), create_expiring_fork(3600), protection] {
+        for rules_at_reset in [RulesVersion::CURRENT, RulesVersion::V1] {
+            let mut fixture = Fixture::with_rules(rules_at_reset);
+            let branch = fixture.change_branch(create_expiring_fork(TTL_SECONDS)).unwrap();
+            reset_branch(&mut fixture);
+            fixture.set_rules(RulesVersion::CURRENT);
+            assert_eq!(
+                Some(list_deleted_branches(&fixture)[0].restorable_until),
+                branch.expires_at
+            );
+            fixture.append_record(record.clone()).unwrap();
+            fixture.advance_time(RETENTION - Duration::from_secs(1));
+            assert_eq!(list_deleted_branches(&fixture).len(), 1, "{record:?}, {rules_at_reset:?}");
+            fixture.advance_time(Duration::from_secs(1));
+            assert_eq!(list_deleted_branches(&fixture), []);
+        }
+    }
+}
+
+#[test]
+fn purge_replaced_timelines_when_their_branch_expires() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    // More than one deadline purges.
+    (0..300).for_each(|_| reset_branch(&mut fixture));
+    undelete_branch(&mut fixture, "rescue");
+    fixture.append_record(create_ttl_update(Some(TTL_SECONDS))).unwrap();
+    fixture.advance_time(Duration::from_secs(TTL_SECONDS));
+    assert_eq!(list_deleted_branches(&fixture).len(), 0);
+    fixture.open_snapshot("rescue", Position::Head).unwrap();
+}
+
+#[test]
+fn purge_replaced_timelines_with_a_renamed_branch() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    reset_branch(&mut fixture);
+    fixture.delete_branch("a", false).unwrap();
+    undelete_branch(&mut fixture, "renamed");
+    let successor = fixture.fork_branch("a", "main").unwrap();
+    reset_branch(&mut fixture);
+    fixture.delete_branch("renamed", true).unwrap();
+    let deleted_branches = list_deleted_branches(&fixture).into_iter().map(|info| info.branch);
+    assert_eq!(Vec::from_iter(deleted_branches), [successor]);
+}
+
+#[test]
+fn refuse_positions_of_a_former_branch_with_the_same_name() {
+    let mut fixture = Fixture::new();
+    let fork_lsn = fixture.write_branch("main", 1).unwrap();
+    fixture.fork_branch("a", "main").unwrap();
+    let former_lsn = fixture.write_branch("a", 2).unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    let former_time = fixture.catalog.get_time();
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.delete_branch("a", true).unwrap();
+    let created_at = fixture.fork_branch("a", "main").unwrap().created_at;
+
+    for position in [Position::Lsn(former_lsn), Position::Timestamp(former_time)] {
+        let fork = Record::Fork(Fork { position, ..create_fork("b", "a") });
+        assert_eq!(get_error_code(fixture.append_record(fork)), ErrorCode::PositionNotRetained);
+        assert_eq!(
+            get_error_code(fixture.open_snapshot("a", position)),
+            ErrorCode::PositionNotRetained
+        );
+    }
+    for position in [Position::Lsn(fork_lsn), Position::Timestamp(created_at)] {
+        assert_eq!(fixture.open_snapshot("a", position).unwrap().lsn, fork_lsn);
+    }
+}

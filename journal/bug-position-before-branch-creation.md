@@ -1,0 +1,28 @@
+# A position from before a branch existed returned other data
+
+Found by a model tester of branch history.
+
+## Symptom
+
+`preview` was written at LSN P, deleted, and forked again from an idle `main`. A read or fork of `preview` at P, or at that time, returned the data of `main`.
+
+## Cause
+
+The positions between a timeline's fork point and its creation were refused only if a reset had created it.
+
+## Fix
+
+They give 410 on every timeline. The fork point stays readable. An undeleted timeline keeps its whole history under whatever name it gets,
+because reading it is the purpose of an undelete.
+
+## Rejected options
+
+Refusing them only if the name had an earlier holder needs a record of every purged name.
+
+## Tests
+
+`branch_identity::refuse_positions_of_a_former_branch_with_the_same_name` in the catalog's tests. The simulator now requires the refusal of such an LSN.
+
+## Cost
+
+A request for a fork's data at a time before its creation must name the parent.
