@@ -94,6 +94,12 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
         "CREATE TEMPORARY TABLE scratch ()",
         "ALTER ROLE pagefork_reader SET work_mem = '1GB'",
         "SET ROLE postgres",
+        "EXPLAIN ANALYZE CREATE TEMPORARY TABLE scratch AS SELECT 1",
+        "EXPLAIN CREATE TEMPORARY TABLE scratch AS SELECT 1",
+        "DEALLOCATE ALL; PREPARE copy AS SELECT 1 INTO TEMP scratch; EXPLAIN ANALYZE EXECUTE copy",
+        "LOCK TABLE items",
+        "LOCK TABLE items IN SHARE MODE",
+        "SELECT set_config('transaction_read_only', NULL, true), nextval('items_id_seq')",
     ] {
         for sql in [statement.to_owned(), format!("BEGIN READ WRITE; {statement}; COMMIT")] {
             let error = describe_error(try_query(&reader, &sql).await);
@@ -101,6 +107,24 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
             run_query(&reader, "ROLLBACK").await;
         }
     }
+    for call in ["nextval('items_id_seq')", "setval('items_id_seq', 7)", "lo_create(0)"] {
+        let sql = format!(
+            "DO $$ DECLARE result bigint;
+            BEGIN SET default_transaction_read_only = off; COMMIT; result := {call}; END $$"
+        );
+        assert_contains(&describe_error(try_query(&reader, &sql).await), "25006");
+    }
+    for sql in [
+        "SET search_path = pg_temp; SELECT current_schema(), current_schemas(true)",
+        "DISCARD ALL",
+        "BEGIN; LOCK TABLE items IN ACCESS SHARE MODE; EXPLAIN ANALYZE TABLE items; COMMIT",
+        "SELECT pagefork_lsn(), random(), gen_random_uuid(), pg_total_relation_size('items')",
+        "TABLE pg_locks; TABLE pg_sequences; TABLE pg_stat_xact_all_tables; TABLE pg_stat_activity",
+    ] {
+        run_query(&reader, sql).await;
+    }
+    let schemas = run_query(&reader, "SELECT current_schemas(true)").await;
+    assert_eq!(schemas, "{pg_catalog,public}");
     // An aborted transaction with an ID has written WAL too.
     assert_eq!(run_query(&reader, GET_NEXT_TRANSACTION_ID).await, next_transaction_id);
     run_query(&reader, "LISTEN events; SELECT pg_advisory_unlock_all()").await;

@@ -10,12 +10,14 @@ mod branches;
 mod clients;
 mod commands;
 mod cut_link;
+mod directories;
 mod failover;
 mod fixture;
 mod imports;
 mod local_server;
 mod regression;
 mod sandbox;
+mod sequences;
 mod storage;
 mod unlogged;
 
@@ -78,6 +80,7 @@ fn main() -> ExitCode {
         commands::run_sql_command: [15],
         commands::run_command_on_fork: [15],
         cut_link::commit_while_the_owner_cannot_reach_a_log_node: [15],
+        directories::list_all_files_beside_other_scans: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15],
         failover::fence_paused_owner_with_read_lease: [18],
@@ -88,6 +91,8 @@ fn main() -> ExitCode {
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
         sandbox::separate_instances: [15],
         sandbox::limit_memory_and_cpu: [15],
+        sequences::keep_committed_values_in_forks: [15, 18],
+        sequences::commit_at_wal_boundaries: [15, 18],
         storage::fork_deeply_under_load: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
         storage::recover_at_every_lsn: [15, 18],

@@ -14,6 +14,7 @@ pub async fn limit_role_privileges(major_version: u8) -> TestResult {
         "CREATE DATABASE shop TEMPLATE template0",
         "CREATE ROLE clerk; GRANT clerk TO postgres; SET ROLE clerk; RESET ROLE",
         "CREATE EXTENSION pgcrypto; CREATE EXTENSION pg_trgm; CREATE EXTENSION citext",
+        "UPDATE pg_settings SET setting = '8192' WHERE name = 'work_mem'",
         "SET session_replication_role = replica",
         "SELECT now() AT TIME ZONE 'Europe/Zurich', 'a' < 'B' COLLATE \"de-x-icu\"",
     ] {
@@ -40,6 +41,12 @@ pub async fn limit_role_privileges(major_version: u8) -> TestResult {
         "GRANT pagefork_admin TO postgres".into(),
         "CREATE ROLE privileged SUPERUSER".into(),
         "UPDATE pg_authid SET rolsuper = true".into(),
+        "UPDATE pg_group SET groname = 'renamed' WHERE groname = 'clerk'".into(),
+        "DELETE FROM pg_shadow WHERE usename = 'pagefork_reader'".into(),
+        "UPDATE pg_stat_database_conflicts SET datname = 'a' WHERE datname = 'shop'".into(),
+        "WITH deleted AS (DELETE FROM pg_group WHERE groname = 'clerk') SELECT 1".into(),
+        "CREATE VIEW groups AS TABLE pg_group; DELETE FROM groups WHERE groname = 'clerk'".into(),
+        "SELECT FROM pg_group FOR UPDATE".into(),
         "ALTER SYSTEM SET fsync = off".into(),
         "ALTER ROLE postgres SET session_preload_libraries = ''".into(),
     ] {

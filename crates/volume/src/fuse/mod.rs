@@ -1,7 +1,7 @@
 //! Answers the kernel's FUSE requests. One that cannot finish at once continues in a task.
 //!
-//! Every change to a volume passes through this kernel, so it caches names, attributes, listings and
-//! file contents indefinitely. Writes are passed on at once. Opening and closing a file send no request.
+//! Every change to a volume passes through this kernel, so it caches names, attributes and file
+//! contents indefinitely. Writes are passed on at once. Opening and closing a file send no request.
 
 mod node_id;
 mod target;
@@ -94,9 +94,7 @@ impl FuseAdapter {
 
 impl Filesystem for FuseAdapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
-        let flags = InitFlags::FUSE_PARALLEL_DIROPS
-            | InitFlags::FUSE_NO_OPEN_SUPPORT
-            | InitFlags::FUSE_NO_OPENDIR_SUPPORT;
+        let flags = InitFlags::FUSE_PARALLEL_DIROPS | InitFlags::FUSE_NO_OPEN_SUPPORT;
         config
             .add_capabilities(flags)
             .map_err(|missing| io::Error::other(format!("the kernel lacks {missing:?}")))?;
@@ -241,7 +239,7 @@ impl Filesystem for FuseAdapter {
         });
     }
 
-    // After `ENOSYS`, the kernel no longer sends the following six kinds of request.
+    // After `ENOSYS`, the kernel no longer sends the following five kinds of request.
 
     fn interrupt(&self, _: &Request, _: RequestId) -> Result<(), Errno> {
         Err(Errno::ENOSYS)
@@ -263,8 +261,13 @@ impl Filesystem for FuseAdapter {
         reply.error(Errno::ENOSYS);
     }
 
-    fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.error(Errno::ENOSYS);
+    /// Omits `FOPEN_CACHE_DIR`, which `ENOSYS` would imply. The kernel can complete an outdated partial
+    /// listing, and a concurrent scan that continues in it misses files.
+    fn opendir(&self, _: &Request, number: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        if number != INodeNo::ROOT {
+            unwrap_or_reply!(reply, self.find_node(number));
+        }
+        reply.opened(FileHandle(0), FopenFlags::empty());
     }
 
     fn read(

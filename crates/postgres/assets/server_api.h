@@ -1,0 +1,110 @@
+/* The server's types and symbols that session_hooks.c uses. A struct omits the fields after the last one used. */
+#pragma once
+#include <stdbool.h>
+#include <stddef.h>
+#include <stdint.h>
+
+/* utils/elog.h and utils/errcodes.h (SQLSTATEs 25006 and 42501) */
+enum { ERROR = 21 };
+enum {
+    READ_ONLY_SQL_TRANSACTION = 2 + (5 << 6) + (6 << 24),
+    INSUFFICIENT_PRIVILEGE = 4 + (2 << 6) + (5 << 12) + (1 << 24),
+};
+/* access/xact.h */
+enum { XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
+enum { SYNCHRONOUS_COMMIT_OFF = 0 };
+/* pg_config.h and access/xlog_internal.h */
+enum { WAL_PAGE_BYTES = 8192, WAL_PAGE_HEADER_BYTES = 24, WAL_SEGMENT_HEADER_BYTES = 40 };
+/* catalog/objectaccess.h, tcop/tcopprot.h and tcop/utility.h */
+enum { OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4 };
+enum { LOGSTMT_DDL = 1, PROCESS_UTILITY_SUBCOMMAND = 3 };
+/* catalog/pg_class.h, catalog/pg_database.h, utils/fmgroids.h and access/transam.h */
+enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };
+enum { FIRST_GENERATED_ID = 10000, FIRST_NORMAL_ID = 16384 };
+/* catalog/pg_proc.h, nodes/parsenodes.h and storage/lockdefs.h */
+enum { PROVOLATILE_VOLATILE = 'v', RTE_RELATION = 0, ACCESS_SHARE_LOCK = 1, ROW_EXCLUSIVE_LOCK = 3 };
+
+/* nodes/pg_list.h */
+struct List {
+    int type, length, max_length;
+    void **elements;
+};
+
+/* nodes/parsenodes.h */
+struct Query {
+    int type, command_type, source;
+    uint64_t query_id;
+    bool can_set_tag;
+    void *utility_statement;
+};
+
+struct LockStmt {
+    int type;
+    struct List *relations;
+    int lock_mode;
+};
+
+struct RangeTblEntry {
+    int type;
+#if MAJOR_VERSION >= 17
+    void *alias, *expanded_alias;
+#endif
+    int kind;
+    uint32_t relation_id;
+#if MAJOR_VERSION >= 17
+    bool includes_children;
+#endif
+    char relation_kind;
+    int lock_mode;
+};
+
+typedef void AnalyzeQuery(void *parse_state, struct Query *query, void *jumble_state);
+typedef void StartExecutor(void *query, int flags);
+#if MAJOR_VERSION >= 16
+typedef bool CheckPermissions(struct List *range_table, struct List *permissions, bool must_raise);
+#else
+typedef bool CheckPermissions(struct List *range_table, bool must_raise);
+#endif
+typedef void ProcessUtility(void *statement, const char *text, bool is_tree_read_only, int context,
+                            void *parameters, void *environment, void *receiver, void *completion);
+typedef void AccessObject(int access, uint32_t class_id, uint32_t object_id, int column_number,
+                          void *argument);
+
+extern bool errstart(int level, const char *domain);
+extern int errcode(int sqlstate);
+extern int errmsg_internal(const char *format, ...);
+extern void errfinish(const char *file_name, int line_number, const char *function_name);
+extern const char *GetConfigOption(const char *name, bool is_optional, bool is_restricted);
+extern void RegisterXactCallback(void (*callback)(int event, void *argument), void *argument);
+extern uint32_t GetTopTransactionIdIfAny(void);
+extern void ForceSyncCommit(void);
+extern int CreateCommandTag(void *statement);
+extern const char *GetCommandTagName(int tag);
+extern int GetCommandLogLevel(void *statement);
+extern char *get_func_name(uint32_t function_id);
+extern uint32_t get_rel_namespace(uint32_t relation_id);
+extern bool isAnyTempNamespace(uint32_t namespace_id);
+extern void pfree(void *pointer);
+extern char func_volatile(uint32_t function_id);
+extern char *get_rel_name(uint32_t relation_id);
+extern bool IsCatalogRelationOid(uint32_t relation_id);
+extern bool superuser(void);
+extern void SetTempNamespaceState(uint32_t namespace_id, uint32_t toast_namespace_id);
+extern uint64_t GetXLogInsertRecPtr(void);
+extern void XLogFlush(uint64_t position);
+extern AnalyzeQuery *post_parse_analyze_hook;
+extern CheckPermissions *ExecutorCheckPerms_hook;
+extern StartExecutor standard_ExecutorStart, *ExecutorStart_hook;
+extern ProcessUtility standard_ProcessUtility, *ProcessUtility_hook;
+extern AccessObject *object_access_hook;
+extern int synchronous_commit, wal_segment_size;
+extern bool XactReadOnly;
+
+/* `format` has one %s, for `name`. */
+static void raise_error(int sqlstate, const char *format, const char *name) {
+    if (errstart(ERROR, NULL)) {
+        errcode(sqlstate);
+        errmsg_internal(format, name);
+        errfinish(__FILE__, __LINE__, __func__);
+    }
+}
