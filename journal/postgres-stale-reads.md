@@ -37,3 +37,8 @@ a virtual machine whose hypervisor stops its clocks. The cost was not measured: 
 - A lease is only as good as the wait of whoever ends it. The first version waited in a takeover and not in a reset, so an open transaction
   could read the replaced timeline for 100 ms after the reset had been acknowledged. Both now wait 200 ms. A deletion does not, because
   a deleted branch has no newer state.
+
+## The read lease was deleted
+
+`--postgres-read-lease` could return stale rows from a machine whose clock stopped while it was suspended, and no option should permit
+a wrong answer. The 200 ms that every takeover and reset waited for it went too. Commit 35b8736 has the code.

@@ -6,13 +6,13 @@ use std::{sync::Arc, time::Duration};
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::{cluster::NodeRole, define_request};
 use pagefork_rpc::Router;
-use pagefork_types::Result;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, time};
 
-use crate::{Service, server::Server, wire::CancelKey};
+use crate::{Service, backend::BackendProcess, wire::CancelKey};
 
 /// A request is not authenticated. These two limit a node to 128 wrong keys a second, which bounds
 /// both the guessing of keys and the messages between nodes.
@@ -28,7 +28,7 @@ define_request!(425, CancelStatement => bool);
 
 /// The keys of the sessions whose backends run on this node.
 pub struct CancelKeys {
-    servers: Mutex<FxHashMap<CancelKey, Arc<Server>>>,
+    processes: Mutex<FxHashMap<CancelKey, BackendProcess>>,
     request_permits: Semaphore,
 }
 
@@ -36,36 +36,42 @@ pub struct KeyRegistration<'a>(&'a CancelKeys, CancelKey);
 
 impl Drop for KeyRegistration<'_> {
     fn drop(&mut self) {
-        self.0.servers.lock().remove(&self.1);
+        self.0.processes.lock().remove(&self.1);
     }
 }
 
 impl CancelKeys {
     pub fn new() -> Self {
-        Self { servers: Mutex::default(), request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS) }
+        Self {
+            processes: Mutex::default(),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+        }
     }
 
-    pub fn add_key(&self, key: CancelKey, server: &Arc<Server>) -> KeyRegistration<'_> {
-        self.servers.lock().insert(key, server.clone());
+    pub fn add_key(&self, key: CancelKey, process: BackendProcess) -> KeyRegistration<'_> {
+        self.processes.lock().insert(key, process);
         KeyRegistration(self, key)
     }
 
-    async fn cancel_local_statement(&self, key: CancelKey) -> Result<bool> {
-        let Some(server) = self.servers.lock().get(&key).cloned() else { return Ok(false) };
-        let _ = time::timeout(CANCEL_TIMEOUT, server.cancel_statement(key)).await;
-        Ok(true)
+    /// Sends the signal that the postmaster would, and returns whether this node has the session.
+    fn cancel_local_statement(&self, key: CancelKey) -> bool {
+        self.processes
+            .lock()
+            .get(&key)
+            .inspect(|process| process.send_signal(Signal::INT))
+            .is_some()
     }
 }
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_route(service.clone(), |service, CancelStatement(key)| async move {
-        service.cancel_keys.cancel_local_statement(key).await
+        Ok(service.cancel_keys.cancel_local_statement(key))
     });
 }
 
 pub async fn cancel_statement(service: &Service, key: CancelKey) {
     let _permit = service.cancel_keys.request_permits.acquire().await;
-    if service.cancel_keys.cancel_local_statement(key).await == Ok(true) {
+    if service.cancel_keys.cancel_local_statement(key) {
         return;
     }
     let map = service.cluster.get_map();

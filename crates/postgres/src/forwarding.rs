@@ -9,7 +9,7 @@ use bytes::Bytes;
 use pagefork_platform::Stream;
 use pagefork_protocol::{Request, define_request};
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{Error, Result, error};
+use pagefork_types::{Result, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -21,9 +21,9 @@ use tokio::{
 
 use crate::{
     Service,
-    relay::RelayBuffer,
+    protocol_state::ProtocolState,
+    relay::{PROBE_INTERVAL, RelayBuffer},
     session::{SessionRequest, serve_session},
-    wire::{ResponseScanner, send_bytes},
 };
 
 /// An owner that does not accept a session within this time loses the branch.
@@ -63,6 +63,7 @@ struct ForwardedSession {
     reader: AsyncMutex<(ReadHalf<DuplexStream>, RelayBuffer)>,
     writer: AsyncMutex<WriteHalf<DuplexStream>>,
     renewal: Notify,
+    disconnect: Notify,
 }
 
 impl ForwardedSessions {
@@ -79,6 +80,9 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     });
     router.add_route(service.clone(), |service, SendRequestBytes(id, bytes)| async move {
         let session = service.forwarded_sessions.get_session(id)?;
+        if bytes.is_empty() {
+            session.disconnect.notify_one();
+        }
         let writer = &mut *session.writer.lock().await;
         // A session that has ended may have left an error for the client.
         let _ =
@@ -99,18 +103,30 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
     let (client_end, server_end) = io::duplex(CHUNK_BYTES);
     let (reader, writer) = io::split(client_end);
     let (reader, writer) = ((reader, RelayBuffer::default()).into(), writer.into());
-    let session = Arc::new(ForwardedSession { reader, writer, renewal: Notify::new() });
+    let session = Arc::new(ForwardedSession {
+        reader,
+        writer,
+        renewal: Notify::new(),
+        disconnect: Notify::new(),
+    });
     service.forwarded_sessions.0.lock().insert(id, session.clone());
     tokio::spawn(async move {
         let wait_for_expiry = async || {
             while time::timeout(RENEWAL_TIMEOUT, session.renewal.notified()).await.is_ok() {}
         };
+        // The relay reads the end of the stream only after the backend has read all requests.
+        let wait_for_disconnect = async {
+            session.disconnect.notified().await;
+            time::sleep(PROBE_INTERVAL).await;
+        };
         tokio::select! {
+            biased;
             () = wait_for_expiry() => {}
-            () = serve_session(&service, Box::new(server_end), request, future::pending()) => {
+            () = serve_session(&service, Box::new(server_end), request) => {
                 // The last responses may still be unread.
                 wait_for_expiry().await;
             }
+            () = wait_for_disconnect => {}
         }
         service.forwarded_sessions.0.lock().remove(&id);
     });
@@ -142,20 +158,20 @@ impl RemoteSession {
             bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
             Err(error) = session.renew_session() => return Err(error),
         };
+        ensure!(!session.login_response.is_empty(), Unavailable, "the owner is stopping");
         Ok(session)
     }
 
-    /// Returns an error only if the client can still be sent a message.
     pub async fn forward_client(
         self,
-        client: &mut Box<dyn Stream>,
-        termination: impl Future<Output = Error>,
+        client: &mut impl Stream,
+        protocol: &ProtocolState,
     ) -> Result<()> {
         let (mut reader, mut writer) = io::split(client);
-        let (mut responses, mut is_sending_response) = (ResponseScanner::default(), false);
         let forward_requests = async {
             let mut buffer = RelayBuffer::default();
             while let Some(bytes) = buffer.read_bytes(&mut reader).await {
+                protocol.record_request(bytes);
                 self.call_owner(SendRequestBytes(self.id, Bytes::copy_from_slice(bytes))).await?;
             }
             Ok(())
@@ -163,21 +179,16 @@ impl RemoteSession {
         let forward_responses = async {
             let mut bytes = self.login_response.clone();
             while !bytes.is_empty() {
-                responses.scan_bytes(&bytes);
-                is_sending_response = true;
-                send_bytes(&mut writer, &bytes).await?;
-                is_sending_response = false;
+                protocol.send_response(&mut writer, &bytes).await?;
                 bytes = self.call_owner(ReceiveResponseBytes(self.id)).await?;
             }
             Ok(())
         };
-        let result = tokio::select! {
+        tokio::select! {
             result = forward_requests => result,
             result = forward_responses => result,
             Err(error) = self.renew_session() => Err(error),
-            error = termination => Err(error),
-        };
-        if is_sending_response || !responses.is_between_messages() { Ok(()) } else { result }
+        }
     }
 
     async fn renew_session(&self) -> Result<Infallible> {

@@ -54,10 +54,9 @@ pub async fn serve_connection(
             (Ok(Packet::Startup { minor_version, parameters }), _) => {
                 let start = authenticate_client(service, &mut stream, minor_version, parameters);
                 match timeout_at(deadline, start).await {
-                    Ok(Ok((request, token))) => {
+                    Ok(Ok(request)) => {
                         set_tenant(request.branch.tenant_id);
-                        let expiry = service.authenticator.wait_until_invalid(&token);
-                        return serve_session(service, stream, request, expiry).await;
+                        return serve_session(service, stream, request).await;
                     }
                     Ok(Err(error)) => error,
                     Err(_) => error!(Unavailable, "no login within {HANDSHAKE_TIMEOUT:?}"),
@@ -69,13 +68,13 @@ pub async fn serve_connection(
     }
 }
 
-/// Returns the session that the client asks for, and its token.
+/// Returns the session that the client asks for.
 async fn authenticate_client(
     service: &Service,
     stream: &mut Box<dyn Stream>,
     minor_version: u16,
     mut parameters: Parameters,
-) -> Result<(SessionRequest, String)> {
+) -> Result<SessionRequest> {
     let user_name = remove_parameter(&mut parameters, "user").unwrap_or_default();
     let (tenant_name, branch_name) = parse_user_name(&user_name)?;
     // libpq's default database name is the user name.
@@ -101,13 +100,13 @@ async fn authenticate_client(
     let token = String::from_utf8_lossy(password).trim().to_owned();
     let access = service.authenticator.authenticate(Some(&token), tenant_name).await?;
     let (tenant_id, principal) = (access.tenant_id, access.principal);
-    let request = SessionRequest {
+    Ok(SessionRequest {
         branch: BranchAddress { tenant_id, principal, name: branch_name },
+        token: Some(token),
         database,
         settings: parameters,
         forward_count: 0,
-    };
-    Ok((request, token))
+    })
 }
 
 /// Removes every occurrence, and like PostgreSQL returns the last.

@@ -23,7 +23,6 @@ use crate::{
     installation::{Installation, select_installation},
     pacing::pace_processes,
     registry::Instance,
-    relay::LEASE_EXPIRY_DELAY,
     sandbox::{Program, Sandbox},
     server::Server,
     tenant::Tenant,
@@ -66,15 +65,15 @@ async fn try_run_instance(
     let major_version = get_major_version(info.snapshot.engine)?;
     let installation = select_installation(&runtime.installations, Some(major_version))?;
     let priority = Priority::from_protection(info.snapshot.is_protected);
-    let start_permit = service.start_queue.acquire_permit(tenant.id, priority).await?;
+    let start_permit = tokio::select! {
+        permit = service.start_queue.acquire_permit(tenant.id, priority) => permit?,
+        () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(()),
+    };
     let mut sandbox = runtime.take_sandbox().await?;
     let paced_processes =
         runtime.cgroup.is_none().then(|| sandbox.get_process_tree()).transpose()?;
     let (user_id, group_id) = sandbox.get_owner_ids();
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
-    // The previous owner may still answer for this long.
-    let lease_duration = if info.owner.is_some() { LEASE_EXPIRY_DELAY } else { Duration::ZERO };
-    let lease_end = Instant::now() + lease_duration;
 
     let serve = async {
         let is_new = volume.is_empty();
@@ -94,22 +93,24 @@ async fn try_run_instance(
             volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
             volume.persist().await?;
         }
-        if !lease_duration.is_zero() {
-            time::sleep_until(lease_end).await;
-        }
         let server = Server::new(volume.clone(), socket_file);
-        tokio::select! {
-            result = update_indexes(&server, &collation_versions) => result?,
-            () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(false),
+        let run_server = async {
+            tokio::select! {
+                result = update_indexes(&server, &collation_versions) => result?,
+                () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(None),
+            }
+            instance.set_server(server.clone());
+            let instance_count = service.metrics.count_instance(started_at.elapsed());
+            tokio::select! {
+                () = instance.wait_until_stopping(service.idle_timeout) => Ok(Some(instance_count)),
+                never = run_checkpoints(&server) => match never {},
+            }
+        };
+        // A server that has started is shut down cleanly, even if it has accepted no session.
+        let _instance_count = tokio::select! {
+            result = run_server => result.map_err(|error| instance.set_stop_reason(error)),
             () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
-        }
-        instance.set_server(server.clone());
-        let _instance_count = service.metrics.count_instance(started_at.elapsed());
-        tokio::select! {
-            () = instance.wait_until_stopping(service.idle_timeout) => {}
-            never = run_checkpoints(&server) => match never {},
-            () = log.discard_lines() => return Err(log.create_error("PostgreSQL exited")),
-        }
+        };
         Ok(stop_server(&sandbox, &volume, &mut log).await)
     };
     let pace = async { Some(pace_processes(service, tenant, paced_processes?, priority).await) };
@@ -123,7 +124,6 @@ async fn try_run_instance(
         instance.set_stop_reason(error.clone());
     }
     sandbox.destroy().await;
-    time::sleep_until(lease_end).await;
     volume.detach(result == Ok(true)).await;
     result.map(drop)
 }

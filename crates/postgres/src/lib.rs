@@ -9,6 +9,7 @@
 //! - A node that has lost a branch acknowledges no commit and returns no stale read.
 //! - The node itself never accesses the page file system's mount, because it also serves it.
 
+mod backend;
 mod cancellation;
 mod collations;
 mod fork_preparation;
@@ -19,6 +20,7 @@ mod instance;
 mod metrics;
 mod options;
 mod pacing;
+mod protocol_state;
 mod registry;
 mod relay;
 mod runtime;
@@ -27,6 +29,7 @@ mod server;
 mod session;
 mod start_queue;
 mod tenant;
+mod token_lease;
 mod user_name;
 mod wire;
 
@@ -185,6 +188,7 @@ impl PostgresService {
                 principal: Principal::Admin,
                 name: MAIN_BRANCH.into(),
             },
+            token: None,
             database: user_name::DEFAULT_DATABASE.into(),
             settings: Vec::new(),
             forward_count: 0,
@@ -203,13 +207,6 @@ impl PostgresService {
             let parent =
                 BranchAddress { tenant_id, principal: Principal::Admin, name: parent.clone() };
             Box::pin(fork_preparation::prepare_fork(&self.0, &parent)).await;
-        }
-    }
-
-    /// Returns once the sessions on the timeline that a reset has replaced can no longer read it.
-    pub async fn complete_reset(&self, engine: Engine) {
-        if engine != Engine::Sqlite {
-            Box::pin(tokio::time::sleep(relay::LEASE_EXPIRY_DELAY)).await;
         }
     }
 }

@@ -7,7 +7,7 @@ use crate::sandbox::MAX_SANDBOXES;
 
 /// About twice what an instance with one session uses.
 const MACHINE_BYTES_PER_INSTANCE: u64 = 32 << 20;
-/// An instance takes three, and each of its sessions two.
+/// An instance takes three, and so does each of its sessions.
 const DESCRIPTORS_PER_INSTANCE: u64 = 6;
 const MIN_MEMORY_LIMIT: ByteSize = ByteSize::mib(64);
 /// Shared buffers take this fraction of the memory limit. An unprotected branch has fewer, because
@@ -36,13 +36,6 @@ pub struct PostgresOptions {
     /// of the machine's memory, and per 6 permitted file descriptors]
     #[arg(long = "postgres-max-instances", value_name = "N", value_parser = clap::value_parser!(u32).range(2..=MAX_SANDBOXES.into()))]
     max_instances: Option<u32>,
-    /// Answer without asking the log whether this node still owns the branch, for 100 ms after the
-    /// last time. A machine whose clock stops while it is suspended can then return a stale read.
-    // It saves a round trip to a log quorum in every transaction. It is off because it trusts the
-    // clock; turn it on for many short reads on machines that are never suspended. See
-    // journal/postgres-stale-reads.md.
-    #[arg(long = "postgres-read-lease")]
-    pub(crate) has_read_lease: bool,
     /// Create no cgroups. Limit instances by pausing their processes, as a node does that is not
     /// permitted to create any.
     // It gains no speed, and is off because pauses are coarser than the kernel's limits. Turn it on
@@ -82,7 +75,6 @@ impl PostgresOptions {
         arguments.extend(address.map(|address| format!("--postgres-public-address={address}")));
         arguments
             .extend(self.max_instances.map(|count| format!("--postgres-max-instances={count}")));
-        arguments.extend(self.has_read_lease.then(|| "--postgres-read-lease".into()));
         arguments.extend(self.has_no_cgroups.then(|| "--postgres-no-cgroups".into()));
         Ok(arguments)
     }

@@ -4,6 +4,8 @@
 //! - An instance stays registered until its processes have exited and its volume is detached.
 //! - An instance stops for idleness or capacity only while it has no lease, and it gives out no lease
 //!   afterwards.
+//! - A stopping node starts no instance. It refuses a session only once the timeline's instance has been
+//!   removed, so the takeover that follows interrupts no clean stop.
 
 use std::{sync::Arc, time::Duration};
 
@@ -25,6 +27,11 @@ struct RegistryState {
     instances: FxHashMap<InstanceKey, Instance>,
     /// The tenants that have instances, with their number.
     tenants: FxHashMap<TenantId, (Arc<Tenant>, usize)>,
+    is_stopping: bool,
+}
+
+pub fn create_stopping_error() -> Error {
+    error!(Unavailable, "the query node is stopping")
 }
 
 /// Clones share the state.
@@ -177,6 +184,9 @@ fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> 
             None => Admission::Blocked(instance.clone()),
         });
     }
+    if registry.is_stopping {
+        return Err(create_stopping_error());
+    }
     let (tenant_id, max_count) = (key.0, service.max_instance_count);
     if registry.tenants.get(&tenant_id).is_some_and(|(_, count)| *count >= max_count / 2) {
         let limit = max_count / 2;
@@ -231,9 +241,10 @@ impl Registry {
 
     /// Stops every instance with a fast shutdown, and waits until each has been removed.
     pub async fn stop_instances(&self) {
+        self.0.lock().is_stopping = true;
         let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
         for instance in &instances {
-            instance.set_stop_reason(error!(Unavailable, "the query node is stopping"));
+            instance.set_stop_reason(create_stopping_error());
         }
         for instance in instances {
             instance.wait_until(|state| state.is_removed).await;

@@ -1,76 +1,67 @@
 //! Relays a session between its client and its backend, and keeps a deposed owner from answering.
 //!
-//! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time
-//! - after the last request arrived. This does not depend on clocks, and the confirmation runs while
-//!   the statement does;
-//! - at most [`OWNERSHIP_LEASE`] before that, with `--postgres-read-lease`. A takeover and a reset
-//!   wait for [`LEASE_EXPIRY_DELAY`].
-//!
-//! The response to `BEGIN` is exempt, because it says nothing about the data.
+//! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time after
+//! the last request arrived. This does not depend on clocks, and the confirmation runs while the
+//! statement does. The response to `BEGIN` is exempt, because it says nothing about the data.
 
 use std::{
     convert::Infallible,
-    pin::pin,
     time::{Duration, Instant},
 };
 
 use pagefork_platform::Stream;
-use pagefork_types::{Error, Result};
-use pagefork_volume::Volume;
+use pagefork_types::Result;
 use parking_lot::Mutex;
 use tokio::{
     io::{self, AsyncRead, AsyncReadExt, AsyncWrite},
     net::UnixStream,
     sync::Notify,
+    time,
 };
 
-use crate::wire::{ResponseScanner, send_bytes};
+use crate::{
+    protocol_state::ProtocolState,
+    registry::InstanceLease,
+    token_lease::TokenLease,
+    wire::{encode_message, send_bytes},
+};
 
-const OWNERSHIP_LEASE: Duration = Duration::from_millis(100);
-/// Allows for clocks whose rates differ by a factor of two.
-pub const LEASE_EXPIRY_DELAY: Duration = OWNERSHIP_LEASE.saturating_mul(2);
+/// While a request cannot be passed on, the end of the client's connection is queued behind its unread
+/// bytes, and only a write to it fails. So the client is sent a message without effect at this interval.
+pub const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// During `COPY FROM STDIN` that message is a notice, which users see.
+const COPY_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 const MIN_BUFFER_BYTES: usize = 2048;
 const MAX_BUFFER_BYTES: usize = 128 * 1024;
 
 struct Relay<'a> {
-    volume: &'a Volume,
-    has_read_lease: bool,
-    state: Mutex<RelayState>,
-    new_request: Notify,
-}
-
-#[derive(Default)]
-struct RelayState {
+    instance: &'a InstanceLease,
+    token: &'a TokenLease<'a>,
+    protocol: &'a ProtocolState,
     /// The ownership must be confirmed after this time before the next response.
-    required_time: Option<Instant>,
-    responses: ResponseScanner,
-    is_sending_response: bool,
+    required_time: Mutex<Option<Instant>>,
+    new_request: Notify,
+    probe_request: Notify,
 }
 
-/// Returns whether the client can still be sent a message. An error is returned only if it can.
+/// Returns when either side has closed its connection.
 pub async fn relay_session(
-    client: &mut Box<dyn Stream>,
+    client: &mut impl Stream,
     backend: &mut UnixStream,
-    volume: &Volume,
-    has_read_lease: bool,
-    termination: impl Future<Output = Error>,
-) -> Result<bool> {
-    let relay =
-        Relay { volume, has_read_lease, state: Mutex::default(), new_request: Notify::new() };
+    instance: &InstanceLease,
+    token: &TokenLease<'_>,
+    protocol: &ProtocolState,
+) -> Result<()> {
+    let (required_time, new_request, probe_request) = Default::default();
+    let relay = Relay { instance, token, protocol, required_time, new_request, probe_request };
     let (client_reader, client_writer) = io::split(client);
     let (backend_reader, backend_writer) = backend.split();
-    let result = tokio::select! {
+    tokio::select! {
         biased;
-        error = pin!(termination) => Err(error),
-        () = relay.relay_requests(client_reader, backend_writer) => return Ok(false),
+        result = relay.relay_requests(client_reader, backend_writer) => result,
         Err(error) = relay.confirm_requests() => Err(error),
         result = relay.relay_responses(backend_reader, client_writer) => result,
-    };
-    let state = relay.state.into_inner();
-    if state.is_sending_response || !state.responses.is_between_messages() {
-        return Ok(false);
     }
-    result.map(|()| true)
 }
 
 impl Relay<'_> {
@@ -79,18 +70,30 @@ impl Relay<'_> {
         &self,
         mut client: impl AsyncRead + Unpin,
         mut backend: impl AsyncWrite + Unpin,
-    ) {
+    ) -> Result<()> {
         let mut buffer = RelayBuffer::default();
         while let Some(bytes) = buffer.read_bytes(&mut client).await {
-            {
-                let (state, now) = (&mut *self.state.lock(), Instant::now());
-                let time = if self.has_read_lease { now - OWNERSHIP_LEASE } else { now };
-                state.required_time = state.required_time.max(Some(time));
+            tokio::select! {
+                biased;
+                result = self.send_request(&mut backend, bytes) => result?,
+                never = self.request_probes() => match never {},
             }
-            self.new_request.notify_one();
-            // A backend that has exited may have left an error for the client.
-            let _ = send_bytes(&mut backend, bytes).await;
         }
+        Ok(())
+    }
+
+    async fn send_request(
+        &self,
+        backend: &mut (impl AsyncWrite + Unpin),
+        bytes: &[u8],
+    ) -> Result<()> {
+        self.token.confirm_token().await?;
+        self.protocol.record_request(bytes);
+        *self.required_time.lock() = Some(Instant::now());
+        self.new_request.notify_one();
+        // A backend that has exited may have left an error for the client.
+        let _ = send_bytes(backend, bytes).await;
+        Ok(())
     }
 
     /// Returns when the backend has closed its connection.
@@ -100,19 +103,53 @@ impl Relay<'_> {
         mut client: impl AsyncWrite + Unpin,
     ) -> Result<()> {
         let mut buffer = RelayBuffer::default();
-        while let Some(bytes) = buffer.read_bytes(&mut backend).await {
-            if !self.state.lock().responses.is_begin_response(bytes) {
-                self.confirm_ownership().await?;
+        loop {
+            tokio::select! {
+                biased;
+                bytes = buffer.read_bytes(&mut backend) => match bytes {
+                    Some(bytes) => self.send_response(&mut client, bytes).await?,
+                    // The server says nothing when it is killed.
+                    None => return self.instance.get_stop_reason().map_or(Ok(()), Err),
+                },
+                () = self.probe_request.notified() => self.send_probe(&mut client).await?,
             }
-            {
-                let state = &mut *self.state.lock();
-                state.responses.scan_bytes(bytes);
-                state.is_sending_response = true;
-            }
-            send_bytes(&mut client, bytes).await?;
-            self.state.lock().is_sending_response = false;
         }
-        Ok(())
+    }
+
+    async fn send_response(
+        &self,
+        client: &mut (impl AsyncWrite + Unpin),
+        bytes: &[u8],
+    ) -> Result<()> {
+        if !self.protocol.is_begin_response(bytes) {
+            self.confirm_ownership().await?;
+        }
+        self.token.confirm_token().await?;
+        self.protocol.send_response(client, bytes).await
+    }
+
+    async fn request_probes(&self) -> Infallible {
+        loop {
+            let is_copying_in = self.protocol.is_copying_in();
+            time::sleep(if is_copying_in { COPY_PROBE_INTERVAL } else { PROBE_INTERVAL }).await;
+            self.probe_request.notify_one();
+        }
+    }
+
+    /// The protocol permits both messages at any time, but Go's lib/pq rejects a `ParameterStatus`
+    /// during `COPY FROM STDIN`.
+    async fn send_probe(&self, client: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+        if !self.protocol.can_send_message() {
+            return Ok(());
+        }
+        let message = match self.protocol.is_copying_in() {
+            true => encode_message(
+                b'N',
+                b"SNOTICE\0VNOTICE\0C00000\0MCOPY is waiting for the server\0\0",
+            ),
+            false => encode_message(b'S', b"integer_datetimes\0on\0"),
+        };
+        self.protocol.send_response(client, &message).await
     }
 
     /// Starts each confirmation before the response that needs it.
@@ -124,8 +161,8 @@ impl Relay<'_> {
     }
 
     async fn confirm_ownership(&self) -> Result<()> {
-        let Some(time) = self.state.lock().required_time else { return Ok(()) };
-        self.volume.confirm_ownership(time).await
+        let Some(time) = *self.required_time.lock() else { return Ok(()) };
+        self.instance.server.volume.confirm_ownership(time).await
     }
 }
 

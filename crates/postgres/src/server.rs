@@ -1,23 +1,18 @@
 //! Connections to a running PostgreSQL server.
 
-use std::{
-    os::fd::{AsRawFd, OwnedFd},
-    sync::Arc,
-    time::Duration,
-};
+use std::{os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Shared};
 use pagefork_types::{Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
-use tokio::{
-    io::{self, AsyncReadExt, AsyncWriteExt, BufReader},
-    net::UnixStream,
-    time,
-};
+use tokio::io::BufReader;
 
-use crate::wire::{self, CancelKey, Parameters, send_bytes};
+use crate::{
+    backend::Backend,
+    wire::{self, CancelKey, Parameters, send_bytes},
+};
 
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
@@ -34,8 +29,6 @@ const ADMIN_SETTINGS: [(&str, &str); 6] = [
 const FIRST_VALUE_OFFSET: usize = 6;
 /// Bounds the settings and notices that a login reports.
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
-/// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
-const BACKEND_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The roles of `assets/create_roles.sql`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -54,61 +47,16 @@ pub struct Server {
 }
 
 pub struct Login {
-    pub stream: UnixStream,
+    pub backend: Backend,
     /// The messages up to the first `ReadyForQuery` or `ErrorResponse`.
     pub response: Vec<u8>,
     /// Absent if the server refused the connection.
     pub cancel_key: Option<CancelKey>,
 }
 
-/// A client's backend. It does not outlive this value by more than [`BACKEND_EXIT_TIMEOUT`], so a
-/// statement cannot keep running after its token was revoked or its connection was counted as closed.
-pub struct Backend {
-    server: Arc<Server>,
-    process_id: i32,
-    stream: Option<UnixStream>,
-}
-
-impl Backend {
-    pub fn new(server: Arc<Server>, stream: UnixStream, key: CancelKey) -> Self {
-        let process_id = i32::from_be_bytes(*key.first_chunk().expect("a key has 8 bytes"));
-        Self { server, process_id, stream: Some(stream) }
-    }
-
-    pub fn get_stream(&mut self) -> &mut UnixStream {
-        self.stream.as_mut().expect("only `drop` takes the stream")
-    }
-}
-
-impl Drop for Backend {
-    fn drop(&mut self) {
-        let (server, process_id) = (self.server.clone(), self.process_id);
-        let Some(mut stream) = self.stream.take() else { return };
-        tokio::spawn(async move {
-            let wait_for_exit = async {
-                stream.shutdown().await?;
-                io::copy(&mut stream, &mut io::sink()).await
-            };
-            if time::timeout(BACKEND_EXIT_TIMEOUT, wait_for_exit).await.is_err() {
-                drop(stream);
-                let sql = format!("SELECT pg_catalog.pg_terminate_backend({process_id})");
-                if let Err(error) = server.run_admin_sql(&sql).await {
-                    tracing::debug!(%error, "cannot terminate a backend without a client");
-                }
-            }
-        });
-    }
-}
-
 impl Server {
     pub fn new(volume: Volume, socket_file: OwnedFd) -> Arc<Self> {
         Arc::new(Self { volume, checkpoint: Mutex::default(), socket_file })
-    }
-
-    async fn connect_socket(&self) -> Result<UnixStream> {
-        UnixStream::connect(format!("/proc/self/fd/{}", self.socket_file.as_raw_fd()))
-            .await
-            .map_err(|cause| error!(Unavailable, "cannot connect to PostgreSQL: {cause}"))
     }
 
     /// `settings` must not contain `user`, `database` or `replication`.
@@ -131,7 +79,9 @@ impl Server {
             let names = ["pagefork.read_only", "default_transaction_read_only"];
             parameters.extend(names.map(|name| (name.into(), "on".into())));
         }
-        let mut stream = BufReader::new(self.connect_socket().await?);
+        let mut backend = (Backend::connect(&self.socket_file).await)
+            .map_err(|cause| error!(Unavailable, "cannot connect to PostgreSQL: {cause}"))?;
+        let mut stream = BufReader::new(backend.get_stream());
         send_bytes(&mut stream, &wire::encode_startup_packet(&parameters)).await?;
         let (mut response, mut cancel_key) = (Vec::new(), None);
         loop {
@@ -150,7 +100,7 @@ impl Server {
             }
         }
         response.extend(stream.buffer());
-        Ok(Login { stream: stream.into_inner(), response, cancel_key })
+        Ok(Login { backend, response, cancel_key })
     }
 
     /// Runs `sql` as the superuser. It may return one column, without nulls.
@@ -160,14 +110,15 @@ impl Server {
 
     pub async fn run_sql(&self, role: Role, database: &Bytes, sql: &str) -> Result<Vec<Bytes>> {
         let settings = ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
-        let Login { mut stream, response, cancel_key } =
+        let Login { mut backend, response, cancel_key } =
             self.open_connection(role, database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
-        send_bytes(&mut stream, &wire::encode_query(sql)).await?;
+        let stream = backend.get_stream();
+        send_bytes(stream, &wire::encode_query(sql)).await?;
         let mut values = Vec::new();
         loop {
-            match wire::read_message(&mut stream).await? {
+            match wire::read_message(stream).await? {
                 (wire::READY_FOR_QUERY, _) => return Ok(values),
                 (wire::DATA_ROW, body) => {
                     values.extend(body.get(FIRST_VALUE_OFFSET..).map(Bytes::copy_from_slice));
@@ -178,12 +129,5 @@ impl Server {
                 _ => {}
             }
         }
-    }
-
-    /// Returns once the server has signalled the session.
-    pub async fn cancel_statement(&self, key: CancelKey) -> Result<()> {
-        let mut stream = self.connect_socket().await?;
-        send_bytes(&mut stream, &wire::encode_cancel_request(key)).await?;
-        Ok(stream.read(&mut [0]).await.map(drop)?)
     }
 }

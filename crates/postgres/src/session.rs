@@ -1,37 +1,39 @@
 //! An authenticated session: finds or becomes the branch's owner, and logs in to its instance.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{future, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, ConnectionPermit};
 use pagefork_platform::Stream;
 use pagefork_protocol::tenant::Principal;
-use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
+use pagefork_types::{ErrorCode, Result, TenantId, ensure, error};
 use serde::{Deserialize, Serialize};
-use tokio::time;
+use tokio::io::{AsyncBufReadExt, BufReader};
 
 use crate::{
     Service,
     forwarding::RemoteSession,
-    registry::{InstanceLease, acquire_instance},
+    protocol_state::ProtocolState,
+    registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
-    server::{Backend, Role},
-    wire::{self, Parameters},
+    server::{Login, Role},
+    token_lease::TokenLease,
+    wire::Parameters,
 };
 
 /// Bounds the attempts to find an owner while the ownership keeps changing.
 const MAX_ROUTING_ATTEMPTS: usize = 8;
 const MAX_FORWARD_COUNT: u8 = 3;
-/// A revoked token must stop working within 5 s.
-const REVOCATION_CHECK_INTERVAL: Duration = Duration::from_secs(3);
+
+/// Its buffer has one byte, which suffices to notice the end of the connection.
+type ClientStream = BufReader<Box<dyn Stream>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SessionRequest {
     #[serde(with = "BranchAddressFields")]
     pub branch: BranchAddress,
+    /// Absent if a node opens the session only to start the instance.
+    pub token: Option<String>,
     pub database: Bytes,
     /// The other parameters of the startup packet.
     pub settings: Parameters,
@@ -52,28 +54,72 @@ pub enum Route {
     Remote(RemoteSession),
 }
 
-/// Serves `client` until either side closes the connection or `termination` completes.
+/// Serves `client` until either side closes the connection or the token becomes invalid.
 pub async fn serve_session(
     service: &Arc<Service>,
-    mut client: Box<dyn Stream>,
+    client: Box<dyn Stream>,
     request: SessionRequest,
-    termination: impl Future<Output = Error>,
 ) {
-    let result = match Box::pin(route_session(service, &request)).await {
-        Ok(Route::Local { lease, role, permit: _permit }) => {
-            let termination = async {
-                tokio::select! {
-                    error = termination => error,
-                    error = wait_for_revocation(service, &request.branch) => error,
-                }
-            };
-            serve_local_session(service, &mut client, &request, &lease, role, termination).await
-        }
-        Ok(Route::Remote(session)) => session.forward_client(&mut client, termination).await,
-        Err(error) => Err(error),
+    let mut client = BufReader::with_capacity(1, client);
+    let (token, protocol) = (TokenLease::new(service, &request), ProtocolState::default());
+    let result = tokio::select! {
+        biased;
+        error = token.renew_until_invalid() => Err(error),
+        result = run_session(service, &mut client, &request, &token, &protocol) => result,
     };
-    if let Err(error) = result {
-        wire::send_fatal_error(&mut client, &error).await;
+    match result {
+        // Without a response to the login, the forwarding node takes the branch over.
+        Err(error)
+            if request.forward_count > 0
+                && !protocol.is_logged_in()
+                && error == create_stopping_error() => {}
+        Err(error) => protocol.send_fatal_error(&mut client, error).await,
+        Ok(()) => {}
+    }
+}
+
+async fn run_session(
+    service: &Arc<Service>,
+    client: &mut ClientStream,
+    request: &SessionRequest,
+    token: &TokenLease<'_>,
+    protocol: &ProtocolState,
+) -> Result<()> {
+    let route = run_until_disconnect(client, Box::pin(route_session(service, request))).await?;
+    let (lease, role, _permit) = match route {
+        Route::Local { lease, role, permit } => (lease, role, permit),
+        Route::Remote(session) => return session.forward_client(client, protocol).await,
+    };
+    let (server, start_time) = (&lease.server, Instant::now());
+    let login = server.open_connection(role, &request.database, &request.settings);
+    let login = run_until_disconnect(client, Box::pin(login)).await;
+    // A backend on a fenced volume reports an I/O error, unless it is killed first.
+    let Login { mut backend, response, cancel_key } =
+        server.volume.check_is_unfenced().and(login)?;
+    let Some(cancel_key) = cancel_key else {
+        // A deposed owner's refusal may come from outdated catalogs.
+        server.volume.confirm_ownership(start_time).await?;
+        return protocol.send_response(client, &response).await;
+    };
+    let _registration = service.cancel_keys.add_key(cancel_key, backend.process.clone());
+    let _session_count = service.metrics.count_session();
+    protocol.send_response(client, &response).await?;
+    relay_session(client, backend.get_stream(), &lease, token, protocol).await
+}
+
+/// Cancels `operation` if the client closes its connection before it has sent a request.
+async fn run_until_disconnect<T>(
+    client: &mut ClientStream,
+    operation: impl Future<Output = Result<T>>,
+) -> Result<T> {
+    let wait_for_disconnect = async {
+        if let Ok([_, ..]) = client.fill_buf().await {
+            future::pending().await
+        }
+    };
+    tokio::select! {
+        result = operation => result,
+        () = wait_for_disconnect => Err(error!(Unavailable, "the client disconnected during the login")),
     }
 }
 
@@ -104,51 +150,4 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         }
     }
     Err(error!(Unavailable, "the branch had no stable owner in {MAX_ROUTING_ATTEMPTS} attempts"))
-}
-
-async fn serve_local_session(
-    service: &Service,
-    client: &mut Box<dyn Stream>,
-    request: &SessionRequest,
-    lease: &InstanceLease,
-    role: Role,
-    termination: impl Future<Output = Error>,
-) -> Result<()> {
-    let start_time = Instant::now();
-    let login = lease.server.open_connection(role, &request.database, &request.settings).await;
-    // A backend on a fenced volume reports an I/O error, unless it is killed first.
-    let login = lease.server.volume.check_is_unfenced().and(login)?;
-    let Some(cancel_key) = login.cancel_key else {
-        // A deposed owner's refusal may come from outdated catalogs.
-        lease.server.volume.confirm_ownership(start_time).await?;
-        return wire::send_bytes(client, &login.response).await;
-    };
-    let mut backend = Backend::new(lease.server.clone(), login.stream, cancel_key);
-    let _registration = service.cancel_keys.add_key(cancel_key, &lease.server);
-    let _session_count = service.metrics.count_session();
-    wire::send_bytes(client, &login.response).await?;
-    let (volume, has_read_lease) = (&lease.server.volume, service.options.has_read_lease);
-    match relay_session(client, backend.get_stream(), volume, has_read_lease, termination).await {
-        // The server says nothing when it is killed.
-        Ok(true) => lease.get_stop_reason().map_or(Ok(()), Err),
-        result => result.map(drop),
-    }
-}
-
-/// Runs on the owner, which cannot serve at all while it cannot reach the catalog.
-async fn wait_for_revocation(service: &Service, branch: &BranchAddress) -> Error {
-    loop {
-        time::sleep(REVOCATION_CHECK_INTERVAL).await;
-        match Box::pin(service.client.find_owner(branch)).await {
-            Err(error)
-                if matches!(
-                    error.code,
-                    ErrorCode::Unauthenticated | ErrorCode::PermissionDenied
-                ) =>
-            {
-                return error;
-            }
-            _ => {}
-        }
-    }
 }

@@ -112,8 +112,8 @@ pub fn encode_startup_packet(parameters: &Parameters) -> Vec<u8> {
     encode_packet(PROTOCOL_VERSION, &Vec::from_iter(strings.flatten().copied().chain([0])))
 }
 
-pub fn encode_cancel_request(key: CancelKey) -> Vec<u8> {
-    encode_packet(CANCEL_REQUEST_CODE, &key)
+pub fn encode_ssl_request() -> Vec<u8> {
+    encode_packet(SSL_REQUEST_CODE, &[])
 }
 
 pub fn encode_query(sql: &str) -> Vec<u8> {
@@ -161,16 +161,17 @@ pub fn parse_error_message(body: &[u8]) -> String {
     String::from_utf8_lossy(message.unwrap_or_default()).into_owned()
 }
 
-/// Follows the message boundaries in a server's output, however it is divided into reads.
+/// Follows the message boundaries in one direction of a session, however it is divided into reads.
 #[derive(Default)]
-pub struct ResponseScanner {
+pub struct MessageScanner {
     header: [u8; HEADER_BYTES],
     header_length: usize,
     remaining_body_bytes: usize,
 }
 
-impl ResponseScanner {
-    pub fn scan_bytes(&mut self, mut bytes: &[u8]) {
+impl MessageScanner {
+    /// Calls `visit_message` with the type of each message whose header ends in `bytes`.
+    pub fn scan_bytes(&mut self, mut bytes: &[u8], mut visit_message: impl FnMut(u8)) {
         while let [first_byte, rest @ ..] = bytes {
             if self.remaining_body_bytes > 0 {
                 let byte_count = self.remaining_body_bytes.min(bytes.len());
@@ -182,7 +183,8 @@ impl ResponseScanner {
             self.header_length = (self.header_length + 1) % HEADER_BYTES;
             bytes = rest;
             if self.header_length == 0 {
-                let [_, length @ ..] = self.header;
+                let [message_type, length @ ..] = self.header;
+                visit_message(message_type);
                 self.remaining_body_bytes = u32::from_be_bytes(length).saturating_sub(4) as usize;
             }
         }
@@ -217,7 +219,10 @@ mod tests {
         let parameters = vec![("user".into(), "a~b".into()), ("options".into(), Bytes::new())];
         let bytes = encode_startup_packet(&parameters);
         assert_eq!(parse_packet(&bytes), Ok(Packet::Startup { minor_version: 0, parameters }));
-        assert_eq!(parse_packet(&encode_cancel_request([7; 8])), Ok(Packet::Cancel([7; 8])));
+        assert_eq!(
+            parse_packet(&encode_packet(CANCEL_REQUEST_CODE, &[7; 8])),
+            Ok(Packet::Cancel([7; 8]))
+        );
     }
 
     #[test]
@@ -231,13 +236,13 @@ mod tests {
 
     #[test]
     fn recognize_only_the_response_to_begin() {
-        let mut scanner = ResponseScanner::default();
+        let mut scanner = MessageScanner::default();
         let begin = [encode_message(b'C', b"BEGIN\0"), encode_message(b'Z', b"T")].concat();
         assert!(scanner.is_begin_response(&[&encode_message(b'2', b""), &begin[..]].concat()));
         assert!(
             !scanner.is_begin_response(&[&encode_message(b'D', b"value"), &begin[..]].concat())
         );
-        scanner.scan_bytes(&encode_message(b'D', &begin)[..HEADER_BYTES]);
+        scanner.scan_bytes(&encode_message(b'D', &begin)[..HEADER_BYTES], drop);
         assert!(!scanner.is_begin_response(&begin));
     }
 
@@ -253,9 +258,9 @@ mod tests {
         #[test]
         fn scan_responses_in_any_chunks(row in vec(any::<u8>(), 0..40), chunk_bytes in 1usize..20) {
             let bytes = [encode_message(b'Z', b"I"), encode_message(b'D', &row)].concat();
-            let mut scanner = ResponseScanner::default();
+            let mut scanner = MessageScanner::default();
             for (index, chunk) in bytes.chunks(chunk_bytes).enumerate() {
-                scanner.scan_bytes(chunk);
+                scanner.scan_bytes(chunk, drop);
                 let offset = index * chunk_bytes + chunk.len();
                 prop_assert_eq!(scanner.is_between_messages(), offset == 6 || offset == bytes.len());
             }

@@ -195,6 +195,14 @@ impl Branch {
     /// Repeats `attempt` while its error is transient. Any final error fences the branch.
     pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
         &self,
+        attempt: impl FnMut() -> F,
+    ) -> Result<T> {
+        self.retry_request(attempt).await.map_err(|error| self.fence_branch(error))
+    }
+
+    /// Repeats `attempt` while its error is transient, for up to [`RETRY_TIMEOUT`].
+    pub async fn retry_request<T, F: Future<Output = Result<T>>>(
+        &self,
         mut attempt: impl FnMut() -> F,
     ) -> Result<T> {
         use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
@@ -211,7 +219,7 @@ impl Branch {
                 HeadMoved | TimelineReplaced | TenantNotFound | InvalidArgument | TooLarge
             );
             if is_final || Instant::now() > deadline {
-                return Err(self.fence_branch(error));
+                return Err(error);
             }
             time::sleep(RETRY_DELAY).await;
         }

@@ -22,13 +22,20 @@ fn create_deposed_error() -> Error {
 
 impl Branch {
     pub async fn confirm_ownership(&self, since: Instant) -> Result<()> {
-        let is_confirmed = || self.state.lock().confirmed_time > since;
-        if is_confirmed() {
+        if self.is_confirmed_after(since) {
             return self.check_is_unfenced();
         }
+        self.retry_request(|| self.check_ownership(since)).await
+    }
+
+    fn is_confirmed_after(&self, time: Instant) -> bool {
+        self.state.lock().confirmed_time > time
+    }
+
+    async fn check_ownership(&self, since: Instant) -> Result<()> {
         let _guard = self.check_lock.lock().await;
         self.check_is_unfenced()?;
-        if is_confirmed() {
+        if self.is_confirmed_after(since) {
             return Ok(());
         }
         let start_time = Instant::now();

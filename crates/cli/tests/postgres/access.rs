@@ -155,7 +155,8 @@ pub async fn close_sessions_of_invalid_tokens(major_version: u8) -> TestResult {
     fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
     let run_long_statement = |session| try_query(session, "SELECT pg_sleep(1000)");
     for result in futures_util::future::join_all(sessions.iter().map(run_long_statement)).await {
-        assert_contains(&describe_error(result), "28P01");
+        // The client must not conclude that the statement had no effect.
+        assert_contains(&describe_error(result), "08006 the token");
     }
     let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
     wait_until(async || run_query(&valid_session, query).await == "0", TEST_TIMEOUT).await;

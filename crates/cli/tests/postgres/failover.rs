@@ -49,15 +49,6 @@ pub async fn keep_commits_of_killed_owner(major_version: u8) -> TestResult {
 pub async fn fence_paused_owner(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     check_fencing_without_delay(&fixture).await;
-    check_paused_owner(fixture).await
-}
-
-pub async fn fence_paused_owner_with_read_lease(major_version: u8) -> TestResult {
-    let arguments = ["--postgres-read-lease"];
-    check_paused_owner(Fixture::start_with_arguments(major_version, &arguments).await?).await
-}
-
-async fn check_paused_owner(fixture: Fixture) -> TestResult {
     const READ_BALANCE: &str = "SELECT balance FROM accounts";
     let connect_to_owner = async || fixture.connect(0, "main").await;
     run_query(&connect_to_owner().await, "CREATE TABLE accounts AS SELECT 1 AS balance").await;

@@ -18,6 +18,7 @@ mod local_server;
 mod regression;
 mod sandbox;
 mod sequences;
+mod sessions;
 mod storage;
 mod unlogged;
 
@@ -82,8 +83,7 @@ fn main() -> ExitCode {
         cut_link::commit_while_the_owner_cannot_reach_a_log_node: [15],
         directories::list_all_files_beside_other_scans: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
-        failover::fence_paused_owner: [15],
-        failover::fence_paused_owner_with_read_lease: [18],
+        failover::fence_paused_owner: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
         imports::match_psql: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
@@ -93,6 +93,12 @@ fn main() -> ExitCode {
         sandbox::limit_memory_and_cpu: [15],
         sequences::keep_committed_values_in_forks: [15, 18],
         sequences::commit_at_wal_boundaries: [15, 18],
+        sessions::end_logins_of_invalid_tokens: [15, 18],
+        sessions::signal_backends_without_the_postmaster: [15, 18],
+        sessions::terminate_paused_backend: [15, 18],
+        sessions::confirm_tokens_after_a_pause_of_the_owner: [15],
+        sessions::hold_statements_during_a_log_outage: [15],
+        sessions::notice_disconnect_behind_unread_requests: [15, 18],
         storage::fork_deeply_under_load: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
         storage::recover_at_every_lsn: [15, 18],
@@ -108,6 +114,8 @@ fn main() -> ExitCode {
         storage::collect_dropped_tables_and_old_wal: [15, 18],
         storage::refuse_growth_at_the_storage_quota: [15, 18],
         unlogged::keep_rows_after_failed_start: [15, 18],
+        unlogged::keep_rows_while_clients_reconnect: [15, 18],
+        unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

@@ -42,7 +42,6 @@ pub async fn limit_role_privileges(major_version: u8) -> TestResult {
         "CREATE ROLE privileged SUPERUSER".into(),
         "UPDATE pg_authid SET rolsuper = true".into(),
         "UPDATE pg_group SET groname = 'renamed' WHERE groname = 'clerk'".into(),
-        "DELETE FROM pg_shadow WHERE usename = 'pagefork_reader'".into(),
         "UPDATE pg_stat_database_conflicts SET datname = 'a' WHERE datname = 'shop'".into(),
         "WITH deleted AS (DELETE FROM pg_group WHERE groname = 'clerk') SELECT 1".into(),
         "CREATE VIEW groups AS TABLE pg_group; DELETE FROM groups WHERE groname = 'clerk'".into(),

@@ -219,7 +219,7 @@ pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestRe
     Ok(())
 }
 
-fn find_versions_file(fixture: &Fixture) -> PathBuf {
+pub fn find_versions_file(fixture: &Fixture) -> PathBuf {
     let create_path =
         |number| get_mount_point(fixture).join(format!("{number}/pagefork.collations"));
     (1..20).rev().map(create_path).find(|path| path.exists()).unwrap()

@@ -1,11 +1,13 @@
 //! Only a crash or a new timeline empties unlogged tables.
 
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success};
+use std::fs;
+
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::{
     fixture::*,
-    storage::{STOP_AT_ONCE, wait_until_stopped},
+    storage::{STOP_AT_ONCE, find_versions_file, get_mount_point, wait_until_stopped},
 };
 
 const CREATE_TABLE: &str = "CREATE UNLOGGED TABLE cache AS SELECT generate_series(1, 1000) AS id";
@@ -55,5 +57,51 @@ pub async fn empty_fork_after_failed_start(major_version: u8) -> TestResult {
     let result = connect_url(&fixture.format_url(0, "fork"), &fixture.token).await;
     assert_contains(&describe_error(result), "PostgreSQL did not start");
     assert_eq!(count_rows(&fixture, 1, "fork").await, "0");
+    Ok(())
+}
+
+/// The client reconnects through the second node while the first one shuts its instance down.
+pub async fn keep_rows_while_clients_reconnect(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(1, "main").await;
+    run_query(&session, CREATE_TABLE).await;
+    let reconnect = async {
+        try_query(&session, "SELECT pg_sleep(1000)").await.unwrap_err();
+        fixture.connect(1, "main").await
+    };
+    let (_session, result) =
+        tokio::join!(reconnect, fixture.cluster.stop_node(fixture.get_node_id(0)));
+    result.unwrap();
+    assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
+    Ok(())
+}
+
+/// The start rebuilds an index, which ends only on a node with another memory limit.
+pub async fn keep_rows_after_a_stop_during_the_start(major_version: u8) -> TestResult {
+    const CREATE_INDEX: &str = "CREATE TABLE words AS SELECT 'a' AS word;
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
+        CREATE INDEX ON words (get_key(word));
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+            PERFORM pg_sleep(1000) WHERE current_setting('shared_buffers') = '128MB'; RETURN $1; END $$";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let (cluster, node_id) = (&fixture.cluster, fixture.get_node_id(0));
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, &format!("{CREATE_TABLE}; {CREATE_INDEX}")).await;
+    fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+
+    let is_ready = |number: u32| {
+        let path = get_mount_point(&fixture).join(format!("{number}/postmaster.pid"));
+        fs::read_to_string(path).is_ok_and(|text| text.contains("ready"))
+    };
+    tokio::select! {
+        _ = fixture.connect(0, "main") => panic!("the index was not rebuilt"),
+        () = wait_until(async || (1..20).any(is_ready), TEST_TIMEOUT) => {}
+    }
+    cluster.stop_node(node_id).await.unwrap();
+    cluster.add_node_option(node_id, "--postgres-memory-limit=512MiB");
+    cluster.start_node(node_id).await.unwrap();
+    assert_eq!(count_rows(&fixture, 0, "main").await, "1000");
     Ok(())
 }

@@ -17,6 +17,7 @@ use std::{
     sync::Arc,
 };
 
+use futures_util::FutureExt;
 use parking_lot::Mutex;
 use rustix::{
     fs::{FileType, Mode, OFlags},
@@ -128,11 +129,16 @@ impl SandboxPool {
     }
 
     pub async fn take_sandbox(self: &Arc<Self>) -> io::Result<Sandbox> {
-        let Some(sandbox) = self.prepared_sandboxes.lock().pop() else {
-            return self.create_sandbox().await;
-        };
-        self.prepare_sandbox();
-        Ok(sandbox)
+        loop {
+            let Some(sandbox) = self.prepared_sandboxes.lock().pop() else {
+                return self.create_sandbox().await;
+            };
+            self.prepare_sandbox();
+            // Its process may have been killed since it was prepared.
+            if sandbox.wait_for_exit().now_or_never().is_none() {
+                return Ok(sandbox);
+            }
+        }
     }
 
     fn prepare_sandbox(self: &Arc<Self>) {

@@ -248,12 +248,8 @@ async fn append_branch_record(
     tenant: &str,
     record: Record,
 ) -> RestResult<(StatusCode, Json<Branch>)> {
-    let is_reset = matches!(record, Record::ResetBranch { .. });
     match context.append_record(tenant, record).await? {
         RecordOutcome::Branch { branch, created } => {
-            if is_reset {
-                context.state.postgres.complete_reset(branch.engine).await;
-            }
             let status = if created { StatusCode::CREATED } else { StatusCode::OK };
             Ok((status, Json(describe_branch(context, tenant, *branch))))
         }

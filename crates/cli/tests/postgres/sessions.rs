@@ -1,0 +1,214 @@
+//! A session ends with its token or its client, and its backend ends with it.
+
+use std::{fs, pin::pin, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{SinkExt, future::join_all};
+use pagefork_sdk::{KeyKind, RotateKeyRequest, TokenAccess};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
+use rustix::process::{Pid, Signal, kill_process};
+use tokio::{task::JoinHandle, time};
+use tokio_postgres::{Client, Config, Error, NoTls};
+
+use crate::fixture::*;
+
+/// The time within which a revocation applies.
+const REVOCATION_DELAY: Duration = Duration::from_secs(5);
+
+/// Also returns the task that holds the socket. Its result is the error that an idle session receives.
+async fn open_session(url: &str, token: &str) -> (Client, JoinHandle<Result<(), Error>>) {
+    let mut config: Config = url.parse().unwrap();
+    let (client, connection) = config.password(token).connect(NoTls).await.unwrap();
+    (client, tokio::spawn(connection))
+}
+
+async fn wait_for_row_count(observer: &Client, source: &str, expected_count: usize) {
+    let sql = format!("SELECT count(*) = {expected_count} FROM {source}");
+    wait_until(async || run_query(observer, &sql).await == "t", TEST_TIMEOUT).await;
+}
+
+/// Returns the last value of a field of `/proc/PID/status`.
+fn read_status_field(pid: Pid, name: &str) -> Option<String> {
+    let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    let line = text.lines().find(|line| line.starts_with(name))?;
+    line.split_whitespace().last().map(str::to_owned)
+}
+
+/// Returns the process IDs of the session's postmaster and backend.
+async fn find_processes(fixture: &Fixture, session: &Client) -> [Pid; 2] {
+    let inner_pid = Some(run_query(session, "SELECT pg_backend_pid()").await);
+    let list_backends =
+        |parent| list_children(parent).into_iter().map(move |child| [parent, child]);
+    let mut pairs = fixture.list_sandboxes().into_iter().flat_map(list_backends);
+    pairs.find(|&[_, pid]| read_status_field(pid, "NSpid:") == inner_pid).unwrap()
+}
+
+pub async fn end_logins_of_invalid_tokens(major_version: u8) -> TestResult {
+    // A backend holds this lock until its login has ended.
+    const LOGINS: &str = "pg_locks JOIN pg_database ON classid = tableoid AND objid = oid
+        WHERE datname = 'postgres' AND pid NOT IN (SELECT pid FROM pg_stat_activity WHERE backend_type <> 'client backend')";
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    let urls = [0, 1]
+        .map(|index| fixture.format_url(index, "main") + "?options=-c%20post_auth_delay%3D2000");
+    let log_in = async |token: &str| join_all(urls.iter().map(|url| connect_url(url, token))).await;
+
+    let revoked = fixture.create_token(TokenAccess::Write, None).await;
+    let admin_token = fixture.cluster.get_description().admin_token;
+    let end_tokens = async {
+        wait_for_row_count(&observer, LOGINS, 4).await;
+        fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
+        let request = RotateKeyRequest { kind: KeyKind::Admin, overlap_seconds: None };
+        fixture.admin.rotate_key(&request).await.unwrap();
+    };
+    let (revoked_results, rotated_results, ()) =
+        tokio::join!(log_in(&revoked.token), log_in(&admin_token), end_tokens);
+    for result in revoked_results.into_iter().chain(rotated_results) {
+        assert_contains(&describe_error(result), "28P01");
+    }
+    wait_for_row_count(&observer, LOGINS, 0).await;
+
+    // These clients disconnect instead.
+    tokio::select! {
+        _ = log_in(&fixture.token) => panic!("post_auth_delay had no effect"),
+        () = wait_for_row_count(&observer, LOGINS, 2) => {}
+    }
+    wait_for_row_count(&observer, LOGINS, 0).await;
+    Ok(())
+}
+
+/// A stopped postmaster stands for every reason why a further login fails or waits.
+pub async fn signal_backends_without_the_postmaster(major_version: u8) -> TestResult {
+    const SLEEPS: &str = "pg_stat_activity WHERE wait_event = 'PgSleep'";
+    const SLEEP: &str = "SELECT pg_sleep(1000)";
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    let [postmaster_pid, _] = find_processes(&fixture, &session).await;
+    kill_process(postmaster_pid, Signal::STOP).unwrap();
+
+    let (result, ()) = tokio::join!(try_query(&session, SLEEP), async {
+        wait_for_row_count(&observer, SLEEPS, 1).await;
+        session.cancel_token().cancel_query(NoTls).await.unwrap();
+    });
+    assert_contains(&describe_error(result), "57014");
+    let (result, ()) = tokio::join!(try_query(&session, SLEEP), async {
+        wait_for_row_count(&observer, SLEEPS, 1).await;
+        fixture.admin.revoke_token(TENANT, &token.id).await.unwrap();
+    });
+    assert_contains(&describe_error(result), "revoked");
+    wait_for_row_count(&observer, SLEEPS, 0).await;
+    Ok(())
+}
+
+/// The statement waits in the socket of a backend that is stopped, as one above its CPU quota is.
+pub async fn terminate_paused_backend(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    run_query(&observer, "CREATE TABLE items (id integer)").await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    let pids @ [_, backend_pid] = find_processes(&fixture, &session).await;
+    if !fs::read_to_string(format!("/proc/{backend_pid}/cgroup")).unwrap().contains("/instance-") {
+        return Err(Skip("a query node without cgroups may resume the stopped backend".into()));
+    }
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::STOP).unwrap());
+    let (result, ()) = tokio::join!(try_query(&session, "INSERT INTO items VALUES (1)"), async {
+        fixture.admin.revoke_token(TENANT, &token.id).await.unwrap();
+    });
+    assert_contains(&describe_error(result), "revoked");
+    let is_termination_pending = async || {
+        let mask = u64::from_str_radix(&read_status_field(backend_pid, "ShdPnd:").unwrap(), 16);
+        mask.unwrap() & 1 << (Signal::TERM.as_raw() - 1) != 0
+    };
+    wait_until(is_termination_pending, TEST_TIMEOUT).await;
+    pids.into_iter().for_each(|pid| kill_process(pid, Signal::CONT).unwrap());
+    wait_until(async || read_status_field(backend_pid, "Pid:").is_none(), TEST_TIMEOUT).await;
+    assert_eq!(run_query(&observer, "SELECT count(*) FROM items").await, "0");
+    Ok(())
+}
+
+/// The statements reach the owner before it can have learned of the revocation.
+pub async fn confirm_tokens_after_a_pause_of_the_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    run_query(&observer, "CREATE TABLE items (id integer)").await;
+    let (url, token) =
+        (fixture.format_url(0, "main"), fixture.create_token(TokenAccess::Write, None).await);
+    let (session, _) = open_session(&url, &token.token).await;
+    let (_idle_session, idle_connection) = open_session(&url, &token.token).await;
+
+    fixture.cluster.pause_node(fixture.get_node_id(0)).unwrap();
+    let admin = fixture.cluster.create_client(1, &fixture.cluster.get_description().admin_token);
+    admin.revoke_token(TENANT, &token.id).await.unwrap();
+    time::sleep(REVOCATION_DELAY).await;
+    let (result, ()) = tokio::join!(try_query(&session, "INSERT INTO items VALUES (1)"), async {
+        admin.get_tenant(TENANT).await.unwrap();
+        fixture.cluster.resume_node(fixture.get_node_id(0)).unwrap();
+    });
+    assert_contains(&describe_error(result), "28P01");
+    assert_contains(&describe_error(idle_connection.await.unwrap()), "28P01");
+    wait_for_row_count(&observer, "pg_stat_activity WHERE usename = 'postgres'", 1).await;
+    assert_eq!(run_query(&observer, "SELECT count(*) FROM items").await, "0");
+    Ok(())
+}
+
+/// One statement starts before its token's lease has ended, and one afterwards.
+pub async fn hold_statements_during_a_log_outage(major_version: u8) -> TestResult {
+    /// Exceeds the timeout of one request to the log.
+    const OUTAGE_DURATION: Duration = Duration::from_secs(12);
+    let fixture = Fixture::start(major_version).await?;
+    let (early, late) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.pause_node(log_node_id).unwrap();
+    let query_after_delay = async |session, delay| {
+        time::sleep(delay).await;
+        run_query(session, "SELECT 1").await
+    };
+    let end_outage = async {
+        time::sleep(OUTAGE_DURATION).await;
+        fixture.cluster.resume_node(log_node_id).unwrap();
+    };
+    let (early_value, late_value, ()) = tokio::join!(
+        query_after_delay(&early, Duration::ZERO),
+        query_after_delay(&late, REVOCATION_DELAY),
+        end_outage
+    );
+    assert_eq!([early_value, late_value], ["1", "1"]);
+    Ok(())
+}
+
+/// The backend waits for a lock while the client sends more than the sockets can buffer.
+pub async fn notice_disconnect_behind_unread_requests(major_version: u8) -> TestResult {
+    const WAITERS: &str = "pg_locks WHERE NOT granted";
+    /// Without progress for this long, the client takes the sockets to be full.
+    const SEND_TIMEOUT: Duration = Duration::from_secs(1);
+    let fixture = Fixture::start(major_version).await?;
+    let holder = fixture.connect(0, "main").await;
+    run_query(&holder, "CREATE TABLE items (id integer PRIMARY KEY)").await;
+    run_query(&holder, "BEGIN; INSERT INTO items VALUES (1)").await;
+    for (node_index, uses_copy) in [(0, false), (1, false), (0, true), (1, true)] {
+        let (session, connection) =
+            open_session(&fixture.format_url(node_index, "main"), &fixture.token).await;
+        let disconnect = async {
+            wait_for_row_count(&holder, WAITERS, 1).await;
+            connection.abort();
+        };
+        if uses_copy {
+            let mut sink = pin!(session.copy_in("COPY items FROM STDIN").await.unwrap());
+            let rows = Bytes::from("1\n".repeat(50_000));
+            while let Ok(result) = time::timeout(SEND_TIMEOUT, sink.send(rows.clone())).await {
+                result.unwrap();
+            }
+            disconnect.await;
+        } else {
+            let statements = ["INSERT INTO items VALUES (1)".to_owned(), " ".repeat(32 << 20)];
+            let pipeline = join_all(statements.iter().map(|sql| session.simple_query(sql)));
+            time::timeout(SEND_TIMEOUT, pipeline).await.unwrap_err();
+            disconnect.await;
+        }
+        wait_for_row_count(&holder, WAITERS, 0).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,98 @@
+//! A connection to PostgreSQL, and the process that serves it.
+//!
+//! Invariant: a backend receives `SIGTERM` at most [`EXIT_TIMEOUT`] after its [`Backend`] is dropped.
+//! A signal needs no connection slot, lock or running postmaster, and a paused backend handles it
+//! before it reads another request.
+
+use std::{
+    io::{self, IoSliceMut},
+    mem::MaybeUninit,
+    os::fd::{AsRawFd, OwnedFd},
+    sync::Arc,
+    time::Duration,
+};
+
+use rustix::{
+    net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, sockopt},
+    process::{self, Pid, PidfdFlags, Signal},
+};
+use tokio::{
+    io::{AsyncWriteExt, Interest},
+    net::UnixStream,
+    time,
+};
+
+use crate::wire;
+
+/// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
+const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub struct Backend {
+    pub process: BackendProcess,
+    stream: Option<UnixStream>,
+}
+
+/// Holds a pidfd.
+#[derive(Clone)]
+pub struct BackendProcess(Arc<OwnedFd>);
+
+impl BackendProcess {
+    pub fn send_signal(&self, signal: Signal) {
+        // The only possible error is that the process has exited.
+        let _ = process::pidfd_send_signal(&self.0, signal);
+    }
+}
+
+impl Backend {
+    /// The caller sends the startup packet. The process ID in `BackendKeyData` is that of the sandbox's
+    /// namespace, and arrives only after the login. So this requests TLS first, which a backend refuses
+    /// on a Unix socket, and the kernel names the sender of the refusal.
+    pub async fn connect(socket_file: &OwnedFd) -> io::Result<Self> {
+        let path = format!("/proc/self/fd/{}", socket_file.as_raw_fd());
+        let mut stream = UnixStream::connect(path).await?;
+        sockopt::set_socket_passcred(&stream, true)?;
+        stream.write_all(&wire::encode_ssl_request()).await?;
+        let pid = stream.async_io(Interest::READABLE, || receive_ssl_refusal(&stream)).await?;
+        let process = BackendProcess(process::pidfd_open(pid, PidfdFlags::empty())?.into());
+        sockopt::set_socket_passcred(&stream, false)?;
+        Ok(Self { process, stream: Some(stream) })
+    }
+
+    pub fn get_stream(&mut self) -> &mut UnixStream {
+        self.stream.as_mut().expect("only `drop` takes the stream")
+    }
+}
+
+/// Returns the sender's process ID.
+fn receive_ssl_refusal(stream: &UnixStream) -> io::Result<Pid> {
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
+    let (mut response, mut control) = ([0], RecvAncillaryBuffer::new(&mut space));
+    net::recvmsg(
+        stream,
+        &mut [IoSliceMut::new(&mut response)],
+        &mut control,
+        RecvFlags::CMSG_CLOEXEC,
+    )?;
+    match (&response, control.drain().next()) {
+        (b"N", Some(RecvAncillaryMessage::ScmCredentials(sender))) => Ok(sender.pid),
+        // The postmaster itself responds with an error if it cannot fork.
+        _ => Err(io::Error::other("the server did not start a backend")),
+    }
+}
+
+impl Drop for Backend {
+    fn drop(&mut self) {
+        let (Some(mut stream), process) = (self.stream.take(), self.process.clone()) else {
+            return;
+        };
+        tokio::spawn(async move {
+            let wait_for_exit = async {
+                stream.shutdown().await?;
+                tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
+            };
+            if time::timeout(EXIT_TIMEOUT, wait_for_exit).await.is_err() {
+                process.send_signal(Signal::TERM);
+            }
+        });
+    }
+}
