@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use pagefork_protocol::{
     Request,
-    backup::{HTTP_PATH_PREFIX, PinAction, SubmitRecord},
+    backup::{HTTP_PATH_PREFIX, SubmitRecord},
     record::{Record, RecordOutcome},
 };
 use pagefork_sdk::{ApiClient, ApiError, Method, RawResponse};
@@ -36,9 +36,7 @@ pub async fn submit_record(
     tenant_id: TenantId,
     record: Record,
 ) -> Result<RecordOutcome> {
-    // A pin can be created or renewed twice.
-    let is_idempotent =
-        matches!(record, Record::ChangePin { action, .. } if action != PinAction::Release);
+    let is_idempotent = matches!(record, Record::ChangePin { .. });
     let may_retry =
         |error: &ApiError| is_transient(error) || is_idempotent && error.may_be_applied();
     send_with_retries(client, &SubmitRecord { tenant_id, record }, may_retry).await

@@ -5,18 +5,18 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::{
-    backup::{DescribePin, PinAction, PinId, SummarizeTenants, TenantDescription, TenantSummary},
+    backup::{DescribePin, PinAction, PinId, TenantDescription, TenantSummary},
     record::Record,
 };
 use pagefork_sdk::ApiClient;
-use pagefork_types::{Lsn, SegmentIndex, Timestamp};
-use rustc_hash::FxHashMap;
+use pagefork_types::{Lsn, SegmentIndex};
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::Serialize;
 use tokio::{sync::Semaphore, time};
 
 use crate::{
     Counter, Repository,
-    cluster::{has_error_code, send_first_request, send_read, submit_record},
+    cluster::{has_error_code, send_read, submit_record},
     format::{Manifest, ObjectKind, Root, SegmentReference, TenantEntry, TenantKey},
     lock::LockKind,
     spawn_task,
@@ -27,6 +27,7 @@ use crate::{
 const MAX_CONCURRENT_TENANTS: usize = 16;
 const MAX_CONCURRENT_SEGMENTS: usize = 4;
 const MAX_LARGE_COPIES: usize = 4;
+const MAX_PASS_COUNT: usize = 3;
 const PIN_RENEWAL_INTERVAL: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -53,7 +54,6 @@ pub(crate) struct BackupJob {
     pub repository: Arc<Repository>,
     pub large_copies: Semaphore,
     pub read_pages: Counter,
-    changed_tenants: Counter,
 }
 
 pub(crate) struct PinnedTenant {
@@ -74,64 +74,73 @@ pub async fn create_backup(
     let CreateOptions { tenants: mut selection, is_full } = options;
     selection.sort();
     selection.dedup();
-    let created_at = Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?);
     let start_bytes = repository.uploaded_bytes.get_value();
-    let summaries = summarize_tenants(client, &selection).await?;
-    // An empty replacement cluster must not make the newest backup an empty one.
-    ensure!(!summaries.is_empty(), "the cluster has no tenant to back up");
     let job = Arc::new(BackupJob {
         client: client.clone(),
         repository: repository.clone(),
         large_copies: Semaphore::new(MAX_LARGE_COPIES),
         read_pages: Counter::default(),
-        changed_tenants: Counter::default(),
     });
+    let mut pass = job.begin_pass(&selection, true).await?;
 
-    let mut previous_backup_errors = Vec::new();
+    let (mut previous_backup_errors, mut changed_keys) = (Vec::new(), FxHashSet::default());
     let backup = repository.run_with_lock(LockKind::Create, async |lock| {
-        let mut previous_entries = FxHashMap::default();
+        let mut entries = FxHashMap::default();
         if !is_full {
-            previous_entries = (find_previous_entries(repository, &summaries).await)
-                .context("cannot build on the previous backup; --full ignores it")?;
-        }
-        let mut verifications = stream::iter(summaries)
-            .map(|summary| {
-                let previous = previous_entries.remove(&get_key(&summary));
-                async move { (summary, verify_previous_entry(repository, previous).await) }
-            })
-            .buffer_unordered(MAX_CONCURRENT_TENANTS);
-        let (mut tenants, mut changed_tenants) = (Vec::new(), Vec::new());
-        while let Some((summary, previous)) = verifications.next().await {
-            let previous = previous.unwrap_or_else(|error| {
-                previous_backup_errors.push(format!("tenant {:?}: {error:#}", summary.name));
-                None
-            });
-            match previous {
-                Some(entry) if Some(entry.fingerprint) == summary.fingerprint => {
-                    tenants.push(entry)
+            let mut previous_entries =
+                (find_previous_entries(repository, &pass.summaries).await)
+                    .context("cannot build on the previous backup; --full ignores it")?;
+            let mut verifications = stream::iter(&pass.summaries)
+                .map(|summary| {
+                    let previous = previous_entries.remove(&get_key(summary));
+                    async move { (summary, verify_previous_entry(repository, previous).await) }
+                })
+                .buffer_unordered(MAX_CONCURRENT_TENANTS);
+            while let Some((summary, result)) = verifications.next().await {
+                match result {
+                    Ok(entry) => entries.extend(entry.map(|entry| (entry.key, entry))),
+                    Err(error) => {
+                        previous_backup_errors.push(format!("tenant {:?}: {error:#}", summary.name))
+                    }
                 }
-                previous => changed_tenants.push((summary, previous)),
             }
         }
-        let task_job = job.clone();
-        let entries: Vec<_> = stream::iter(changed_tenants)
-            .map(move |(summary, previous)| {
-                spawn_task(task_job.clone().back_up_tenant(summary, previous))
-            })
-            .buffer_unordered(MAX_CONCURRENT_TENANTS)
-            .try_collect()
-            .await?;
-        tenants.extend(entries.into_iter().flatten());
+        for pass_number in 1.. {
+            let deleted_keys =
+                job.update_entries(&pass.summaries, &mut entries, &mut changed_keys).await?;
+            // A backup that was published meanwhile may have later commits, and must not precede this one.
+            let is_overtaken = pass_number < MAX_PASS_COUNT
+                && repository.get_next_number().await? != pass.backup_number;
+            if deleted_keys.is_empty() && !is_overtaken {
+                break;
+            }
+            // This fails for a named tenant that is still deleted.
+            let next_pass = job.begin_pass(&selection, false).await?;
+            let is_incomplete = entries.len() < selection.len().max(1)
+                || next_pass
+                    .summaries
+                    .iter()
+                    .any(|summary| deleted_keys.contains(&get_key(summary)));
+            if !is_incomplete && !is_overtaken {
+                break;
+            }
+            ensure!(
+                pass_number < MAX_PASS_COUNT,
+                "a tenant was deleted during each of {MAX_PASS_COUNT} attempts to copy it"
+            );
+            pass = next_pass;
+        }
+        let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
         lock.check_validity()?;
-        let tenant_count = tenants.len();
-        Ok((repository.write_root(&Root { created_at, selection, tenants }).await?, tenant_count))
+        let root = Root { created_at: pass.start_time, selection, tenants };
+        Ok((repository.write_root(pass.backup_number, &root).await?, root.tenants.len()))
     });
     let (id, tenant_count) = backup.await?;
     Ok(CreateReport {
         id,
         tenant_count,
-        changed_tenant_count: job.changed_tenants.get_value(),
+        changed_tenant_count: changed_keys.len() as u64,
         read_pages: job.read_pages.get_value(),
         uploaded_bytes: repository.uploaded_bytes.get_value() - start_bytes,
         previous_backup_errors,
@@ -151,26 +160,6 @@ async fn verify_previous_entry(
 
 fn get_key(summary: &TenantSummary) -> TenantKey {
     TenantKey { id: summary.id, created_at: summary.created_at }
-}
-
-/// Leaves out a tenant that is being restored, unless `selection` names it.
-async fn summarize_tenants(client: &ApiClient, selection: &[String]) -> Result<Vec<TenantSummary>> {
-    let mut summaries = Vec::new();
-    for name in selection {
-        summaries.extend(send_first_request(client, &SummarizeTenants::Named(name.clone())).await?);
-    }
-    if selection.is_empty() {
-        loop {
-            let after = summaries.last().map(|last| (last.name.clone(), last.id));
-            let page = send_first_request(client, &SummarizeTenants::After(after)).await?;
-            if page.is_empty() {
-                break;
-            }
-            summaries.extend(page);
-        }
-        summaries.retain(|summary| summary.fingerprint.is_some());
-    }
-    Ok(summaries)
 }
 
 /// Finds each tenant's newest entry, back to the newest backup of the whole cluster.
@@ -194,6 +183,37 @@ async fn find_previous_entries(
 }
 
 impl BackupJob {
+    /// Makes `entries` those of `summaries`, and returns the tenants that were deleted meanwhile.
+    async fn update_entries(
+        self: &Arc<Self>,
+        summaries: &[TenantSummary],
+        entries: &mut FxHashMap<TenantKey, TenantEntry>,
+        changed_keys: &mut FxHashSet<TenantKey>,
+    ) -> Result<FxHashSet<TenantKey>> {
+        let (mut previous_entries, mut changed_tenants) = (std::mem::take(entries), Vec::new());
+        for summary in summaries {
+            match previous_entries.remove(&get_key(summary)) {
+                Some(entry) if Some(entry.fingerprint) == summary.fingerprint => {
+                    entries.insert(entry.key, entry);
+                }
+                previous => changed_tenants.push((summary.clone(), previous)),
+            }
+        }
+        let job = self.clone();
+        let mut copies = stream::iter(changed_tenants)
+            .map(move |(summary, previous)| {
+                spawn_task(job.clone().back_up_tenant(summary, previous))
+            })
+            .buffer_unordered(MAX_CONCURRENT_TENANTS);
+        while let Some(copy) = copies.try_next().await? {
+            if let Some(entry) = copy {
+                changed_keys.insert(entry.key);
+                entries.insert(entry.key, entry);
+            }
+        }
+        Ok(summaries.iter().map(get_key).filter(|key| !entries.contains_key(key)).collect())
+    }
+
     /// Returns `None` if the tenant is deleted meanwhile.
     async fn back_up_tenant(
         self: Arc<Self>,
@@ -206,7 +226,7 @@ impl BackupJob {
         let renewals = async {
             loop {
                 time::sleep(PIN_RENEWAL_INTERVAL).await;
-                // If the pin lapses, its release fails.
+                // If the pin lapses, the check after the copy fails.
                 let _ = change_pin(PinAction::Renew).await;
             }
         };
@@ -216,12 +236,21 @@ impl BackupJob {
                 result = self.copy_tenant(&summary, pin_id, previous) => result,
                 result = renewals => result,
             };
-            // A successful release shows that nothing of the position was collected during the copy.
-            match change_pin(PinAction::Release).await {
-                Err(error) if result.is_ok() || has_error_code(&error, "tenant_not_found") => {
-                    Err(error)
+            // Only this shows that nothing of the position was collected during the copy.
+            let description =
+                send_read(&self.client, &DescribePin { tenant_id: summary.id, pin_id }).await;
+            // A pin that remains lapses.
+            let _ = change_pin(PinAction::Release).await;
+            match (result, description) {
+                (_, Err(error)) if has_error_code(&error, "tenant_not_found") => Err(error),
+                (Err(error), _) | (_, Err(error)) => Err(error),
+                (Ok((copied_lsn, entry)), Ok((pinned_lsn, _))) => {
+                    ensure!(
+                        pinned_lsn == copied_lsn,
+                        "the pin at lsn={copied_lsn} lapsed, and was created again at lsn={pinned_lsn}"
+                    );
+                    Ok(entry)
                 }
-                _ => result,
             }
         };
         match backup.await {
@@ -236,7 +265,7 @@ impl BackupJob {
         summary: &TenantSummary,
         pin_id: PinId,
         previous: Option<TenantEntry>,
-    ) -> Result<TenantEntry> {
+    ) -> Result<(Lsn, TenantEntry)> {
         let key = get_key(summary);
         let (lsn, description) =
             send_read(&self.client, &DescribePin { tenant_id: key.id, pin_id }).await?;
@@ -264,14 +293,14 @@ impl BackupJob {
 
         let manifest = Manifest { lsn, description: tenant.description.clone(), segments };
         let timelines = &manifest.description.timelines;
-        self.changed_tenants.add_value(1);
-        Ok(TenantEntry {
+        let entry = TenantEntry {
             name: summary.name.clone(),
             key,
             fingerprint: manifest.description.compute_fingerprint(),
             manifest_id: self.repository.write_object(key, ObjectKind::Manifest, &manifest).await?,
             branch_count: timelines.iter().filter(|it| it.branch.is_some()).count() as u64,
-        })
+        };
+        Ok((lsn, entry))
     }
 }
 

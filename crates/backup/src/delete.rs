@@ -3,8 +3,6 @@
 //! Invariant: nothing is deleted unless the metadata of every remaining backup has been read. Roots go
 //! first, so an interrupted deletion leaves no backup that lacks an object.
 
-use std::{collections::BTreeMap, sync::Arc};
-
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::{ObjectStoreExt, path::Path};
@@ -15,7 +13,6 @@ use crate::{
     Repository,
     format::{ObjectId, TENANT_DIRECTORY, parse_object_id},
     lock::LockKind,
-    verify_backup,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -25,25 +22,6 @@ const MAX_OBJECTS_PER_DELETION: usize = 1000;
 pub struct DeleteReport {
     pub deleted_ids: Vec<String>,
     pub freed_bytes: u64,
-}
-
-/// Returns the backups that `kept_count` newer ones with the same selection of tenants follow. Fails
-/// unless the newest of those is intact, because an older one may then be the only intact copy.
-pub async fn list_expired_backups(
-    repository: &Arc<Repository>,
-    kept_count: usize,
-) -> Result<Vec<String>> {
-    let (mut ids_by_selection, mut expired_ids) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-    for id in repository.list_backup_ids().await? {
-        ids_by_selection.entry(repository.read_root(&id).await?.selection).or_default().push(id);
-    }
-    for ids in ids_by_selection.values().filter(|ids| ids.len() > kept_count) {
-        verify_backup(repository, Some(&ids[0]), &[]).await.with_context(|| {
-            format!("nothing was deleted, because the newest backup, {}, is not intact", ids[0])
-        })?;
-        expired_ids.extend_from_slice(&ids[kept_count..]);
-    }
-    Ok(expired_ids)
 }
 
 pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result<DeleteReport> {

@@ -5,13 +5,16 @@
 //! - A page version is identified by its tenant, page number and LSN, and is stored once.
 //! - Each object is checked when it is read, and each page against its writer's checksum.
 //! - A new backup shares only objects that it has read and found intact.
+//! - A backup expires only if a newer, intact one continues the history of its tenants.
 
 mod blocks;
 mod cluster;
 mod create;
 mod delete;
+mod expiry;
 mod format;
 mod lock;
+mod pass;
 mod repository;
 mod restore;
 mod segment_backup;
@@ -24,7 +27,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::Result;
 pub use create::{CreateOptions, CreateReport, create_backup};
-pub use delete::{DeleteReport, delete_backups, list_expired_backups};
+pub use delete::{DeleteReport, delete_backups};
+pub use expiry::{ExpiredBackups, list_expired_backups};
 pub use repository::{BackupSummary, BackupTenant, Repository};
 pub use restore::{RestoreOptions, RestoreReport, restore_backup};
 use tokio_util::task::AbortOnDropHandle;

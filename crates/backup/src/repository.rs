@@ -33,6 +33,18 @@ const TRANSFER_TIMEOUT: &str = "1h";
 #[error("backup object {0} is damaged")]
 struct DamagedObject(Path);
 
+#[derive(Debug, thiserror::Error)]
+#[error("backup object {0} is missing")]
+struct MissingObject(Path);
+
+/// Returns `None` for an object that is damaged or missing, and keeps an error that may be transient.
+pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(error) if error.is::<DamagedObject>() || error.is::<MissingObject>() => Ok(None),
+        result => result.map(Some),
+    }
+}
+
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
     /// The same location without [`READ_TIMEOUT`], which would include the time to send a request's
@@ -94,7 +106,7 @@ fn open_bucket(location: &str, read_timeout: &str) -> Result<Arc<dyn ObjectStore
 
 fn describe_read_error(path: &Path, error: object_store::Error) -> anyhow::Error {
     match error {
-        object_store::Error::NotFound { .. } => anyhow!("backup object {path} is missing"),
+        object_store::Error::NotFound { .. } => MissingObject(path.clone()).into(),
         error => anyhow!("cannot read backup object {path}: {error}"),
     }
 }
@@ -191,7 +203,7 @@ impl Repository {
         self.read_object(&Self::format_root_path(backup_id)).await
     }
 
-    /// Returns each backup's sequence number and ID, newest first.
+    /// Returns each backup's sequence number and ID, by descending number.
     async fn list_numbered_ids(&self) -> Result<Vec<(u64, String)>> {
         let objects = self.list_directory(ROOT_DIRECTORY).await?;
         let parse_id = |object: &ObjectMeta| {
@@ -203,14 +215,26 @@ impl Repository {
         Ok(ids)
     }
 
-    /// Newest first.
+    /// Newest first. Only backups that overlapped share a number, and their start times order them.
     pub(crate) async fn list_backup_ids(&self) -> Result<Vec<String>> {
-        Ok(self.list_numbered_ids().await?.into_iter().map(|(_, id)| id).collect())
+        let mut sort_keys = Vec::new();
+        for group in self.list_numbered_ids().await?.chunk_by(|left, right| left.0 == right.0) {
+            for (number, id) in group {
+                let root =
+                    if group.len() > 1 { ignore_damage(self.read_root(id).await)? } else { None };
+                sort_keys.push((*number, root.map(|root| root.created_at), id.clone()));
+            }
+        }
+        sort_keys.sort();
+        Ok(sort_keys.into_iter().rev().map(|(_, _, id)| id).collect())
+    }
+
+    pub(crate) async fn get_next_number(&self) -> Result<u64> {
+        Ok(self.list_numbered_ids().await?.first().map_or(1, |(last, _)| last + 1))
     }
 
     /// Publishes a backup. Its sequence number orders it, whatever the machine's clock shows.
-    pub(crate) async fn write_root(&self, root: &Root) -> Result<String> {
-        let number = self.list_numbered_ids().await?.first().map_or(1, |(last, _)| last + 1);
+    pub(crate) async fn write_root(&self, number: u64, root: &Root) -> Result<String> {
         let id = format!("{number}-{:08x}", rand::random::<u32>());
         let path = Self::format_root_path(&id);
         self.write_bytes(&path, encode_object(&path, root)).await?;
@@ -255,10 +279,7 @@ impl Repository {
     pub async fn list_backups(&self) -> Result<Vec<BackupSummary>> {
         let mut summaries = Vec::new();
         for id in self.list_backup_ids().await? {
-            let root = match self.read_root(&id).await {
-                Err(error) if !error.is::<DamagedObject>() => return Err(error),
-                result => result.ok(),
-            };
+            let root = ignore_damage(self.read_root(&id).await)?;
             let tenants = root.as_ref().map_or(&[][..], |root| &root.tenants);
             summaries.push(BackupSummary {
                 id,

@@ -6,7 +6,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use pagefork_protocol::{
     backup::{BeginRestore, MAX_TIMELINES_PER_RESTORE_STEP, RestoreStep, TenantDescription},
-    record::{Commit, Record, RecordOutcome},
+    record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
     storage::ReadPages,
     tenant::TimelineAttributes,
@@ -230,11 +230,22 @@ impl TenantRestore {
                     outcome => bail!("BeginStage returned {outcome:?}"),
                 };
                 let restore = self.clone();
-                stream::iter(blocks)
+                let staging = stream::iter(blocks)
                     .map(move |block| spawn_task(restore.clone().stage_block(stage_id, block)))
                     .buffered(MAX_CONCURRENT_BLOCKS)
-                    .try_collect()
-                    .await?
+                    .try_collect();
+                // A block can wait for a permit and for its download longer than a stage lasts.
+                let renewals = async {
+                    loop {
+                        tokio::time::sleep(STAGE_RENEWAL_INTERVAL).await;
+                        // If the stage is aborted, its next chunk or its commit fails.
+                        let _ = self.submit_record(Record::RenewStage { stage_id }).await;
+                    }
+                };
+                tokio::select! {
+                    result = staging => result?,
+                    blocks = renewals => blocks,
+                }
             }
         };
         self.submit_commit(copy, commit).await?;

@@ -150,7 +150,14 @@ impl BackupCommand {
             Self::Delete { location, mut backups, keep } => {
                 let repository = Repository::open(&location.location, false)?;
                 if let Some(kept_count) = keep {
-                    backups = list_expired_backups(&repository, kept_count.get()).await?;
+                    let expired = list_expired_backups(&repository, kept_count.get()).await?;
+                    for id in expired.retained_ids {
+                        eprintln!(
+                            "warning: backup {id} is kept, because no newer one continues the history \
+                             of its tenants; delete it by its ID once its data is no longer needed"
+                        );
+                    }
+                    backups = expired.superseded_ids;
                 }
                 let action = format!("Delete {} backups", backups.len());
                 output.confirm_action(&action, Consequence::Permanent)?;

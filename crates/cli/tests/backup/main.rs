@@ -5,8 +5,10 @@
 
 mod failures;
 mod fixture;
+mod overlaps;
 mod page_model;
 mod pins;
+mod proxy;
 mod recovery;
 mod s3;
 
@@ -40,6 +42,11 @@ fn main() -> ExitCode {
         create_trial!(failures::separate_nested_locations),
         create_trial!(failures::outlast_node_restarts),
         create_trial!(failures::survive_killed_commands),
+        create_trial!(overlaps::keep_later_commits_of_overlapping_backups),
+        create_trial!(overlaps::omit_only_unnamed_tenants_that_stay_deleted),
+        create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),
+        create_trial!(overlaps::refuse_a_pin_that_lapsed_and_was_created_again),
+        create_trial!(overlaps::renew_a_stage_whose_chunks_are_delayed),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
         create_trial!(pins::back_up_one_position_under_writes),

@@ -1,0 +1,157 @@
+//! Commands that overlap with each other, with a deletion, or with their own delayed requests.
+
+use std::cell::Cell;
+
+use pagefork_protocol::{
+    backup::{BeginRestore, ListVersions, PinAction, SubmitRecord},
+    record::{Record, STAGE_TIMEOUT},
+    tenant::Engine,
+};
+use pagefork_sdk::Method;
+use pagefork_test_support::{TestCluster, assert_contains};
+use tokio::{sync::watch, time};
+
+use crate::{fixture::*, proxy::ProxiedRequest};
+
+async fn call_api(cluster: &TestCluster, method: Method, path: &str) {
+    cluster.client.send_raw(method, path, &[], "").await.unwrap().check_status().unwrap();
+}
+
+pub async fn keep_later_commits_of_overlapping_backups() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 2).await;
+    // Another backup completes during the first pass, and then during every pass.
+    for (overlap_count, copy_name) in [(1, "once"), (u32::MAX, "always")] {
+        let (remaining_count, expected_rows) = (Cell::new(overlap_count), Cell::new(Vec::new()));
+        let create_other_backup = async |request: &ProxiedRequest| {
+            if request.decode_body::<ListVersions>().is_some()
+                && remaining_count.replace(remaining_count.get().saturating_sub(1)) > 0
+            {
+                update_rows(client, "acme", "main", "true").await;
+                expected_rows.set(read_rows(client, "acme", "main").await);
+                location.run_command(&cluster, "create --tenant acme").await;
+            }
+        };
+        let arguments = "create --full --tenant acme";
+        location.run_through_proxy(&cluster, arguments, create_other_backup).await.unwrap();
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        location.run_command(&cluster, &format!("restore --tenant acme --as {copy_name}")).await;
+        assert_eq!(read_rows(client, copy_name, "main").await, expected_rows.take());
+        assert_eq!(location.run_command(&cluster, "list").await.as_array().unwrap().len(), 1);
+    }
+}
+
+pub async fn omit_only_unnamed_tenants_that_stay_deleted() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    let tenant_id = cluster.client.get_tenant("acme").await.unwrap().id;
+    let undelete_tenant = || call_api(&cluster, Method::POST, "/v1/tenants/acme/undelete");
+    for (arguments, is_undeleted, expected_count) in [
+        ("create --full --tenant acme --tenant other", false, None),
+        ("create --full", true, Some(2)),
+        ("create --full", false, Some(1)),
+    ] {
+        let (is_first_copy, is_deleted) = (Cell::new(true), Cell::new(false));
+        let delete_during_copy = async |request: &ProxiedRequest| {
+            if let Some(ListVersions { segment, .. }) = request.decode_body()
+                && segment.tenant_id.0 == tenant_id
+                && is_first_copy.take()
+            {
+                call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+                is_deleted.set(true);
+            } else if request.decode_body().is_some_and(|it: SubmitRecord| {
+                it.tenant_id.0 == tenant_id
+                    && matches!(it.record, Record::ChangePin { action: PinAction::Release, .. })
+            }) && is_undeleted
+                && is_deleted.take()
+            {
+                undelete_tenant().await;
+            }
+        };
+        let output = location.run_through_proxy(&cluster, arguments, delete_during_copy).await;
+        let report = output.as_ref().map(|text| text.parse::<serde_json::Value>().unwrap());
+        let tenant_count = report.ok().and_then(|report| report["tenant_count"].as_u64());
+        assert_eq!(tenant_count, expected_count, "{arguments}: {output:?}");
+        if is_deleted.get() {
+            undelete_tenant().await;
+        }
+    }
+    let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
+    assert_eq!(report["deleted_ids"].as_array().unwrap().len(), 1);
+}
+
+pub async fn keep_the_source_of_an_incomplete_restore() {
+    let (lost_cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&lost_cluster.client, "first", 2).await;
+    load_tenant(&lost_cluster.client, "second", 2).await;
+    let expected_rows = read_rows(&lost_cluster.client, "second", "main").await;
+    let older_id = get_id(&location.run_command(&lost_cluster, "create").await);
+    let source_id = get_id(&location.run_command(&lost_cluster, "create").await);
+
+    let cluster = start_cluster("1MiB").await;
+    location.run_command(&cluster, "restore --tenant first").await;
+    location.run_command(&cluster, "create").await;
+    let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
+    assert_eq!(report["deleted_ids"], serde_json::json!([older_id]));
+
+    let request =
+        BeginRestore { name: "second".into(), source: 0, engine: Engine::Sqlite, page_size: 4096 };
+    send_request(&cluster.client, &request).await.unwrap();
+    assert_contains(&location.capture_error(&cluster, "create").await, "restore is incomplete");
+    location.run_command(&cluster, "create --tenant first").await;
+    location.run_command(&cluster, &format!("restore {source_id}")).await;
+    assert_eq!(read_rows(&cluster.client, "second", "main").await, expected_rows);
+    location.run_command(&cluster, "create").await;
+}
+
+pub async fn refuse_a_pin_that_lapsed_and_was_created_again() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    let created_pin = Cell::new(None);
+    let replace_pin = async |request: &ProxiedRequest| {
+        if let Some(SubmitRecord { tenant_id, record }) = request.decode_body()
+            && let Record::ChangePin { pin_id, action: PinAction::Create } = record
+        {
+            created_pin.set(Some((tenant_id, pin_id)));
+        } else if request.decode_body::<ListVersions>().is_some()
+            && let Some((tenant_id, pin_id)) = created_pin.take()
+        {
+            update_rows(&cluster.client, "acme", "main", "true").await;
+            for action in [PinAction::Release, PinAction::Create] {
+                let record = Record::ChangePin { pin_id, action };
+                send_request(&cluster.client, &SubmitRecord { tenant_id, record }).await.unwrap();
+            }
+        }
+    };
+    let output = location.run_through_proxy(&cluster, "create", replace_pin).await;
+    assert_contains(&output.unwrap_err(), "lapsed");
+}
+
+pub async fn renew_a_stage_whose_chunks_are_delayed() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 200).await;
+    location.run_command(&cluster, "create").await;
+    let is_renewed = watch::Sender::new(false);
+    let delay_chunks = async |request: &ProxiedRequest| match request.decode_body() {
+        Some(SubmitRecord { record: Record::AddStageChunk { .. }, .. }) => {
+            let mut receiver = is_renewed.subscribe();
+            let renewal = time::timeout(STAGE_TIMEOUT, receiver.wait_for(|&value| value));
+            assert!(renewal.await.is_ok(), "the stage was not renewed within {STAGE_TIMEOUT:?}");
+        }
+        Some(renewal @ SubmitRecord { record: Record::RenewStage { .. }, .. })
+            if !*is_renewed.borrow() =>
+        {
+            send_request(client, &renewal).await.unwrap();
+            is_renewed.send_replace(true);
+        }
+        _ => {}
+    };
+    location
+        .run_through_proxy(&cluster, "restore --tenant acme --as copy", delay_chunks)
+        .await
+        .unwrap();
+    assert_eq!(read_rows(client, "copy", "main").await, read_rows(client, "acme", "main").await);
+}

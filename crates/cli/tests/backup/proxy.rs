@@ -1,0 +1,73 @@
+//! Runs a command through an HTTP proxy, so that a test can act between two of its requests.
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_protocol::{Request, backup::HTTP_PATH_PREFIX};
+use pagefork_sdk::Method;
+use pagefork_test_support::{TestCluster, capture_output};
+use pagefork_types::codec;
+use tokio::{
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
+    net::{TcpListener, TcpStream},
+};
+
+use crate::fixture::Location;
+
+pub struct ProxiedRequest {
+    path: String,
+    body: Vec<u8>,
+}
+
+impl ProxiedRequest {
+    /// Returns `None` for a request of another type.
+    pub fn decode_body<R: Request>(&self) -> Option<R> {
+        (self.path == format!("{HTTP_PATH_PREFIX}{}", R::METHOD))
+            .then(|| codec::decode(&self.body).unwrap())
+    }
+}
+
+/// Returns `None` at the end of the connection.
+async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedRequest> {
+    let mut head = String::new();
+    while !head.ends_with("\r\n\r\n") {
+        stream.read_line(&mut head).await.ok().filter(|&length| length > 0)?;
+    }
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    stream.read_exact(&mut body).await.ok()?;
+    Some(ProxiedRequest { path: head.split(' ').nth(1).unwrap().to_owned(), body })
+}
+
+impl Location {
+    /// Forwards each request only after `intercept` has returned.
+    pub async fn run_through_proxy(
+        &self,
+        cluster: &TestCluster,
+        arguments: &str,
+        intercept: impl AsyncFn(&ProxiedRequest),
+    ) -> Result<String, String> {
+        let serve_connection = async |stream| {
+            let mut stream = BufReader::new(stream);
+            while let Some(request) = read_request(&mut stream).await {
+                intercept(&request).await;
+                let ProxiedRequest { path, body } = request;
+                let response =
+                    cluster.client.send_raw(Method::POST, &path, &[], body).await.unwrap();
+                let (status, length) = (response.status, response.body.len());
+                let head = format!("HTTP/1.1 {status}\r\ncontent-length: {length}\r\n\r\n");
+                let _ = stream.write_all(&[head.as_bytes(), &response.body].concat()).await;
+            }
+        };
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut command = self.create_command(cluster, arguments);
+        command.env("PAGEFORK_URL", format!("http://{}", listener.local_addr().unwrap()));
+        let (mut output, mut connections) =
+            (Box::pin(capture_output(&mut command)), FuturesUnordered::new());
+        loop {
+            tokio::select! {
+                result = &mut output => return result,
+                accepted = listener.accept() => connections.push(serve_connection(accepted.unwrap().0)),
+                Some(()) = connections.next() => {}
+            }
+        }
+    }
+}
