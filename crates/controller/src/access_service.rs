@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pagefork_protocol::{
     audit::ListAuditEvents,
     keys::{GetTokenKeys, TokenKeys},
+    ticket::Ticketed,
 };
 use pagefork_rpc::Router;
 
@@ -15,13 +16,19 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.group.confirm_leadership().await?;
         Ok(controller.get_token_keys())
     });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, change| {
-        controller.group.propose(Command::ChangeTokenKeys(change)).await??;
-        Ok(controller.get_token_keys())
-    });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, batch| {
-        controller.group.propose(Command::AppendAuditEvents(batch)).await?
-    });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            controller.propose_once(ticket, Command::ChangeTokenKeys(request)).await?;
+            Ok(controller.get_token_keys())
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            controller.propose_once(ticket, Command::AppendAuditEvents(request)).await
+        },
+    );
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, request: ListAuditEvents| {

@@ -13,6 +13,7 @@ use pagefork_protocol::{
     },
     record::{AppendRecord, RecordOutcome},
     tenant::Principal,
+    ticket::{Ticket, Ticketed},
 };
 use pagefork_rpc::Router;
 use pagefork_types::{ErrorCode, Result, error, validate_tenant_name};
@@ -28,31 +29,48 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let CreateTenant { request_key, name, engine, settings } = request;
-        let layout = engine.get_layout(controller.config.tenant_layout);
-        let change = DirectoryChange::Create { engine, layout, settings };
-        controller.change_directory(request_key, name, change).await
-    });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let DeleteTenant { request_key, name, purge } = request;
-        let change = DirectoryChange::Delete { purge };
-        controller.change_directory(request_key, name, change).await.map(drop)
-    });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let DeleteTenantById { request_key, name, tenant_id, purge } = request;
-        let change = DirectoryChange::DeleteById { tenant_id, purge };
-        controller.change_directory(request_key, name, change).await.map(drop)
-    });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let PurgeTenant { request_key, name, tenant_id } = request;
-        let change = DirectoryChange::Purge { tenant_id };
-        controller.change_directory(request_key, name, change).await.map(drop)
-    });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let RestoreTenant { request_key, name, tenant_id } = request;
-        controller.change_directory(request_key, name, DirectoryChange::Restore { tenant_id }).await
-    });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let CreateTenant { request_key, name, engine, settings } = request;
+            let layout = engine.get_layout(controller.config.tenant_layout);
+            let change = DirectoryChange::Create { engine, layout, settings };
+            controller.change_directory(ticket, request_key, name, change).await
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let DeleteTenant { request_key, name, purge } = request;
+            let change = DirectoryChange::Delete { purge };
+            controller.change_directory(ticket, request_key, name, change).await.map(drop)
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let DeleteTenantById { request_key, name, tenant_id, purge } = request;
+            let change = DirectoryChange::DeleteById { tenant_id, purge };
+            controller.change_directory(ticket, request_key, name, change).await.map(drop)
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let PurgeTenant { request_key, name, tenant_id } = request;
+            let change = DirectoryChange::Purge { tenant_id };
+            controller.change_directory(ticket, request_key, name, change).await.map(drop)
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let RestoreTenant { request_key, name, tenant_id } = request;
+            controller
+                .change_directory(ticket, request_key, name, DirectoryChange::Restore { tenant_id })
+                .await
+        },
+    );
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let ResolveTenant { name } = request;
         controller.read_directory().await?.resolve_tenant(&name)
@@ -69,12 +87,13 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
 impl Controller {
     async fn change_directory(
         &self,
+        ticket: Ticket,
         request_key: DirectoryRequestKey,
         name: String,
         change: DirectoryChange,
     ) -> Result<DirectoryEntry> {
         validate_tenant_name(&name)?;
-        self.group.propose(Command::BeginChange { request_key, name, change }).await??;
+        self.propose_once(ticket, Command::BeginChange { request_key, name, change }).await?;
         let outcome =
             self.state_machine.wait_for_state(|state| state.directory.get_outcome(request_key));
         time::timeout(OUTCOME_TIMEOUT, outcome).await.map_err(|_| {
@@ -159,6 +178,15 @@ impl Controller {
             })),
             Err(error) => match error.code {
                 ErrorCode::InvalidArgument | ErrorCode::TenantNotFound => Ok(Err(error)),
+                ErrorCode::AlreadyExists => {
+                    let error = error!(
+                        Internal,
+                        "the controller assigned tenant_id={tenant_id} twice, so it has lost \
+                         committed changes; the tenant was not created: {error}"
+                    );
+                    tracing::error!(%error, tenant = operation.entry.name);
+                    Ok(Err(error))
+                }
                 _ => Err(error),
             },
         }

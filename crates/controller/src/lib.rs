@@ -8,22 +8,24 @@
 
 mod access_service;
 mod directory_service;
+mod founding;
 mod load_tracker;
 mod membership_service;
 mod partition_count;
 mod partition_moves;
 mod state;
 mod state_machine;
+mod ticket_service;
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use pagefork_membership::Cluster;
-use pagefork_platform::Environment;
+use pagefork_membership::{Cluster, SharedFoundingId};
+use pagefork_platform::{Environment, RandomSource};
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use crate::partition_count::PartitionCount;
 use crate::{
@@ -85,6 +87,10 @@ struct Controller {
     /// Takes effect only if this replica is the cluster's first leader.
     initial_settings: ClusterSettings,
     config: ControllerConfig,
+    random: Arc<dyn RandomSource>,
+    founding_id: SharedFoundingId,
+    /// The nodes that have sent a heartbeat while the cluster had no final founding ID.
+    legacy_node_ids: Mutex<FxHashSet<NodeId>>,
     /// On the leader, the number of failure checks since each node's last heartbeat.
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
@@ -97,6 +103,7 @@ struct Controller {
 pub async fn start_controller(
     environment: Environment,
     config: ControllerConfig,
+    founding_id: SharedFoundingId,
     router: &mut Router,
 ) -> Result<()> {
     config.tenant_layout.validate()?;
@@ -112,12 +119,19 @@ pub async fn start_controller(
     };
     initial_settings.validate()?;
 
-    let state_machine = Arc::new(ControllerStateMachine::new(controller_addresses));
+    let founding_check = founding::create_founding_check(
+        founding_id.clone(),
+        controller_addresses.len() == 1,
+        router.subscribe_to_member_requests(),
+    );
+    let state_machine =
+        Arc::new(ControllerStateMachine::new(controller_addresses, founding_id.clone()));
     let rpc = RpcClient::new(environment.network.clone());
     let mut replication_config =
         ReplicationConfig::new(config.address.clone(), config.data_directory.join("replication"));
     (config.adjust_replication)(&mut replication_config);
-    let host = ReplicationHost::open(environment, replication_config, router).await?;
+    let host = ReplicationHost::open(environment.clone(), replication_config, router).await?;
+    host.set_founding_check(founding_check);
     let group = host
         .open_group(GROUP_ID, state_machine.clone(), state_machine.subscribe_to_members())
         .await?;
@@ -127,6 +141,9 @@ pub async fn start_controller(
         group,
         initial_settings,
         config,
+        random: environment.random,
+        founding_id,
+        legacy_node_ids: Mutex::default(),
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
         removal_lock: tokio::sync::Mutex::default(),
@@ -134,6 +151,7 @@ pub async fn start_controller(
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);
     access_service::add_routes(&controller, router);
+    router.add_route(controller.clone(), Controller::issue_ticket);
     tokio::spawn(run_leader_tasks(controller));
     Ok(())
 }
@@ -149,6 +167,7 @@ async fn run_leader_tasks(controller: Arc<Controller>) {
                 biased;
                 controller.detect_failures(),
                 controller.publish_loads(),
+                controller.found_partitions(),
                 controller.move_partitions(),
                 controller.complete_operations(),
                 controller.expire_deadlines(),

@@ -7,6 +7,7 @@ use pagefork_protocol::cluster::{
     AnnounceShutdown, DrainNode, GetControllerStatus, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo,
     NodeRole, NodeState, RemoveNode, SendHeartbeat,
 };
+use pagefork_protocol::ticket::Ticketed;
 use pagefork_rpc::Router;
 use pagefork_types::{NodeId, Result, ensure, error};
 use tokio::time::{self, Instant};
@@ -42,6 +43,7 @@ impl Controller {
         self.group.confirm_leadership().await?;
         let node_id = self.register_node(&request).await?;
         self.missed_check_counts.lock().remove(&node_id);
+        self.upgrade_cluster(node_id, &request).await?;
         if let Some(load) = request.load {
             self.load_tracker.lock().record_load(node_id, load, Instant::now());
         }
@@ -72,13 +74,20 @@ impl Controller {
         self.group.propose(Command::MarkUnreachable(node_id.into_iter().collect())).await?
     }
 
-    async fn drain_node(self: Arc<Self>, request: DrainNode) -> Result<NodeInfo> {
+    async fn drain_node(
+        self: Arc<Self>,
+        Ticketed { ticket, request }: Ticketed<DrainNode>,
+    ) -> Result<NodeInfo> {
         let DrainNode { node_id, is_draining } = request;
-        self.group.propose(Command::SetDraining { node_id, is_draining }).await??;
+        self.propose_once(ticket, Command::SetDraining { node_id, is_draining }).await?;
         self.state_machine.read_state().membership.require_node(node_id).cloned()
     }
 
-    async fn remove_node(self: Arc<Self>, RemoveNode { node_id }: RemoveNode) -> Result<()> {
+    async fn remove_node(
+        self: Arc<Self>,
+        Ticketed { ticket, request }: Ticketed<RemoveNode>,
+    ) -> Result<()> {
+        let RemoveNode { node_id } = request;
         self.group.check_leadership()?;
         let _guard = self.removal_lock.lock().await;
         let leadership = self.group.subscribe_to_leadership();
@@ -98,13 +107,25 @@ impl Controller {
         // Another leader may have refused a retry of this request meanwhile.
         ensure!(*leadership.borrow() == term, Unavailable, "the controller's leader has changed");
         tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
-        self.group.propose(Command::RemoveNode { node_id, version: node.version }).await?
+        self.propose_once(ticket, Command::RemoveNode { node_id, version: node.version }).await
     }
 
     /// Proposes a command only if the node is new, has changed or was unreachable.
     async fn register_node(&self, request: &SendHeartbeat) -> Result<NodeId> {
-        let SendHeartbeat { descriptor, known_map_version, .. } = request;
+        let SendHeartbeat { descriptor, founding_id, known_map_version, known_node_id, .. } =
+            request;
         let address = &descriptor.address;
+        if let Some(node_id) = *known_node_id
+            && self.state_machine.read_state().membership.has_forgotten_node(
+                node_id,
+                address,
+                *known_map_version,
+            )
+        {
+            tracing::warn!(%node_id, address, "readmitting a node that a forced recovery lost");
+            let (descriptor, map_version) = (descriptor.clone(), *known_map_version);
+            self.group.propose(Command::ReadmitNode { node_id, descriptor, map_version }).await??;
+        }
         let membership = self.state_machine.read_state().membership.clone();
         // Adopting such nodes would hand out partition and tenant IDs that already hold data.
         let is_known = membership.find_node(address).is_some()
@@ -117,11 +138,9 @@ impl Controller {
              directory, or the controllers have lost their data",
             self.config.address
         );
+        self.initialize_cluster(*founding_id).await?;
         if let Some(node_id) = membership.find_registered_node(descriptor) {
             return Ok(node_id);
-        }
-        if membership.get_settings().is_none() {
-            self.group.propose(Command::InitializeCluster(self.initial_settings.clone())).await??;
         }
         self.group.propose(Command::RegisterNode(descriptor.clone())).await??;
         let node_id =

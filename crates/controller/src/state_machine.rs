@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pagefork_membership::SharedFoundingId;
 use pagefork_protocol::cluster::ClusterMap;
 use pagefork_replication::StateMachine;
 use pagefork_types::{Result, Timestamp};
@@ -15,6 +16,7 @@ const APPROXIMATE_COMMAND_BYTES: usize = 256;
 
 pub(crate) struct ControllerStateMachine {
     state: RwLock<ControllerState>,
+    founding_id: SharedFoundingId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     members_sender: watch::Sender<Vec<String>>,
     directory_version_sender: watch::Sender<u64>,
@@ -23,9 +25,10 @@ pub(crate) struct ControllerStateMachine {
 
 impl ControllerStateMachine {
     /// `initial_members` replicate the controller until the state names its members.
-    pub fn new(initial_members: Vec<String>) -> Self {
+    pub fn new(initial_members: Vec<String>, founding_id: SharedFoundingId) -> Self {
         Self {
             state: RwLock::default(),
+            founding_id,
             map_sender: watch::Sender::default(),
             members_sender: watch::Sender::new(initial_members),
             directory_version_sender: watch::Sender::default(),
@@ -63,6 +66,9 @@ impl ControllerStateMachine {
     fn publish_changes(&self) {
         let membership = self.read_state().membership.clone();
         if membership.get_map().version != self.map_sender.borrow().version {
+            if let Err(error) = self.founding_id.adopt_id(membership.get_map().founding_id) {
+                tracing::error!(%error, "the controller's log belongs to another cluster");
+            }
             self.map_sender.send_replace(membership.get_map().clone());
         }
         if let Some(settings) = membership.get_settings()
@@ -81,11 +87,16 @@ impl StateMachine for ControllerStateMachine {
     type Command = Command;
     type Output = Result<()>;
     type Snapshot = ControllerState;
-    const FORMAT_VERSION: u32 = 1;
+    const FORMAT_VERSION: u32 = 2;
+
+    fn decode_older_snapshot(_format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
+        ControllerState::decode_legacy_snapshot(bytes)
+    }
 
     fn get_command_size(command: &Command) -> usize {
         match command {
             Command::AppendAuditEvents(batch) => batch.events.len() * APPROXIMATE_COMMAND_BYTES,
+            Command::ApplyOnce { command, .. } => Self::get_command_size(command),
             _ => APPROXIMATE_COMMAND_BYTES,
         }
     }

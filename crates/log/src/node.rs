@@ -1,6 +1,7 @@
 //! Starts a log node, and opens the partitions that it holds or is assigned.
 
 use std::{
+    collections::BTreeSet,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -123,8 +124,19 @@ pub async fn start_log_node(
     let mut replication_config =
         ReplicationConfig::new(context.address.clone(), context.data_directory.join("raft"));
     (config.adjust_replication)(&mut replication_config);
+    let is_recovery_forced = replication_config.force_recovery.is_some();
     let host =
         ReplicationHost::open(context.environment.clone(), replication_config, router).await?;
+    let cluster = context.cluster.clone();
+    host.set_founding_check(move |group_id| {
+        let is_unfounded =
+            cluster.get_map().unfounded_partition_ids.contains(&PartitionId(group_id));
+        (is_unfounded || is_recovery_forced).then_some(()).ok_or_else(|| {
+            "the partition exists and every member's disk is empty; restore the disks, or restart \
+             the members with the force-recovery override to continue without its tenants"
+                .to_owned()
+        })
+    });
     let mut map_receiver = context.cluster.subscribe_to_map();
     let node = Arc::new(LogNode { context, partitions: RwLock::default() });
     add_routes(&node, router);
@@ -173,14 +185,14 @@ impl PartitionOpener {
         // The node may hold a partition from an earlier assignment, and drops it only while it is open.
         let mut stored_ids = self.host.list_unopened_groups();
         stored_ids.extend(&*self.host.subscribe_to_requested_groups().borrow());
-        for partition in &map.partitions {
-            let partition_id = partition.id;
-            if !node_id.is_some_and(|node_id| partition.replicas.contains(&node_id))
-                && !stored_ids.contains(&partition_id.0)
-                && !self.member_senders.contains_key(&partition_id)
-            {
-                continue;
-            }
+        let assigned_partitions = (map.partitions.iter())
+            .filter(|partition| node_id.is_some_and(|id| partition.replicas.contains(&id)));
+        // A partition that has left the map gets an empty member list.
+        let partition_ids: BTreeSet<_> = (assigned_partitions.map(|partition| partition.id))
+            .chain(stored_ids.into_iter().map(PartitionId))
+            .chain(self.member_senders.keys().copied())
+            .collect();
+        for partition_id in partition_ids {
             let addresses = map.list_replica_addresses(partition_id);
             if let Some(sender) = self.member_senders.get(&partition_id) {
                 if *sender.borrow() != addresses {

@@ -6,6 +6,7 @@ use std::{
 use pagefork_protocol::{
     Request,
     cluster::{AnnounceShutdown, ClusterMap, NodeLoad, NodeRole},
+    ticket::{IssueTicket, Ticketed},
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, NodeId, PartitionId, Result, error};
@@ -111,9 +112,18 @@ impl Cluster {
         async move { response?.await }
     }
 
-    /// Sends an idempotent change to the controller leader, with retries.
-    pub async fn submit_to_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
-        self.call_controller(request, RetryPolicy::new(LEADER_TIMEOUT)).await
+    /// Sends a change to the controller leader, with retries. One that needs no ticket must be harmless
+    /// when it is repeated at any later time.
+    pub async fn submit_to_controller<R: Request + Clone>(
+        &self,
+        request: &R,
+    ) -> Result<R::Response> {
+        let policy = RetryPolicy::new(LEADER_TIMEOUT);
+        if !R::NEEDS_TICKET {
+            return self.call_controller(request, policy).await;
+        }
+        let ticket = self.query_controller(&IssueTicket).await?;
+        self.call_controller(&Ticketed { ticket, request: request.clone() }, policy).await
     }
 
     /// Like [`Self::query_controller`], for a request that every node repeats for ever, and that the
@@ -155,7 +165,9 @@ impl Cluster {
 
     /// Sends a read to the controller leader, with retries. Never fails with `OutcomeUnknown`.
     pub async fn query_controller<R: Request>(&self, request: &R) -> Result<R::Response> {
-        self.submit_to_controller(request).await.map_err(convert_read_error)
+        self.call_controller(request, RetryPolicy::new(LEADER_TIMEOUT))
+            .await
+            .map_err(convert_read_error)
     }
 
     /// Sends an idempotent change to the leader of a log partition, with retries.

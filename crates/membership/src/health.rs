@@ -117,6 +117,9 @@ impl ClusterHealth {
                 (format!("partition {}", partition.id), self.partitions.get(&partition.id));
             let voter_count = self.map.log_replica_count as usize;
             problems.extend(describe_group_problem(&name, health.map(|it| &it.group), voter_count));
+            if self.map.unfounded_partition_ids.contains(&partition.id) {
+                problems.push(format!("{name} has not been founded yet"));
+            }
             if let Some(count @ 1..) = health.map(|health| health.segments.degraded_count) {
                 problems.push(format!("{count} segments of {name} lack a replica"));
             }

@@ -7,15 +7,16 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat,
+    ClusterMap, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, Result};
 use tokio::sync::watch;
 
-use crate::{Cluster, cell::keep_peers_alive, relay::RelayNetwork};
+use crate::{Cluster, SharedFoundingId, cell::keep_peers_alive, relay::RelayNetwork};
 
-const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 1 };
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 2 };
+const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
 const MAP_FILE_NAME: &str = "cluster-map";
 
 /// Starts the node's heartbeats, and returns once it has a map that contains the node: at once if
@@ -24,17 +25,24 @@ const MAP_FILE_NAME: &str = "cluster-map";
 pub async fn join_cluster(
     environment: &Environment,
     descriptor: NodeDescriptor,
+    founding_id: SharedFoundingId,
     join_addresses: Vec<String>,
     data_directory: &Path,
 ) -> Result<Cluster> {
     let map_path = data_directory.join(MAP_FILE_NAME);
     let (file_system, path) = (environment.file_system.clone(), map_path.clone());
-    let cached_map: ClusterMap = environment
-        .run_blocking(move || MAP_FORMAT.read_file(&*file_system, &path))
+    let read_map =
+        move || match LEGACY_MAP_FORMAT.read_file::<LegacyClusterMap>(&*file_system, &path) {
+            Ok(map) => Ok(map.map(ClusterMap::from)),
+            Err(_) => MAP_FORMAT.read_file(&*file_system, &path),
+        };
+    let cached_map = environment
+        .run_blocking(read_map)
         .await
         .inspect_err(|error| tracing::warn!(%error, "ignoring the cached cluster map"))
         .unwrap_or_default()
         .unwrap_or_default();
+    founding_id.adopt_id(cached_map.founding_id)?;
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
     let rpc = RpcClient::new(Arc::new(RelayNetwork(environment.network.clone())));
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
@@ -42,6 +50,7 @@ pub async fn join_cluster(
         environment: environment.clone(),
         cluster: cluster.clone(),
         descriptor,
+        founding_id,
         map_sender,
         map_path,
     };
@@ -72,6 +81,7 @@ struct Heartbeat {
     environment: Environment,
     cluster: Cluster,
     descriptor: NodeDescriptor,
+    founding_id: SharedFoundingId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     map_path: PathBuf,
 }
@@ -81,12 +91,15 @@ impl Heartbeat {
         let known_map = self.cluster.get_map();
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
+            founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
+            known_node_id: known_map.find_node(&self.descriptor.address).map(|node| node.id),
             load: self.cluster.0.load_source.get().map(|measure_load| measure_load()),
         };
         let update = self.cluster.wait_on_controller(&request).await?;
         if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
             let map = Arc::new(update.apply_to(&known_map));
+            self.founding_id.adopt_id(map.founding_id)?;
             self.map_sender.send_replace(map.clone());
             let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
             let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);

@@ -4,6 +4,7 @@
 
 mod cell;
 mod cluster;
+mod founding;
 mod health;
 mod heartbeat;
 mod leader_route;
@@ -15,6 +16,7 @@ use std::path::PathBuf;
 
 pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
+pub use founding::SharedFoundingId;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
 pub use heartbeat::join_cluster;
 use pagefork_platform::Environment;

@@ -40,7 +40,9 @@ pub async fn start_node<T>(
     config: NodeConfig,
     start_role: impl AsyncFnOnce(NodeContext, &mut Router) -> Result<T>,
 ) -> Result<T> {
-    let identity_file = IdentityFile::open(&environment, &config).await?;
+    let mut identity_file = IdentityFile::open(environment, &config).await?;
+    let (environment, founding_id) =
+        (identity_file.environment.clone(), identity_file.founding_id.clone());
     let NodeConfig {
         descriptor,
         join_addresses,
@@ -54,9 +56,12 @@ pub async fn start_node<T>(
         NodeRole::Log => Box::new(RelayListener::new(listener, environment.network.clone())),
         _ => listener,
     };
-    let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
+    let cluster =
+        join_cluster(&environment, descriptor, founding_id, join_addresses, &data_directory)
+            .await?;
     // Only now, so that a mistyped option of a node that never joined can be corrected.
-    identity_file.write_if_missing(&environment).await?;
+    identity_file.write_changes().await?;
+    tokio::spawn(identity_file.follow_founding_id());
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
@@ -87,7 +92,11 @@ pub async fn start_controller_node(
     config: NodeConfig,
     controller_config: ControllerConfig,
 ) -> Result<Cluster> {
-    IdentityFile::open(&environment, &config).await?.write_if_missing(&environment).await?;
+    let mut identity_file = IdentityFile::open(environment, &config).await?;
+    let (environment, founding_id) =
+        (identity_file.environment.clone(), identity_file.founding_id.clone());
+    identity_file.write_changes().await?;
+    tokio::spawn(identity_file.follow_founding_id());
     let NodeConfig { descriptor, join_addresses, data_directory, .. } = config;
     let controller_config = ControllerConfig {
         address: descriptor.address.clone(),
@@ -98,11 +107,14 @@ pub async fn start_controller_node(
     let mut router = Router::default();
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
-    start_controller(environment.clone(), controller_config, &mut router).await?;
+    start_controller(environment.clone(), controller_config, founding_id.clone(), &mut router)
+        .await?;
     let listener = Box::new(RelayListener::new(listener, environment.network.clone()));
     let founding_ids = environment.network.subscribe_to_founding_id();
     tokio::spawn(router.serve_as_node(listener, descriptor.address.clone(), founding_ids));
-    let cluster = join_cluster(&environment, descriptor, join_addresses, &data_directory).await?;
+    let cluster =
+        join_cluster(&environment, descriptor, founding_id, join_addresses, &data_directory)
+            .await?;
     Ok(joined_cluster.get_or_init(|| cluster).clone())
 }
 

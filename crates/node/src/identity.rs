@@ -1,11 +1,12 @@
-//! The file that binds a data directory to one role, address and cluster.
+//! The file that binds a data directory to one role, address, join secret and founding of the cluster.
 //!
-//! Format: a metadata file named `identity` that holds [`Identity`] and a [`FoundingId`]. A node reads it first, and its
-//! version stands for the whole directory: a release that can store anything that its predecessor cannot
-//! read raises it, so that the predecessor refuses the directory instead of repairing it.
+//! Format: a metadata file named `identity` that holds an [`Identity`] and a [`FoundingId`]. A node reads
+//! it first, and its version stands for the whole directory: a release that can store anything that its
+//! predecessor cannot read raises it, so that the predecessor refuses the directory instead of repairing it.
 
-use std::path::PathBuf;
+use std::{path::PathBuf, time::Duration};
 
+use pagefork_membership::SharedFoundingId;
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_types::{ErrorCode, FoundingId, Result, ensure};
@@ -16,8 +17,9 @@ use crate::{NodeConfig, get_role_name};
 const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 3 };
 /// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
 const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Identity {
     cluster_id: u64,
     role: NodeRole,
@@ -25,60 +27,82 @@ struct Identity {
 }
 
 pub(crate) struct IdentityFile {
+    /// Its network presents `founding_id`.
+    pub environment: Environment,
+    pub founding_id: SharedFoundingId,
     path: PathBuf,
-    /// `None` if the file exists and has the current version.
-    unwritten_identity: Option<Identity>,
+    identity: Identity,
+    /// `None` unless the file exists and has the current version.
+    stored_founding_id: Option<FoundingId>,
 }
 
 impl IdentityFile {
     /// Creates the data directory if it is missing, and fails if it belongs to another node.
-    pub async fn open(environment: &Environment, config: &NodeConfig) -> Result<Self> {
-        let (file_system, config) = (environment.file_system.clone(), config.clone());
-        let open = move || {
-            let NodeConfig { descriptor, cluster_id, data_directory, .. } = config;
-            let identity =
-                Identity { cluster_id, role: descriptor.role, address: descriptor.address };
+    pub async fn open(environment: Environment, config: &NodeConfig) -> Result<Self> {
+        let NodeConfig { descriptor, cluster_id, data_directory, .. } = config.clone();
+        let identity = Identity { cluster_id, role: descriptor.role, address: descriptor.address };
+        let path = data_directory.join("identity");
+        let (file_system, job_path) = (environment.file_system.clone(), path.clone());
+        let read_content = move || {
             file_system.create_directory(&data_directory)?;
-            let path = data_directory.join("identity");
-            let previous_identity = PREVIOUS_VERSIONS.into_iter().find_map(|version| {
-                MetadataFormat { version, ..FORMAT }
-                    .read_file::<Identity>(&*file_system, &path)
-                    .ok()
-                    .flatten()
-            });
-            let is_outdated = previous_identity.is_some();
-            let stored_identity = match FORMAT.read_file(&*file_system, &path) {
-                _ if is_outdated => previous_identity,
+            for version in PREVIOUS_VERSIONS {
+                let format = MetadataFormat { version, ..FORMAT };
+                if let Ok(Some(identity)) = format.read_file::<Identity>(&*file_system, &job_path) {
+                    return Ok(Some((identity, None)));
+                }
+            }
+            match FORMAT.read_file(&*file_system, &job_path) {
+                // The cached cluster map supplies the founding ID.
                 Err(error) if error.code == ErrorCode::Corrupt => {
                     tracing::warn!(%error, "replacing the identity file");
-                    None
+                    Ok(None)
                 }
-                result => result?.map(|(identity, _): (Identity, FoundingId)| identity),
-            };
-            if let Some(stored_identity) = &stored_identity {
-                stored_identity.check_match(&identity).map_err(|error| {
-                    error.add_context(format_args!(
-                        "cannot use data directory {}",
-                        data_directory.display()
-                    ))
-                })?;
+                result => result.map(|content| content.map(|(identity, id)| (identity, Some(id)))),
             }
-            Ok(Self {
-                path,
-                unwritten_identity: (is_outdated || stored_identity.is_none()).then_some(identity),
-            })
         };
-        environment.run_blocking(open).await
+        let content = environment.run_blocking(read_content).await?;
+        let founding_id = SharedFoundingId::new(match &content {
+            Some((stored_identity, stored_founding_id)) => {
+                stored_identity.check_match(&identity).map_err(|error| {
+                    let directory = config.data_directory.display();
+                    error.add_context(format_args!("cannot use data directory {directory}"))
+                })?;
+                stored_founding_id.unwrap_or(FoundingId::Legacy)
+            }
+            None => FoundingId::Unknown,
+        });
+        let network = founding_id.attach_to_network(environment.network.clone());
+        let environment = Environment { network, ..environment };
+        let stored_founding_id = content.and_then(|(_, founding_id)| founding_id);
+        let mut file = Self { environment, founding_id, path, identity, stored_founding_id };
+        if file.founding_id.get_id() == FoundingId::Legacy {
+            file.write_changes().await?;
+        }
+        Ok(file)
     }
 
-    pub async fn write_if_missing(self, environment: &Environment) -> Result<()> {
-        let Some(identity) = self.unwritten_identity else { return Ok(()) };
-        let file_system = environment.file_system.clone();
-        environment
-            .run_blocking(move || {
-                FORMAT.write_file(&*file_system, &self.path, &(identity, FoundingId::Unknown))
-            })
-            .await
+    pub async fn write_changes(&mut self) -> Result<()> {
+        let founding_id = self.founding_id.get_id();
+        if self.stored_founding_id != Some(founding_id) {
+            let (file_system, path) = (self.environment.file_system.clone(), self.path.clone());
+            let content = (self.identity.clone(), founding_id);
+            let write = move || FORMAT.write_file(&*file_system, &path, &content);
+            self.environment.run_blocking(write).await?;
+            self.stored_founding_id = Some(founding_id);
+        }
+        Ok(())
+    }
+
+    /// Writes each later founding ID, until the file holds a final one.
+    pub async fn follow_founding_id(mut self) {
+        let mut founding_ids = self.environment.network.subscribe_to_founding_id();
+        while !self.stored_founding_id.is_some_and(FoundingId::is_final) {
+            let _ = founding_ids.wait_for(|&id| Some(id) != self.stored_founding_id).await;
+            if let Err(error) = self.write_changes().await {
+                tracing::warn!(%error, "cannot store the founding ID; retrying");
+                tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            }
+        }
     }
 }
 

@@ -40,6 +40,8 @@ pub async fn check_cluster_readiness(
 ) -> Result<Arc<ClusterMap>> {
     let map = get_cached_map(rpc, &addresses[0]).await?;
     ensure!(!map.partitions.is_empty(), Unavailable, "the cluster has no log partition");
+    let unfounded_ids = &map.unfounded_partition_ids;
+    ensure!(unfounded_ids.is_empty(), Unavailable, "{unfounded_ids:?} have not been founded yet");
     let cluster = Cluster::new(rpc.clone(), Vec::new(), watch::channel(map.clone()).1);
     cluster.query_controller(&ListTenants { deleted: false, after: None, limit: 1 }).await?;
     try_join_all(addresses.iter().map(|address| check_node(rpc, address, &map))).await?;

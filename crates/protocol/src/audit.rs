@@ -27,7 +27,7 @@ pub struct AppendAuditEvents {
     pub batch_id: u64,
     pub events: Vec<AuditEvent>,
 }
-define_request!(153, AppendAuditEvents => ());
+define_request!(153, AppendAuditEvents => (), needs_ticket = true);
 
 /// Returns events with their IDs, newest first.
 #[derive(Clone, Debug, Serialize, Deserialize)]

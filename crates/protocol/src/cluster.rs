@@ -1,8 +1,8 @@
 //! Membership: requests to the controller leader, and the map that it publishes.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
-use pagefork_types::{CellId, NodeId, PartitionId};
+use pagefork_types::{CellId, FoundingId, NodeId, PartitionId};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, keys::TokenKeys};
@@ -106,6 +106,36 @@ pub struct ClusterMap {
     /// Sorted by ID.
     pub partitions: Vec<PartitionInfo>,
     pub token_keys: TokenKeys,
+    pub founding_id: FoundingId,
+    /// The partitions that have not reported a leader yet. Only these may be founded by empty log nodes,
+    /// and only the others receive tenants.
+    pub unfounded_partition_ids: BTreeSet<PartitionId>,
+}
+
+/// The stored layout of a [`ClusterMap`] in the releases without founding IDs.
+#[derive(Deserialize)]
+pub struct LegacyClusterMap {
+    version: u64,
+    log_replica_count: u32,
+    storage_replica_count: u32,
+    nodes: Vec<NodeInfo>,
+    partitions: Vec<PartitionInfo>,
+    token_keys: TokenKeys,
+}
+
+impl From<LegacyClusterMap> for ClusterMap {
+    fn from(map: LegacyClusterMap) -> Self {
+        Self {
+            version: map.version,
+            log_replica_count: map.log_replica_count,
+            storage_replica_count: map.storage_replica_count,
+            nodes: map.nodes,
+            partitions: map.partitions,
+            token_keys: map.token_keys,
+            founding_id: FoundingId::Legacy,
+            unfounded_partition_ids: BTreeSet::new(),
+        }
+    }
 }
 
 /// What a node needs to bring its copy of the map to `changes.version`.
@@ -186,7 +216,10 @@ const HEARTBEAT_INTERVAL_PER_NODE: Duration = Duration::from_millis(5);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendHeartbeat {
     pub descriptor: NodeDescriptor,
+    pub founding_id: FoundingId,
     pub known_map_version: u64,
+    /// The node's ID in that map.
+    pub known_node_id: Option<NodeId>,
     pub load: Option<NodeLoad>,
 }
 // The update is present if the map is newer than `known_map_version`.
@@ -212,7 +245,7 @@ pub struct DrainNode {
     pub node_id: NodeId,
     pub is_draining: bool,
 }
-define_request!(102, DrainNode => NodeInfo);
+define_request!(102, DrainNode => NodeInfo, needs_ticket = true);
 
 /// Removes a node from the map. Fails with `NodeRequired` unless it is drained. Succeeds if an earlier
 /// request has removed it.
@@ -220,7 +253,7 @@ define_request!(102, DrainNode => NodeInfo);
 pub struct RemoveNode {
     pub node_id: NodeId,
 }
-define_request!(103, RemoveNode => ());
+define_request!(103, RemoveNode => (), needs_ticket = true);
 
 /// The addresses of a Raft group's members, as its confirmed leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -44,7 +44,7 @@ pub struct CreateTenant {
     pub engine: Engine,
     pub settings: TenantSettings,
 }
-define_request!(110, CreateTenant => DirectoryEntry);
+define_request!(110, CreateTenant => DirectoryEntry, needs_ticket = true);
 
 /// Frees the name at once. The tenant stays restorable for its retention period unless `purge`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ pub struct DeleteTenant {
     pub name: String,
     pub purge: bool,
 }
-define_request!(111, DeleteTenant => ());
+define_request!(111, DeleteTenant => (), needs_ticket = true);
 
 /// Like [`DeleteTenant`], and fails with `PreconditionFailed` unless the live tenant has `tenant_id`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -63,7 +63,7 @@ pub struct DeleteTenantById {
     pub tenant_id: TenantId,
     pub purge: bool,
 }
-define_request!(118, DeleteTenantById => ());
+define_request!(118, DeleteTenantById => (), needs_ticket = true);
 
 /// Permanently deletes the deleted tenant with `tenant_id`, or else the live tenant called `name`, or
 /// else the last deleted one.
@@ -73,7 +73,7 @@ pub struct PurgeTenant {
     pub name: String,
     pub tenant_id: Option<TenantId>,
 }
-define_request!(119, PurgeTenant => ());
+define_request!(119, PurgeTenant => (), needs_ticket = true);
 
 /// Restores the tenant with `tenant_id`, or else the last deleted tenant called `name`. A tenant
 /// keeps its name for life, because tokens and directory mirrors pair the name with the ID.
@@ -83,7 +83,7 @@ pub struct RestoreTenant {
     pub name: String,
     pub tenant_id: Option<TenantId>,
 }
-define_request!(112, RestoreTenant => DirectoryEntry);
+define_request!(112, RestoreTenant => DirectoryEntry, needs_ticket = true);
 
 /// A linearizable lookup of a live tenant.
 #[derive(Clone, Debug, Serialize, Deserialize)]

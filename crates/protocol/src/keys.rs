@@ -133,4 +133,4 @@ pub enum ChangeTokenKeys {
         key_id: u64,
     },
 }
-define_request!(152, ChangeTokenKeys => TokenKeys);
+define_request!(152, ChangeTokenKeys => TokenKeys, needs_ticket = true);

@@ -18,6 +18,7 @@ pub mod record;
 pub mod retention;
 pub mod storage;
 pub mod tenant;
+pub mod ticket;
 pub mod verification;
 
 use serde::{Serialize, de::DeserializeOwned};
@@ -28,15 +29,19 @@ pub const PROTOCOL_VERSION: u32 = 3;
 /// A message that is answered with a `Result<Self::Response>`.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
     const METHOD: u16;
+    /// Whether the request changes the controller, which accepts it only as a [`ticket::Ticketed`].
+    const NEEDS_TICKET: bool = false;
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
-/// Implements [`Request`]: `define_request!(method, RequestType => ResponseType)`.
+/// Implements [`Request`]: `define_request!(method, RequestType => ResponseType)`, optionally followed by
+/// `needs_ticket = true`.
 #[macro_export]
 macro_rules! define_request {
-    ($method:literal, $request:ty => $response:ty) => {
+    ($method:literal, $request:ty => $response:ty $(, needs_ticket = $needs_ticket:literal)?) => {
         impl $crate::Request for $request {
             const METHOD: u16 = $method;
+            $(const NEEDS_TICKET: bool = $needs_ticket;)?
             type Response = $response;
         }
     };

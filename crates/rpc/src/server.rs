@@ -30,7 +30,7 @@ type Handler = Box<dyn Fn(&[u8], Responder) -> BoxFuture<'static, ()> + Send + S
 pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     inline_methods: FxHashSet<u16>,
-    member_connections: watch::Sender<()>,
+    member_requests: watch::Sender<()>,
 }
 
 struct Responder {
@@ -94,9 +94,9 @@ impl Router {
         self.inline_methods.insert(R::METHOD);
     }
 
-    /// The receiver is notified of each connection from a node that has joined a cluster.
-    pub fn subscribe_to_member_connections(&self) -> watch::Receiver<()> {
-        self.member_connections.subscribe()
+    /// The receiver is notified of each request from a node with a founding ID, while this server has none.
+    pub fn subscribe_to_member_requests(&self) -> watch::Receiver<()> {
+        self.member_requests.subscribe()
     }
 
     /// Like [`Self::serve_as_node`], for a server outside any cluster that advertises its bound address.
@@ -150,21 +150,25 @@ impl Router {
             Ok(Err(error)) => return tracing::info!(%error, "refused a connection"),
             Err(_) => return tracing::info!("refused a connection without a handshake"),
         };
-        if peer.founding_id != FoundingId::Unknown {
-            self.member_connections.send_replace(());
-        }
+        let reports_requests =
+            handshake.founding_id == FoundingId::Unknown && peer.founding_id != FoundingId::Unknown;
         let (reader, writer) = split_stream(stream);
         let frames = Arc::<FrameQueue>::default();
         let result = tokio::try_join!(
             biased;
             handshake.detect_unverified_peer(&peer, founding_ids),
-            self.read_requests(reader, &frames),
+            self.read_requests(reader, &frames, reports_requests),
             frames.write_frames(writer, false),
         );
         tracing::debug!(?result, "closed a connection");
     }
 
-    async fn read_requests(&self, mut reader: FrameReader, frames: &Arc<FrameQueue>) -> Result<()> {
+    async fn read_requests(
+        &self,
+        mut reader: FrameReader,
+        frames: &Arc<FrameQueue>,
+        reports_requests: bool,
+    ) -> Result<()> {
         let semaphore = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
         let mut inline_responses = FuturesUnordered::new();
         loop {
@@ -178,6 +182,9 @@ impl Router {
                 Some(()) = inline_responses.next() => continue,
                 frame = read_frame, if has_room => frame?,
             };
+            if reports_requests {
+                self.member_requests.send_replace(());
+            }
             let responder = Responder { frames: frames.clone(), request_id, method };
             match self.handlers.get(&method) {
                 Some(handler) if self.inline_methods.contains(&method) => {

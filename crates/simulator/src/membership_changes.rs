@@ -105,7 +105,7 @@ impl Operator<'_, '_> {
 }
 
 /// Repeats `request` until its outcome is known. Returns whether it was applied.
-pub async fn submit_change<R: Request>(cluster: &Cluster, request: &R) -> bool {
+pub async fn submit_change<R: Request + Clone>(cluster: &Cluster, request: &R) -> bool {
     let submit = async || convert_refusal(cluster.submit_to_controller(request).await);
     wait_until(ANSWER_DESCRIPTION, submit).await
 }

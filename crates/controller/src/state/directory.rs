@@ -9,10 +9,10 @@
 //!   order of their `directory_version`, apart from duplicates, which the partition ignores.
 //! - A live entry always refers to a tenant that its partition has created.
 //! - A tenant ID is never reused, and keeps its name for life.
-//! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. A delayed duplicate
-//!   of a refused request therefore cannot apply.
+//! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. That covers a client's
+//!   retries, each of which has a ticket of its own.
 
-use std::{ops::Bound, time::Duration};
+use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
@@ -157,6 +157,21 @@ impl Directory {
         operations.map(|(&id, operation)| (id, operation.clone())).collect()
     }
 
+    /// Returns whether a tenant ID in the partition has ever been assigned.
+    pub(super) fn has_used_partition(&self, partition_id: PartitionId) -> bool {
+        self.tenant_counts.contains_key(&partition_id)
+    }
+
+    /// Returns whether the partition has confirmed the creation of a live or restorable tenant.
+    pub fn has_created_tenant(&self, partition_id: PartitionId) -> bool {
+        let pending_creations = self.operations.values().filter(|operation| {
+            matches!(operation.change, DirectoryChange::Create { .. })
+                && operation.entry.id.get_partition_id() == partition_id
+        });
+        let tenant_count = self.tenant_counts.get(&partition_id);
+        tenant_count.is_some_and(|&count| count > pending_creations.count() as u64)
+    }
+
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         self.deadlines.get_min().map(|&(time, _)| time)
     }
@@ -190,6 +205,7 @@ impl Directory {
         name: String,
         change: DirectoryChange,
         membership: &Membership,
+        excluded_partition_ids: &BTreeSet<PartitionId>,
         now: Timestamp,
     ) -> Result<()> {
         if self.outcomes.contains_key(&request_key) {
@@ -215,7 +231,13 @@ impl Directory {
         let entry = match &change {
             DirectoryChange::Create { engine, .. } => {
                 membership.check_tenants_can_be_placed()?;
-                self.allocate_tenant(&name, *engine, membership, now)
+                let partition_id = choose_partition(
+                    membership.get_map(),
+                    &self.tenant_counts,
+                    excluded_partition_ids,
+                )
+                .ok_or_else(|| error!(Unavailable, "no log partition has been founded yet"))?;
+                self.allocate_tenant(&name, *engine, partition_id, now)
             }
             DirectoryChange::Delete { .. } => self.resolve_tenant(&name),
             DirectoryChange::DeleteById { tenant_id, .. } => self
@@ -302,12 +324,10 @@ impl Directory {
         &mut self,
         name: &str,
         engine: Engine,
-        membership: &Membership,
+        partition_id: PartitionId,
         now: Timestamp,
     ) -> Result<DirectoryEntry> {
         self.check_name_is_free(name)?;
-        let partition_id = choose_partition(membership.get_map(), &self.tenant_counts)
-            .expect("the caller checked that partitions exist");
         self.last_tenant_number = self
             .last_tenant_number
             .checked_add(1)

@@ -9,10 +9,11 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{
-    ClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState, PartitionInfo,
+    ClusterMap, LegacyClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState,
+    PartitionInfo,
 };
 use pagefork_protocol::keys::ChangeTokenKeys;
-use pagefork_types::{NodeId, PartitionId, Result, Timestamp, ensure, error};
+use pagefork_types::{FoundingId, NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -73,9 +74,41 @@ pub(crate) struct Membership {
     removals: OrdMap<u64, NodeId>,
     /// An older map cannot be brought up to date with changes alone.
     min_delta_base_version: u64,
+    /// After a forced recovery, a bound on the IDs of the partitions that the lost entries created.
+    max_lost_partition_id: Option<PartitionId>,
+}
+
+/// The layout of [`Membership`] in format version 1.
+#[derive(Deserialize)]
+pub(super) struct LegacyMembership {
+    settings: Option<Arc<ClusterSettings>>,
+    min_controller_count: usize,
+    map: LegacyClusterMap,
+    node_ids: BTreeMap<String, NodeId>,
+    last_node_id: NodeId,
+    removals: BTreeMap<u64, NodeId>,
+    min_delta_base_version: u64,
 }
 
 impl Membership {
+    pub(super) fn from_legacy(legacy: LegacyMembership) -> Self {
+        let mut map = ClusterMap::from(legacy.map);
+        map.unfounded_partition_ids = map.partitions.iter().map(|partition| partition.id).collect();
+        if legacy.settings.is_none() {
+            map.founding_id = FoundingId::Unknown;
+        }
+        Self {
+            settings: legacy.settings,
+            min_controller_count: legacy.min_controller_count,
+            map: Arc::new(map),
+            node_ids: legacy.node_ids.into_iter().collect(),
+            last_node_id: legacy.last_node_id,
+            removals: legacy.removals.into_iter().collect(),
+            min_delta_base_version: legacy.min_delta_base_version,
+            max_lost_partition_id: None,
+        }
+    }
+
     pub fn get_settings(&self) -> Option<&ClusterSettings> {
         self.settings.as_deref()
     }
@@ -107,6 +140,7 @@ impl Membership {
                 nodes: nodes.cloned().collect(),
                 partitions: partitions.cloned().collect(),
                 token_keys: map.token_keys.clone(),
+                unfounded_partition_ids: map.unfounded_partition_ids.clone(),
                 ..*map
             },
             removed_node_ids: is_delta.then(|| removed_ids.collect()),
@@ -120,6 +154,21 @@ impl Membership {
 
     pub fn was_removed(&self, node_id: NodeId) -> bool {
         self.removals.values().any(|&removed_id| removed_id == node_id)
+    }
+
+    /// Returns whether a forced recovery lost the registration of the node that has `node_id` in its own
+    /// map of `map_version`.
+    pub fn has_forgotten_node(&self, node_id: NodeId, address: &str, map_version: u64) -> bool {
+        let knows_later_removals = || {
+            self.removals.len() < MAX_REMEMBERED_REMOVALS
+                || self.removals.get_min().is_some_and(|&(version, _)| version <= map_version)
+        };
+        self.max_lost_partition_id.is_some()
+            && !self.node_ids.contains_key(address)
+            && node_id <= self.last_node_id
+            && self.map.get_node(node_id).is_none()
+            && knows_later_removals()
+            && !self.was_removed(node_id)
     }
 
     /// Fails with a message that names what is missing.
@@ -153,11 +202,90 @@ impl Membership {
     pub(super) fn initialize_cluster(&mut self, settings: ClusterSettings) {
         if self.settings.is_none() {
             let map = self.modify_map();
+            if map.founding_id == FoundingId::Unknown {
+                map.founding_id = FoundingId::Legacy;
+            }
             map.log_replica_count = settings.log_replica_count;
             map.storage_replica_count = settings.storage_replica_count;
             self.min_controller_count = settings.controller_addresses.len();
             self.settings = Some(settings.into());
         }
+    }
+
+    pub(super) fn set_founding_id(&mut self, founding_id: FoundingId) {
+        if self.map.founding_id.can_advance_to(founding_id) {
+            self.modify_map().founding_id = founding_id;
+        }
+    }
+
+    pub(super) fn mark_founded(&mut self, partition_ids: &[PartitionId]) {
+        for partition_id in partition_ids {
+            if self.map.unfounded_partition_ids.contains(partition_id) {
+                self.modify_map().unfounded_partition_ids.remove(partition_id);
+            }
+        }
+    }
+
+    /// Returns other replicas for an unfounded partition with a failed member, because founding takes
+    /// every member.
+    pub(super) fn plan_replacement(&self, partition_id: PartitionId) -> Option<Vec<NodeId>> {
+        let replica_ids = &self.map.get_partition(partition_id)?.replicas;
+        let mut replicas = replica_ids.iter().filter_map(|&node_id| self.map.get_node(node_id));
+        let is_blocked = self.map.unfounded_partition_ids.contains(&partition_id)
+            && replicas.any(|node| node.state != NodeState::Healthy);
+        is_blocked.then(|| {
+            let mut map = ClusterMap::clone(&self.map);
+            map.partitions.retain(|partition| partition.id != partition_id);
+            place_partition(&map, usize::MAX)
+        })?
+    }
+
+    /// The successor has another ID, because the members may have founded the partition unobserved.
+    pub(super) fn replace_partition(&mut self, partition_id: PartitionId, replicas: Vec<NodeId>) {
+        self.add_partition(replicas);
+        let map = self.modify_map();
+        map.partitions.retain(|partition| partition.id != partition_id);
+        map.unfounded_partition_ids.remove(&partition_id);
+        // Only a whole map conveys the removal of a partition.
+        self.min_delta_base_version = self.map.version;
+        self.update_layout();
+    }
+
+    pub(super) fn readmit_node(
+        &mut self,
+        node_id: NodeId,
+        descriptor: NodeDescriptor,
+        map_version: u64,
+    ) {
+        if self.has_forgotten_node(node_id, &descriptor.address, map_version) {
+            self.insert_node(node_id, descriptor);
+            self.modify_node(node_id);
+            self.update_controller_membership(node_id);
+            self.update_layout();
+        }
+    }
+
+    fn insert_node(&mut self, node_id: NodeId, descriptor: NodeDescriptor) {
+        self.node_ids.insert(descriptor.address.clone(), node_id);
+        let mut node = NodeInfo::new(node_id, descriptor);
+        if matches!(node.descriptor.role, NodeRole::Storage | NodeRole::Query) {
+            node.assignment.cell_id = UNASSIGNED_CELL_ID;
+        }
+        let nodes = &mut Arc::make_mut(&mut self.map).nodes;
+        nodes.insert(nodes.partition_point(|other| other.id < node_id), node);
+    }
+
+    fn add_partition(&mut self, replicas: Vec<NodeId>) {
+        let id = PartitionId(self.get_last_partition_id().0 + 1);
+        let map = Arc::make_mut(&mut self.map);
+        map.partitions.push(PartitionInfo::new(id, replicas));
+        map.unfounded_partition_ids.insert(id);
+        self.modify_partition(id).cell_id = UNASSIGNED_CELL_ID;
+    }
+
+    fn get_last_partition_id(&self) -> PartitionId {
+        let listed_id = self.map.partitions.last().map(|partition| partition.id);
+        listed_id.max(self.max_lost_partition_id).unwrap_or_default()
     }
 
     pub(super) fn register_node(&mut self, descriptor: NodeDescriptor) -> Result<()> {
@@ -178,12 +306,7 @@ impl Membership {
         }
         let node_id = self.node_ids.get(address).copied().unwrap_or_else(|| {
             self.last_node_id.0 += 1;
-            let mut node = NodeInfo::new(self.last_node_id, descriptor.clone());
-            if matches!(role, NodeRole::Storage | NodeRole::Query) {
-                node.assignment.cell_id = UNASSIGNED_CELL_ID;
-            }
-            self.node_ids.insert(address.clone(), node.id);
-            Arc::make_mut(&mut self.map).nodes.push(node);
+            self.insert_node(self.last_node_id, descriptor.clone());
             self.last_node_id
         });
         let node = self.modify_node(node_id);
@@ -329,9 +452,7 @@ impl Membership {
         while self.map.partitions.len() < partition_count
             && let Some(replicas) = place_partition(&self.map, max_replicas_per_node)
         {
-            let id = PartitionId(self.map.partitions.last().map_or(0, |it| it.id.0) + 1);
-            Arc::make_mut(&mut self.map).partitions.push(PartitionInfo::new(id, replicas));
-            self.modify_partition(id).cell_id = UNASSIGNED_CELL_ID;
+            self.add_partition(replicas);
         }
         let changes = plan_cells(&self.map);
         for (node_id, cell_id) in changes.nodes {
@@ -385,6 +506,11 @@ impl Membership {
 
     pub(super) fn skip_lost_identifiers(&mut self, time: Timestamp) {
         self.last_node_id.0 += 1 << 16;
+        // The recoveries in old logs skipped no partition IDs, and must replay to the same state.
+        if self.map.founding_id.is_final() {
+            let step = MAX_PARTITION_COUNT + (time.0 % (1 << 16)) as u32;
+            self.max_lost_partition_id = Some(PartitionId(self.get_last_partition_id().0 + step));
+        }
         let map = self.modify_map();
         map.version = map.version.max(time.0);
         map.token_keys.version = map.token_keys.version.max(time.0);

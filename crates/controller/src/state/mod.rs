@@ -12,15 +12,21 @@ mod placement;
 #[cfg(test)]
 pub(crate) mod tests;
 
+use std::collections::BTreeSet;
+
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
+use imbl::OrdMap;
 pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
     cluster::{NodeDescriptor, NodeState},
     directory::DirectoryRequestKey,
     keys::ChangeTokenKeys,
+    ticket::Ticket,
 };
-use pagefork_types::{NodeId, PartitionId, Result, Timestamp};
+use pagefork_types::{
+    ErrorCode, FoundingId, NodeId, PartitionId, Result, Timestamp, codec, ensure,
+};
 pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
 
@@ -54,9 +60,8 @@ pub(crate) enum Command {
         replicas: Vec<NodeId>,
     },
     ChangeLoad(LoadChange),
-    /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
-    /// `request_key`.
-    BeginChange {
+    /// Like `BeginChange`, and may place a tenant on an unfounded partition. Only old logs hold it.
+    LegacyBeginChange {
         request_key: DirectoryRequestKey,
         name: String,
         change: DirectoryChange,
@@ -68,6 +73,29 @@ pub(crate) enum Command {
     },
     ChangeTokenKeys(ChangeTokenKeys),
     AppendAuditEvents(AppendAuditEvents),
+    /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
+    /// `request_key`.
+    BeginChange {
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+    },
+    /// Applies `command`, unless `ticket` has expired or has a result other than `Unavailable`.
+    ApplyOnce {
+        ticket: Ticket,
+        command: Box<Command>,
+    },
+    /// Ignored unless the cluster's ID can advance to it.
+    SetFoundingId(FoundingId),
+    MarkFounded(Vec<PartitionId>),
+    /// Replaces an unfounded partition that has a failed member with a new partition, if one can be placed.
+    ReplacePartition(PartitionId),
+    /// Registers a node under the ID that it has in its map, if a forced recovery lost its registration.
+    ReadmitNode {
+        node_id: NodeId,
+        descriptor: NodeDescriptor,
+        map_version: u64,
+    },
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -83,12 +111,36 @@ pub(crate) struct ControllerState {
     pub membership: Membership,
     pub directory: Directory,
     pub audit_log: audit_log::AuditLog,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    ticket_results: OrdMap<Ticket, Result<()>>,
 }
 
 impl ControllerState {
+    /// Decodes format version 1, to the state that a replay of the snapshot's entries gives.
+    pub fn decode_legacy_snapshot(bytes: &[u8]) -> Result<Self> {
+        let (time, membership, directory, audit_log) = codec::decode(bytes)?;
+        let membership = Membership::from_legacy(membership);
+        Ok(Self { time, membership, directory, audit_log, ticket_results: OrdMap::new() })
+    }
+
+    pub fn get_time(&self) -> Timestamp {
+        self.time
+    }
+
+    /// Returns the replicas of the partition that `ReplacePartition` would create.
+    pub fn plan_replacement(&self, partition_id: PartitionId) -> Option<Vec<NodeId>> {
+        let replicas = self.membership.plan_replacement(partition_id);
+        replicas.filter(|_| !self.directory.has_used_partition(partition_id))
+    }
+
     pub fn apply_entry(&mut self, time: Timestamp, commands: Vec<Command>) -> Vec<Result<()>> {
         self.time = self.time.max(time);
         self.directory.apply_deadlines(self.time);
+        while let Some(&(ticket, _)) = self.ticket_results.get_min()
+            && ticket.deadline <= self.time
+        {
+            self.ticket_results.remove(&ticket);
+        }
         commands.into_iter().map(|command| self.apply_command(command)).collect()
     }
 
@@ -97,6 +149,23 @@ impl ControllerState {
     pub fn skip_lost_identifiers(&mut self, time: Timestamp) {
         self.membership.skip_lost_identifiers(time);
         self.directory.skip_lost_identifiers(time);
+    }
+
+    fn apply_once(&mut self, ticket: Ticket, command: Command) -> Result<()> {
+        ensure!(
+            ticket.deadline > self.time,
+            Unavailable,
+            "the request reached the controller {:?} after its deadline",
+            self.time.get_duration_since(ticket.deadline)
+        );
+        if let Some(result) = self.ticket_results.get(&ticket) {
+            return result.clone();
+        }
+        let result = self.apply_command(command);
+        if !result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+            self.ticket_results.insert(ticket, result.clone());
+        }
+        result
     }
 
     fn apply_command(&mut self, command: Command) -> Result<()> {
@@ -121,19 +190,47 @@ impl ControllerState {
                 self.membership.set_replicas(partition_id, version, replicas)
             }
             Command::ChangeLoad(change) => self.membership.apply_load_change(change),
-            Command::BeginChange { request_key, name, change } => self.directory.begin_change(
-                request_key,
-                name,
-                change,
-                &self.membership,
-                self.time,
-            )?,
+            Command::BeginChange { request_key, name, change } => {
+                let Self { directory, membership, time, .. } = self;
+                let excluded_ids = &membership.get_map().unfounded_partition_ids;
+                directory.begin_change(
+                    request_key,
+                    name,
+                    change,
+                    membership,
+                    excluded_ids,
+                    *time,
+                )?
+            }
+            Command::LegacyBeginChange { request_key, name, change } => {
+                let Self { directory, membership, time, .. } = self;
+                let excluded_ids = &BTreeSet::new();
+                directory.begin_change(
+                    request_key,
+                    name,
+                    change,
+                    membership,
+                    excluded_ids,
+                    *time,
+                )?
+            }
             Command::ChangeTokenKeys(change) => {
                 self.membership.change_token_keys(&change, self.time)?
             }
             Command::AppendAuditEvents(batch) => self.audit_log.append_events(batch),
             Command::FinishChange { operation_id, result } => {
                 self.directory.finish_change(operation_id, result, self.time)
+            }
+            Command::ApplyOnce { ticket, command } => self.apply_once(ticket, *command)?,
+            Command::SetFoundingId(founding_id) => self.membership.set_founding_id(founding_id),
+            Command::MarkFounded(partition_ids) => self.membership.mark_founded(&partition_ids),
+            Command::ReplacePartition(partition_id) => {
+                if let Some(replicas) = self.plan_replacement(partition_id) {
+                    self.membership.replace_partition(partition_id, replicas);
+                }
+            }
+            Command::ReadmitNode { node_id, descriptor, map_version } => {
+                self.membership.readmit_node(node_id, descriptor, map_version)
             }
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! Chooses the replicas of a new log partition, and the partition of a new tenant.
 
+use std::collections::BTreeSet;
+
 use imbl::OrdMap;
 use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, NodeState, PartitionInfo};
 use pagefork_types::{NodeId, PartitionId};
@@ -94,16 +96,18 @@ pub(super) fn place_partition(
 pub(super) fn choose_partition(
     map: &ClusterMap,
     tenant_counts: &OrdMap<PartitionId, u64>,
+    excluded_ids: &BTreeSet<PartitionId>,
 ) -> Option<PartitionId> {
     let total_rate: u64 = map.partitions.iter().map(|it| u64::from(it.requests_per_second)).sum();
     let hot_rate = 2 * total_rate / map.partitions.len().max(1) as u64 + MIN_HOT_EXCESS_REQUESTS;
-    let partition = map.partitions.iter().min_by_key(|partition| {
+    let candidates = map.partitions.iter().filter(|it| !excluded_ids.contains(&it.id));
+    let partition = candidates.min_by_key(|partition| {
         let tenant_count = tenant_counts.get(&partition.id).copied();
         let replicas = partition.replicas.iter().filter_map(|&node_id| map.get_node(node_id));
         let healthy_count = replicas.filter(|node| node.state == NodeState::Healthy).count();
         (
             healthy_count * 2 <= partition.replicas.len(),
-            // The group may not exist yet, and founding it takes every member.
+            // Old logs can choose an unfounded partition, whose founding takes every member.
             tenant_count.is_none() && healthy_count < partition.replicas.len(),
             u64::from(partition.requests_per_second) > hot_rate,
             tenant_count.unwrap_or(0),

@@ -48,6 +48,7 @@ impl Fixture {
         let mut fixture = Self::new(1, None);
         fixture.add_log_nodes(&["a", "b", "c"]);
         fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
+        fixture.apply_command(Command::MarkFounded([1, 2, 3].map(PartitionId).into())).unwrap();
         fixture
     }
 
@@ -303,6 +304,45 @@ fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
     assert_eq!(list_members(&mut fixture), "controller:2");
     fixture.register_node(NodeRole::Controller, "controller:1", "a").unwrap();
     assert_eq!(list_members(&mut fixture), "controller:2,controller:1");
+}
+
+#[test]
+fn readmit_only_the_nodes_that_a_forced_recovery_lost() {
+    let mut fixture = Fixture::create_serving();
+    fixture.apply_command(Command::SetFoundingId(FoundingId::Upgraded(1))).unwrap();
+    let (node_id, address) = (NodeId(9), "storage:2".to_owned());
+    let descriptor = NodeDescriptor { address, ..fixture.get_map().nodes[3].descriptor.clone() };
+    let readmit_node = |fixture: &mut Fixture| {
+        let command =
+            Command::ReadmitNode { node_id, descriptor: descriptor.clone(), map_version: 50 };
+        fixture.apply_command(command).unwrap();
+        fixture.get_map().get_node(node_id).map(|node| node.version)
+    };
+    assert_eq!(readmit_node(&mut fixture), None);
+    fixture.state.skip_lost_identifiers(Timestamp(1000));
+    fixture.register_node(NodeRole::Query, "query:1", "a").unwrap();
+    let old_version = fixture.get_map().version;
+    let version = readmit_node(&mut fixture).unwrap();
+    assert!(version > old_version);
+    fixture.apply_command(Command::RemoveNode { node_id, version }).unwrap();
+    assert_eq!(readmit_node(&mut fixture), None);
+}
+
+#[test]
+fn place_a_tenant_on_an_unfounded_partition_only_in_an_old_log() {
+    let mut fixture = Fixture::new(1, None);
+    fixture.add_log_nodes(&["a", "b"]);
+    fixture.register_node(NodeRole::Storage, "storage:1", "a").unwrap();
+    assert_eq!(fixture.run_change("acme", get_create_change()), Err(ErrorCode::Unavailable));
+    let (name, change) = ("acme".to_owned(), get_create_change());
+    fixture.apply_command(Command::LegacyBeginChange { request_key: 1, name, change }).unwrap();
+
+    // The partition may have created the tenant, so it is neither replaced nor known to be founded.
+    fixture.lose_nodes(&[1]);
+    assert_eq!(fixture.state.plan_replacement(PartitionId(1)), None);
+    assert!(!fixture.state.directory.has_created_tenant(PartitionId(1)));
+    fixture.finish_changes(Ok(None));
+    assert!(fixture.state.directory.has_created_tenant(PartitionId(1)));
 }
 
 #[test]

@@ -133,7 +133,10 @@ impl TestCluster {
     }
 
     /// Repeats `request` until it has a definite outcome.
-    pub async fn submit_request<R: Request>(&self, request: &R) -> Result<R::Response, ErrorCode> {
+    pub async fn submit_request<R: Request + Clone>(
+        &self,
+        request: &R,
+    ) -> Result<R::Response, ErrorCode> {
         let deadline = time::Instant::now() + RECOVERY_TIMEOUT;
         loop {
             match self.cluster.submit_to_controller(request).await {

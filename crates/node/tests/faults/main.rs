@@ -7,6 +7,8 @@ mod clocks;
 mod cluster;
 mod controllers;
 mod disks;
+mod founding;
+mod late_changes;
 mod partitions;
 mod quotas;
 mod tenant;

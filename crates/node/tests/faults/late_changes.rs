@@ -1,0 +1,97 @@
+//! A paused relay forwards its copy of a controller's change long after another copy was applied.
+
+use std::{slice, time::Duration};
+
+use pagefork_protocol::{
+    Request,
+    cluster::{DrainNode, GetControllerStatus},
+    directory::{PurgeTenant, ResolveTenant},
+};
+use pagefork_simulated_platform::{Host, Simulation, run_simulation};
+use tokio::time;
+
+use crate::cluster::{TestCluster, create_request};
+
+const SETTLING_DELAY: Duration = Duration::from_secs(10);
+const HOUR_MICROS: i64 = 3_600_000_000;
+
+/// Applies `request`, and returns the paused relay that holds another copy of it.
+async fn submit_past_paused_relay<R: Request + Clone>(
+    simulation: &Simulation,
+    cluster: &TestCluster,
+    request: &R,
+) -> Host {
+    let mut hosts = Vec::new();
+    for node in &cluster.controllers {
+        let (rpc, address) = (cluster.cluster.get_rpc_client(), &node.config.descriptor.address);
+        let is_leader = rpc.send_request(address, &GetControllerStatus).await.is_ok();
+        hosts.insert(if is_leader { 0 } else { hosts.len() }, node.host.clone());
+    }
+    let query_hosts = slice::from_ref(&cluster.query_host);
+    simulation.partition_network(query_hosts, &hosts[..2]);
+    time::sleep(SETTLING_DELAY).await;
+    simulation.heal_network();
+    simulation.partition_network(query_hosts, &hosts[..1]);
+    time::sleep(SETTLING_DELAY).await;
+
+    // The relay stops after it has returned the ticket, in the third of four hops.
+    let (relay, hop_delay) = (hosts.remove(2), Duration::from_millis(20));
+    simulation.set_network_delay(hop_delay..=hop_delay);
+    let pause_relay = async {
+        time::sleep(hop_delay * 4).await;
+        relay.pause_process();
+    };
+    let (result, ()) = tokio::join!(cluster.cluster.submit_to_controller(request), pause_relay);
+    result.unwrap();
+    simulation.set_network_delay(Duration::ZERO..=Duration::from_millis(2));
+    simulation.heal_network();
+    relay
+}
+
+#[test]
+fn ignore_a_copy_of_a_purge_that_outlasts_its_stored_outcome() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let name = cluster.submit_request(&create_request(1, "acme")).await.unwrap().name;
+        let purge = PurgeTenant { request_key: 2, name: name.clone(), tenant_id: None };
+        let relay = submit_past_paused_relay(&simulation, &cluster, &purge).await;
+        let entry = cluster.submit_request(&create_request(3, &name)).await.unwrap();
+        time::sleep(Duration::from_secs(660)).await;
+        relay.resume_process();
+        time::sleep(SETTLING_DELAY).await;
+        assert_eq!(cluster.submit_request(&ResolveTenant { name }).await, Ok(entry));
+    });
+}
+
+#[test]
+fn ignore_a_late_copy_of_a_cancelled_drain() {
+    for pause_seconds in [1, 120] {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let node_id = cluster.cluster.get_map().find_node("Query0:1").unwrap().id;
+            let drain = DrainNode { node_id, is_draining: true };
+            let relay = submit_past_paused_relay(&simulation, &cluster, &drain).await;
+            cluster.submit_request(&DrainNode { node_id, is_draining: false }).await.unwrap();
+            time::sleep(Duration::from_secs(pause_seconds)).await;
+            relay.resume_process();
+            time::sleep(SETTLING_DELAY).await;
+            assert!(!cluster.cluster.get_map().get_node(node_id).unwrap().assignment.is_draining);
+        });
+    }
+}
+
+#[test]
+fn accept_changes_while_any_one_clock_is_wrong() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let hosts = cluster.controllers.iter().map(|node| &node.host).chain([&cluster.query_host]);
+        let cases = hosts.flat_map(|host| [(host, -HOUR_MICROS), (host, HOUR_MICROS)]);
+        for (request_key, (host, offset_micros)) in (0..).zip(cases) {
+            host.set_clock_offset(offset_micros);
+            time::sleep(SETTLING_DELAY).await;
+            let request = create_request(request_key, &format!("tenant-{request_key}"));
+            cluster.cluster.submit_to_controller(&request).await.unwrap();
+            host.set_clock_offset(0);
+        }
+    });
+}
