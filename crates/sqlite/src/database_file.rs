@@ -93,7 +93,6 @@ pub(crate) struct Transaction {
     /// Whether another writer's commit made this transaction fail.
     pub has_conflict: bool,
     pub is_committed: bool,
-    pub has_changed_schema: bool,
     /// A transaction that only removes data commits even at the tenant's storage quota.
     pub may_add_data: bool,
 }
@@ -117,7 +116,6 @@ impl Transaction {
             is_writer: false,
             has_conflict: false,
             is_committed: false,
-            has_changed_schema: false,
             may_add_data: false,
         };
         transaction.discard_writes();
@@ -270,7 +268,6 @@ impl Transaction {
         self.read_ahead.clear();
         self.discard_writes();
         self.is_committed = true;
-        self.has_changed_schema = changes_schema;
         Ok(())
     }
 

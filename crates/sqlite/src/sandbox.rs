@@ -43,6 +43,9 @@ pub(crate) struct AuthorizerState {
     pub intercepted_pragma: Cell<Option<InterceptedPragma>>,
     /// The table of the last `DROP TABLE` that the tenant has compiled.
     pub dropped_table: Cell<Option<String>>,
+    /// Whether SQLite has compiled a pragma for the tenant or for a virtual table, as FTS5 does
+    /// before it caches its index structure.
+    pub has_run_pragma: Cell<bool>,
     pub may_defer_foreign_keys: Cell<bool>,
     /// Whether the connection may change, without changing the schema cookie, something that
     /// connections cache along with the schema. Stays set until the schema is discarded.
@@ -120,6 +123,7 @@ unsafe extern "C" fn authorize_action(
             let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());
             let is_temporary = get_bytes(database_name) == Some(b"temp");
             authorize_pragma(state, name.to_ascii_lowercase(), get_bytes(second), is_temporary)
+                .inspect(|&code| state.has_run_pragma.update(|flag| flag || code == ffi::SQLITE_OK))
         }
         ffi::SQLITE_DROP_TABLE if source == SqlSource::Tenant => {
             let name = String::from_utf8_lossy(get_bytes(first).unwrap_or_default());

@@ -109,7 +109,7 @@ pub(crate) fn contains_statement(sql: &str) -> bool {
 }
 
 /// Returns the first statement and the remaining text, by the rules of `sqlite3_complete`.
-pub(crate) fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
+pub fn split_first_statement(sql: &str) -> Option<(&str, &str)> {
     let mut tokens = Tokens(sql);
     tokens.skip_semicolons();
     tokens.clone().next()?;
@@ -152,6 +152,23 @@ pub(crate) fn may_add_data(sql: &str, kind: StatementKind) -> bool {
         !(is_any(keyword, &["BEGIN", "DELETE", "DROP", "VACUUM"])
             || is_any(keyword, &["PRAGMA"]) && tokens.accept(&["incremental_vacuum"]))
     }
+}
+
+/// Returns whether the statement can create or rename an object.
+pub(crate) fn may_create_name(sql: &str, kind: StatementKind) -> bool {
+    matches!(kind, StatementKind::SchemaChange { .. })
+        && !is_any(find_main_keyword(sql).0, &["DROP"])
+}
+
+/// Returns whether a statement of `sql` can commit an open transaction.
+pub fn may_commit(mut sql: &str) -> bool {
+    while let Some((statement, remainder)) = split_first_statement(sql) {
+        if is_any(find_main_keyword(statement).0, &["COMMIT", "END", "RELEASE"]) {
+            return true;
+        }
+        sql = remainder;
+    }
+    false
 }
 
 pub(crate) fn is_pragma_assignment(sql: &str) -> bool {

@@ -1,5 +1,8 @@
 //! One SQLite connection and its prepared statements. It belongs to no branch: each transaction
 //! gives it a snapshot.
+//!
+//! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has
+//! neither changed the schema nor run a pragma. Only such a connection is pooled.
 
 mod cascading_drop;
 mod execution;
@@ -47,7 +50,7 @@ pub(crate) struct Connection {
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
-    /// The transactions since the schema changed. One on another timeline counts as many.
+    /// The transactions so far. One on another timeline counts as many.
     reuse_count: u32,
     timeline_id: TimelineId,
 }
@@ -185,6 +188,16 @@ impl Connection {
         unsafe { !ffi::sqlite3_db_filename(self.database.as_ptr(), c"temp".as_ptr()).is_null() }
     }
 
+    pub async fn read_temporary_schema_version(
+        &mut self,
+        runner: &mut Runner<'_>,
+    ) -> SqlResult<Option<i64>> {
+        match self.has_temporary_database() {
+            true => self.query_integer(runner, "PRAGMA temp.schema_version").await,
+            false => Ok(None),
+        }
+    }
+
     pub fn may_have_session_state(&self) -> bool {
         self.has_temporary_database() || self.get_context().authorizer.may_defer_foreign_keys.get()
     }
@@ -197,6 +210,8 @@ impl Connection {
                 return true;
             }
             self.get_context().authorizer.may_defer_foreign_keys.set(false);
+            // The end of a transaction resets the pragma without expiring the statements.
+            self.engine_tag = None;
         }
         self.has_temporary_database()
             && self.query_integer(runner, "SELECT count(*) FROM temp.sqlite_schema").await
@@ -204,22 +219,20 @@ impl Connection {
     }
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
-    pub fn end_transaction(&mut self, has_run_schema_change: bool, has_failed_schema_change: bool) {
+    pub fn end_transaction(&mut self) {
         let context = self.get_context();
         let Some(transaction) = context.file.borrow_mut().transaction.take() else { return };
-        let has_undone_schema_change = transaction.is_writer
-            && (has_failed_schema_change
-                || has_run_schema_change && !transaction.has_changed_schema);
-        let is_current = self.engine_tag.is_some()
-            && !has_undone_schema_change
-            && !context.authorizer.may_change_schema.get();
-        self.engine_tag = get_shareable_tag(&transaction).filter(|_| is_current);
+        if context.authorizer.has_run_pragma.take()
+            || context.authorizer.may_change_schema.get()
+            || self.engine_tag != get_shareable_tag(&transaction)
+        {
+            self.engine_tag = None;
+        }
         let timeline_id = transaction.get_info().timeline.id;
         let is_other_timeline =
             std::mem::replace(&mut self.timeline_id, timeline_id) != timeline_id;
-        self.reuse_count = match transaction.has_changed_schema {
-            true => 0,
-            false if is_other_timeline => ESTABLISHED_TRANSACTION_COUNT,
+        self.reuse_count = match is_other_timeline {
+            true => ESTABLISHED_TRANSACTION_COUNT,
             false => self.reuse_count.saturating_add(1),
         };
     }

@@ -10,7 +10,7 @@ use crate::{
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
     scheduler::{set_task_priority, yield_after_slice},
-    sql_text::{StatementKind, may_add_data},
+    sql_text::{StatementKind, may_add_data, may_create_name},
     statement::Statement,
 };
 
@@ -81,7 +81,7 @@ impl Session {
             if result.is_ok() {
                 result = self.perform_action(runner, sql, kind, &mut action).await;
             }
-            let has_conflict = self.finish_statement(runner, kind, result.is_ok()).await;
+            let has_conflict = self.finish_statement(runner, kind).await;
             let can_retry =
                 is_first_access && !self.has_read() && self.is_autocommit() == was_autocommit;
             if result.is_ok() || !has_conflict || !can_retry || retry_count == MAX_CONFLICT_RETRIES
@@ -135,6 +135,11 @@ impl Session {
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.may_add_data |= may_add_data(sql, kind);
         }
+        // Neither the keywords nor the authorizer reveal every temporary object.
+        let temporary_schema_version = match may_create_name(sql, kind) {
+            true => Box::pin(connection.read_temporary_schema_version(runner)).await?,
+            false => None,
+        };
         connection.load_counters(self.state.counters);
         let result = connection.run_statement(runner, &mut statement, arguments, visitor).await;
         let has_conflict =
@@ -146,6 +151,13 @@ impl Session {
             Some(cached_sql) => connection.statements.add_statement(cached_sql, statement),
             None if kind.is_cacheable() => connection.statements.add_statement(sql, statement),
             None => {}
+        }
+        // No error may follow a commit.
+        let is_committed =
+            connection.get_transaction().is_some_and(|transaction| transaction.is_committed);
+        if temporary_schema_version.is_some() && result.is_ok() && !is_committed {
+            self.unused_state.has_new_temporary_object = temporary_schema_version
+                != Box::pin(connection.read_temporary_schema_version(runner)).await?;
         }
         result
     }
@@ -165,6 +177,7 @@ impl Session {
             PragmaPolicy::Flag
                 if connection.is_autocommit() && !connection.may_have_session_state() => {}
             PragmaPolicy::Flag | PragmaPolicy::Setting => {
+                connection.get_context().authorizer.has_run_pragma.set(true);
                 connection.apply_setting(runner, name, value, true).await?
             }
             _ => {

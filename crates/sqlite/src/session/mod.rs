@@ -70,8 +70,6 @@ struct TransactionState {
     has_pending_begin: bool,
     is_read_only: bool,
     validated_at: Option<Instant>,
-    has_run_schema_change: bool,
-    has_failed_schema_change: bool,
 }
 
 impl Session {
@@ -105,7 +103,7 @@ impl Session {
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<ExecutionSummary> {
         let kind = classify_statement(sql);
-        self.update_unused_state(sql, kind);
+        self.update_unused_state(sql);
         let has_arguments = !arguments.positional.is_empty() || !arguments.named.is_empty();
         match kind {
             _ if has_arguments || self.is_cancelled => {}

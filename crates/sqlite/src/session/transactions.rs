@@ -137,12 +137,12 @@ impl Session {
         &mut self,
         runner: &mut Runner<'_>,
         kind: StatementKind,
-        is_success: bool,
     ) -> bool {
         let Some(connection) = &mut self.connection else { return false };
         if matches!(kind, StatementKind::SchemaChange { .. }) {
-            self.transaction.has_run_schema_change = true;
-            self.transaction.has_failed_schema_change |= !is_success;
+            // SQLite does not recompile a statement that opens no table, such as one on a constant view.
+            connection.statements.clear();
+            connection.engine_tag = None;
         }
         let is_writing = connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE;
         let has_called_visitor = connection.has_called_visitor;
@@ -166,12 +166,10 @@ impl Session {
     async fn release_connection(&mut self, runner: &mut Runner<'_>) {
         let Some(mut connection) = self.connection.take() else { return };
         let keeps_connection = connection.has_session_state(runner).await;
-        let TransactionState { has_run_schema_change, has_failed_schema_change, .. } =
-            self.transaction;
         if !self.transaction.has_pending_begin {
             self.transaction = TransactionState::default();
         }
-        connection.end_transaction(has_run_schema_change, has_failed_schema_change);
+        connection.end_transaction();
         if keeps_connection {
             self.connection = Some(connection);
         } else if let Some(engine_tag) =

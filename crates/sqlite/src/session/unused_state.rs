@@ -5,9 +5,7 @@ use rusqlite::ffi;
 
 use super::Session;
 use crate::{
-    Arguments, SqlError, SqlResult,
-    pragma::changes_behavior,
-    sql_text::{StatementKind, is_pragma_assignment},
+    Arguments, SqlError, SqlResult, pragma::changes_behavior, sql_text::is_pragma_assignment,
 };
 
 /// A statement that relies on any other temporary object fails by itself once that is gone.
@@ -19,16 +17,15 @@ const OVERRIDING_OBJECT_QUERY: &str = "SELECT 1 FROM temp.sqlite_schema WHERE ty
 pub(super) struct UnusedState {
     /// Before the last statement.
     was_autocommit: bool,
-    has_new_temporary_object: bool,
+    pub has_new_temporary_object: bool,
     pub setting_names: Vec<String>,
 }
 
 impl Session {
     /// Called before each statement.
-    pub(super) fn update_unused_state(&mut self, sql: &str, kind: StatementKind) {
+    pub(super) fn update_unused_state(&mut self, sql: &str) {
         self.unused_state.was_autocommit = self.is_autocommit();
-        self.unused_state.has_new_temporary_object =
-            kind == StatementKind::SchemaChange { is_temporary: true };
+        self.unused_state.has_new_temporary_object = false;
         if !self.unused_state.setting_names.is_empty() && !is_pragma_assignment(sql) {
             self.unused_state.setting_names.clear();
         }

@@ -183,3 +183,61 @@ async fn bound_the_pool() {
     }
     assert!((POOL_BYTES / 2..=POOL_BYTES).contains(&engine.get_pool_bytes()));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_statements_that_were_compiled_with_deferred_keys() {
+    for setup in ["SELECT 1", "CREATE TEMP TABLE pin(a)"] {
+        let store = TestStore::start().await;
+        let schema = "CREATE TABLE parents(id INTEGER PRIMARY KEY);
+            CREATE TABLE children(parent_id REFERENCES parents)";
+        run_script(&mut store.open_session("main"), schema).await;
+        let (mut session, insert) = (store.open_session("main"), "INSERT INTO children VALUES (1)");
+        let script = format!("{setup}; BEGIN; PRAGMA defer_foreign_keys = ON");
+        run_script(&mut session, &script).await;
+        query(&mut session, insert).await;
+        run_script(&mut session, "DELETE FROM children; COMMIT").await;
+        for mut session in [store.open_session("main"), session] {
+            query(&mut session, "BEGIN").await;
+            assert!(get_error_code(&mut session, insert).await.starts_with("SQLITE_CONSTRAINT"));
+            assert_eq!(query(&mut session, "SELECT count(*) FROM children").await, "0");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_statements_on_a_redefined_view_without_tables() {
+    let create_view = |value| {
+        format!(
+            "DROP VIEW IF EXISTS v; CREATE VIEW v AS WITH c(a) AS (VALUES ({value}), (0)) SELECT a FROM c"
+        )
+    };
+    let sql = "SELECT a FROM v WHERE a > 0";
+    for setup in ["SELECT 1", "CREATE TEMP TABLE pin(a)", "BEGIN"] {
+        let store = TestStore::start().await;
+        let mut session = store.open_session("main");
+        run_script(&mut session, &format!("CREATE TABLE t(a); {setup}")).await;
+        for value in ["1", "2"] {
+            run_script(&mut session, &create_view(value)).await;
+            assert_eq!(query(&mut session, sql).await, value, "{setup}");
+        }
+        run_script(&mut session, &format!("SAVEPOINT s; {}", create_view("3"))).await;
+        assert_eq!(query(&mut session, sql).await, "3", "{setup}");
+        run_script(&mut session, "ROLLBACK TO s").await;
+        assert_eq!(query(&mut session, sql).await, "2", "{setup}");
+        run_script(&mut session, "RELEASE s; DROP VIEW v").await;
+        assert_eq!(get_error_code(&mut session, sql).await, "SQLITE_ERROR", "{setup}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn check_a_full_text_index_after_a_sibling_changed_it() {
+    let store = TestStore::start().await;
+    let schema = "CREATE VIRTUAL TABLE f USING fts5(a); INSERT INTO f VALUES ('x')";
+    run_script(&mut store.open_session("main"), schema).await;
+    store.fork_branch("fork", "main");
+    for sql in ["PRAGMA integrity_check", "SELECT * FROM pragma_integrity_check"] {
+        let script = "INSERT INTO f VALUES ('y'); SELECT * FROM f('y')";
+        run_script(&mut store.open_session("fork"), script).await;
+        assert_eq!(query(&mut store.open_session("main"), sql).await, "ok");
+    }
+}
