@@ -23,10 +23,10 @@ use crate::{
     limits::{PINNED_STREAM_IDLE_TIMEOUT, Permit, TRANSACTION_IDLE_TIMEOUT},
     output::{JsonBuffer, Output},
     path::Endpoint,
-    pinned_streams::Lease,
+    pinned_streams::{Lease, StreamLookup},
     request::{Batch, Operation, Request, SqlOperation, Text, check_operation_count, parse_json},
     sql_store::SqlStore,
-    stream::{Checkpoint, Stream},
+    stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
 
 pub struct HttpStream {
@@ -108,7 +108,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     let PipelineBody { baton, requests } = parse_json(&request.body)?;
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
-    let mut active = match resume_stream(service, request, baton).await? {
+    let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
+    let mut active = match resume_stream(service, request, baton, may_commit).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
@@ -174,8 +175,8 @@ fn closes_before_statement(requests: &[Request<'_>]) -> bool {
 async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
     let CursorBody { baton, batch } = parse_json(&request.body)?;
     check_operation_count(batch.steps.len())?;
-    drop(batch);
-    let active = match resume_stream(service, &request, baton).await? {
+    let may_commit = move |store: &_| batch.may_commit(store);
+    let active = match resume_stream(service, &request, baton, may_commit).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
@@ -244,14 +245,16 @@ fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>) {
     json.write_raw(r#","base_url":null}"#);
 }
 
-/// Returns the stream, or the reply of the node that holds it.
+/// Returns the stream, or the reply of the node that holds it. `may_commit` describes the request.
 async fn resume_stream(
     service: &Service,
     request: &HttpRequest,
     baton: Option<Text<'_>>,
+    may_commit: impl FnOnce(&SqlStore) -> bool,
 ) -> SqlResult<Result<ActiveStream, Reply>> {
     let target = &request.target;
     let baton = baton.map(|Text(text)| service.baton_cipher.decode_baton(target, &text));
+    let mut is_outcome_known = true;
     let state = match baton.transpose()? {
         None => StreamState::default(),
         Some(Baton::Portable(state)) => state,
@@ -262,20 +265,33 @@ async fn resume_stream(
                 match Box::pin(forwarding::forward_request(service, node_address, request)).await {
                     // The request was not sent, and the client will never commit the transaction.
                     Err(error)
-                        if error.code == ErrorCode::Unavailable && recovery_state.is_some() => {}
+                        if error.code == ErrorCode::Unavailable && recovery_state.is_some() =>
+                    {
+                        is_outcome_known = false
+                    }
                     reply => return Ok(Err(reply?)),
                 }
-            } else if let Some((HttpStream { stream, store, connection_permit }, lease)) =
-                service.pinned_streams.take_stream(ticket).await?
-            {
-                return Ok(Ok(ActiveStream {
-                    stream,
-                    store,
-                    connection_permit,
-                    lease: Some(lease),
-                }));
+            } else {
+                match service.pinned_streams.take_stream(ticket).await? {
+                    StreamLookup::Found(HttpStream { stream, store, connection_permit }, lease) => {
+                        let lease = Some(lease);
+                        return Ok(Ok(ActiveStream { stream, store, connection_permit, lease }));
+                    }
+                    StreamLookup::Expired => {}
+                    StreamLookup::Unknown => is_outcome_known = false,
+                }
             }
-            recover_lost_stream(recovery_state)?
+            match recover_lost_stream(recovery_state) {
+                Ok(state) => state,
+                Err(error) => {
+                    let may_repeat_commit = !is_outcome_known && may_commit(&SqlStore::default());
+                    return Err(if may_repeat_commit {
+                        create_repeated_commit_error()
+                    } else {
+                        error
+                    });
+                }
+            }
         }
     };
     let connection_permit = target.quota.acquire_connection().await?;
@@ -285,6 +301,7 @@ async fn resume_stream(
     }
     let is_aborted = state.abort_reason.is_some();
     let mut stream = Stream::open(service, target, state.session, state.abort_reason)?;
+    stream.may_repeat_commit = !is_outcome_known && may_commit(&store);
     if !is_aborted {
         stream.require_admission();
     }
@@ -300,10 +317,8 @@ fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamS
              {PINNED_STREAM_IDLE_TIMEOUT:?} ({TRANSACTION_IDLE_TIMEOUT:?} in a transaction)"
         ),
     })?;
-    let abort_reason = format!(
-        "it was idle for {TRANSACTION_IDLE_TIMEOUT:?}, its query node failed, or this baton was \
-         already used; its writes are discarded unless an earlier request committed them"
-    );
+    let abort_reason =
+        format!("it was idle for {TRANSACTION_IDLE_TIMEOUT:?}, or its query node failed");
     Ok(StreamState { abort_reason: Some(abort_reason), ..state })
 }
 
@@ -347,6 +362,7 @@ impl ActiveStream {
         let Self { mut stream, store, connection_permit, lease } = self;
         if let Some(lease) = lease {
             stream.skip_admission();
+            stream.may_repeat_commit = false;
             let is_in_transaction = !stream.session.is_autocommit();
             lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
         }

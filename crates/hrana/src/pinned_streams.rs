@@ -5,6 +5,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
+use hashlink::LruCache;
 use pagefork_sqlite::{SqlError, SqlResult};
 use pagefork_types::TenantId;
 use parking_lot::Mutex;
@@ -26,7 +27,38 @@ pub struct StreamTicket {
     sequence_number: u64,
 }
 
-pub struct PinnedStreams<T>(Mutex<FxHashMap<u64, Entry<T>>>);
+const MAX_TOMBSTONE_COUNT: usize = 65_536;
+
+pub struct PinnedStreams<T> {
+    entries: Mutex<FxHashMap<u64, Entry<T>>>,
+    /// Of the streams that ended last. Locked only while `entries` is.
+    tombstones: Mutex<LruCache<u64, Tombstone>>,
+}
+
+pub enum StreamLookup<T> {
+    Found(T, Lease<T>),
+    /// The stream was dropped while it was idle, and its ticket was never used.
+    Expired,
+    /// An earlier request may have committed the stream's transaction.
+    Unknown,
+}
+
+#[derive(Clone, Copy)]
+struct Tombstone {
+    sequence_number: u64,
+    was_idle: bool,
+}
+
+impl StreamTicket {
+    fn check_sequence_number(self, expected_number: u64) -> SqlResult<()> {
+        if self.sequence_number == expected_number {
+            return Ok(());
+        }
+        let message = "the baton was already used, by a request that may have been applied; send \
+                       that of the last response";
+        Err(SqlError::Sql { code: "BATON_REUSED", message: message.into() })
+    }
+}
 
 struct Entry<T> {
     tenant_id: TenantId,
@@ -56,7 +88,7 @@ pub struct Lease<T> {
 
 impl<T> Default for PinnedStreams<T> {
     fn default() -> Self {
-        Self(Mutex::default())
+        Self { entries: Mutex::default(), tombstones: LruCache::new(MAX_TOMBSTONE_COUNT).into() }
     }
 }
 
@@ -66,23 +98,26 @@ impl<T> PinnedStreams<T> {
         let ticket = StreamTicket { stream_id: rand::random(), sequence_number: 0 };
         let lease = self.create_lease(ticket);
         let state = EntryState::Leased(lease.signals.clone());
-        self.0.lock().insert(ticket.stream_id, Entry { tenant_id, sequence_number: 0, state });
+        self.entries
+            .lock()
+            .insert(ticket.stream_id, Entry { tenant_id, sequence_number: 0, state });
         lease
     }
 
-    /// Returns `None` if the stream is gone.
-    pub async fn take_stream(
-        self: &Arc<Self>,
-        ticket: StreamTicket,
-    ) -> SqlResult<Option<(T, Lease<T>)>> {
+    pub async fn take_stream(self: &Arc<Self>, ticket: StreamTicket) -> SqlResult<StreamLookup<T>> {
         loop {
             let signals = {
-                let mut entries = self.0.lock();
-                let Some(entry) = entries.get_mut(&ticket.stream_id) else { return Ok(None) };
-                if entry.sequence_number != ticket.sequence_number {
-                    let message = "the baton was already used; send that of the last response";
-                    return Err(SqlError::Sql { code: "BATON_REUSED", message: message.into() });
-                }
+                let mut entries = self.entries.lock();
+                let Some(entry) = entries.get_mut(&ticket.stream_id) else {
+                    let tombstone = self.tombstones.lock().peek(&ticket.stream_id).copied();
+                    let Some(tombstone) = tombstone else { return Ok(StreamLookup::Unknown) };
+                    ticket.check_sequence_number(tombstone.sequence_number)?;
+                    return Ok(match tombstone.was_idle {
+                        true => StreamLookup::Expired,
+                        false => StreamLookup::Unknown,
+                    });
+                };
+                ticket.check_sequence_number(entry.sequence_number)?;
                 match std::mem::replace(&mut entry.state, EntryState::Leased(Default::default())) {
                     EntryState::Leased(signals) => {
                         entry.state = EntryState::Leased(signals.clone());
@@ -93,13 +128,25 @@ impl<T> PinnedStreams<T> {
                         let sequence_number = entry.sequence_number;
                         let lease = self.create_lease(StreamTicket { sequence_number, ..ticket });
                         entry.state = EntryState::Leased(lease.signals.clone());
-                        return Ok(Some((*stream, lease)));
+                        return Ok(StreamLookup::Found(*stream, lease));
                     }
                 }
             };
             signals.next_request_arrived.cancel();
             signals.lease_ended.cancelled().await;
         }
+    }
+
+    fn remove_entry(
+        &self,
+        entries: &mut FxHashMap<u64, Entry<T>>,
+        stream_id: u64,
+    ) -> Option<Entry<T>> {
+        let entry = entries.remove(&stream_id)?;
+        let was_idle = matches!(entry.state, EntryState::Idle { .. });
+        let tombstone = Tombstone { sequence_number: entry.sequence_number, was_idle };
+        self.tombstones.lock().insert(stream_id, tombstone);
+        Some(entry)
     }
 
     fn create_lease(self: &Arc<Self>, next_ticket: StreamTicket) -> Lease<T> {
@@ -117,7 +164,7 @@ impl<T> PinnedStreams<T> {
     pub fn remove_expired_streams(&self, release_lock: impl Fn(&mut T)) {
         let now = Instant::now();
         let (mut expired_ids, mut evictable_streams) = (Vec::new(), Vec::new());
-        let mut entries = self.0.lock();
+        let mut entries = self.entries.lock();
         for (&stream_id, entry) in entries.iter_mut() {
             let EntryState::Idle { ref mut stream, is_in_transaction, since } = entry.state else {
                 continue;
@@ -140,7 +187,8 @@ impl<T> PinnedStreams<T> {
             expired_ids
                 .extend(tenant_streams.iter().skip(MAX_IDLE_PINNED_STREAMS).map(|key| key.2));
         }
-        let removed_entries: Vec<_> = expired_ids.iter().map(|id| entries.remove(id)).collect();
+        let removed_entries: Vec<_> =
+            expired_ids.iter().map(|&id| self.remove_entry(&mut entries, id)).collect();
         // Dropping a stream rolls back its transaction, which must not happen under the lock.
         drop(entries);
         drop(removed_entries);
@@ -156,7 +204,7 @@ impl<T> Lease<T> {
     pub fn return_stream(mut self, stream: T, is_in_transaction: bool) {
         let state =
             EntryState::Idle { stream: Box::new(stream), is_in_transaction, since: Instant::now() };
-        let mut entries = self.streams.0.lock();
+        let mut entries = self.streams.entries.lock();
         entries.get_mut(&self.next_ticket.stream_id).expect("a lease has an entry").state = state;
         self.is_returned = true;
     }
@@ -165,7 +213,7 @@ impl<T> Lease<T> {
 impl<T> Drop for Lease<T> {
     fn drop(&mut self) {
         if !self.is_returned {
-            self.streams.0.lock().remove(&self.next_ticket.stream_id);
+            self.streams.remove_entry(&mut self.streams.entries.lock(), self.next_ticket.stream_id);
         }
         self.signals.lease_ended.cancel();
     }
@@ -188,7 +236,7 @@ mod tests {
 
     fn has_stream(streams: &Streams, ticket: StreamTicket) -> bool {
         streams.remove_expired_streams(|()| {});
-        streams.0.lock().contains_key(&ticket.stream_id)
+        streams.entries.lock().contains_key(&ticket.stream_id)
     }
 
     #[tokio::test(start_paused = true)]
@@ -199,6 +247,7 @@ mod tests {
         assert!(has_stream(&streams, transaction));
         advance(TRANSACTION_IDLE_TIMEOUT).await;
         assert!(!has_stream(&streams, transaction));
+        assert!(matches!(streams.take_stream(transaction).await, Ok(StreamLookup::Expired)));
         assert!(has_stream(&streams, other));
         advance(PINNED_STREAM_IDLE_TIMEOUT).await;
         assert!(!has_stream(&streams, other));
@@ -228,6 +277,9 @@ mod tests {
         };
         let (first, second, ()) =
             tokio::join!(streams.take_stream(ticket), streams.take_stream(ticket), finish_cursor);
-        assert!(matches!((first, second), (Ok(Some(_)), Err(_)) | (Err(_), Ok(Some(_)))));
+        assert!(matches!(
+            (first, second),
+            (Ok(StreamLookup::Found(..)), Err(_)) | (Err(_), Ok(StreamLookup::Found(..)))
+        ));
     }
 }

@@ -11,7 +11,7 @@ use pagefork_sqlite::Value;
 use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
 
-use crate::limits::MAX_OPERATION_COUNT;
+use crate::{limits::MAX_OPERATION_COUNT, sql_store::SqlStore};
 
 pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     let text = str::from_utf8(bytes)
@@ -59,7 +59,23 @@ pub enum SqlOperation<'a> {
     GetAutocommit,
 }
 
+impl Batch<'_> {
+    pub fn may_commit(&self, store: &SqlStore) -> bool {
+        self.steps.iter().any(|step| store.may_commit(&step.statement.source))
+    }
+}
+
 impl Request<'_> {
+    pub fn may_commit(&self, store: &SqlStore) -> bool {
+        match &self.operation {
+            Operation::Sql(SqlOperation::Execute(Statement { source, .. }))
+            | Operation::Sql(SqlOperation::Sequence(source)) => store.may_commit(source),
+            Operation::Sql(SqlOperation::Batch(batch)) => batch.may_commit(store),
+            Operation::StoreSql { sql, .. } => pagefork_sqlite::may_commit(sql),
+            _ => false,
+        }
+    }
+
     pub fn count_operations(&self) -> usize {
         match &self.operation {
             Operation::Sql(SqlOperation::Batch(batch)) | Operation::OpenCursor { batch, .. } => {

@@ -60,6 +60,10 @@ impl SqlStore {
         }
     }
 
+    pub fn may_commit(&self, source: &SqlSource<'_>) -> bool {
+        self.resolve_sql(source).is_ok_and(pagefork_sqlite::may_commit)
+    }
+
     /// Returns `None` if the texts are too long for a baton.
     pub fn export_texts(&self) -> Option<Vec<(i32, Box<str>)>> {
         let size_bytes: usize = self.0.values().map(|stored| stored.sql.len()).sum();

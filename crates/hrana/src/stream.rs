@@ -5,9 +5,9 @@
 
 use pagefork_sqlite::{
     Arguments, Column, ExecutionSummary, Row, RowVisitor, Session, SessionState, SqlError,
-    SqlResult, yield_after_slice,
+    SqlResult, may_commit, split_first_statement, yield_after_slice,
 };
-use pagefork_types::{Error, ErrorCode, Result};
+use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
 use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
@@ -23,6 +23,8 @@ pub struct Stream {
     pub session: Session,
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
+    /// Set for a request that may repeat one which committed the transaction before it was lost.
+    pub may_repeat_commit: bool,
     admission: Admission,
     has_released_lock: bool,
     work_tracker: TaskTracker,
@@ -61,6 +63,7 @@ impl Stream {
             session: service.engine.restore_session(target.branch.clone(), target.position, state),
             state_before_transaction: None,
             abort_reason,
+            may_repeat_commit: false,
             admission: Admission::Admitted,
             has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
@@ -154,8 +157,10 @@ impl Stream {
             }
             SqlOperation::Describe(source) => {
                 self.check_admission()?;
-                let result = self.session.describe(store.resolve_sql(source)?).await;
-                self.decide_admission(result.as_ref().err());
+                let sql = store.resolve_sql(source)?;
+                let call = self.begin_call();
+                let result = self.session.describe(sql).await;
+                self.finish_call(call, "", result.as_ref().err());
                 output.json.write_raw(r#"{"type":"describe","result":"#);
                 output.json.write_description(&result?);
             }
@@ -179,16 +184,14 @@ impl Stream {
             visitor.visit_columns(&[]);
             return Ok(ExecutionSummary::default());
         }
-        let was_autocommit = self.session.is_autocommit();
         let arguments = Arguments {
             positional: &statement.positional_arguments,
             named: &statement.named_arguments,
         };
-        self.begin_work();
+        let call = self.begin_call();
         let result = self.session.execute(sql, arguments, visitor).await;
-        self.end_work();
-        self.decide_admission(result.as_ref().err());
-        result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+        self.finish_call(call, sql, result.as_ref().err());
+        result
     }
 
     async fn execute_sequence(&mut self, sql: &str) -> SqlResult<()> {
@@ -197,11 +200,15 @@ impl Stream {
         }
         // Earlier statements of a sequence that fails may have committed.
         self.skip_admission();
-        let was_autocommit = self.session.is_autocommit();
-        self.begin_work();
-        let result = self.session.execute_sequence(sql).await;
-        self.end_work();
-        result.inspect_err(|error| self.detect_abort(sql, was_autocommit, error))
+        let mut remaining_sql = sql;
+        while let Some((statement, remainder)) = split_first_statement(remaining_sql) {
+            let call = self.begin_call();
+            let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
+            self.finish_call(call, sql, result.as_ref().err());
+            result?;
+            remaining_sql = remainder;
+        }
+        Ok(())
     }
 
     /// Stock clients close their stream after each autocommit statement, so the statements that rely on
@@ -222,8 +229,27 @@ impl Stream {
         }
     }
 
-    fn begin_work(&mut self) {
+    /// Precedes each call of the session that can begin or end a transaction.
+    fn begin_call(&mut self) -> SessionCall {
         self.work_token.get_or_insert_with(|| self.work_tracker.token());
+        let was_autocommit = self.session.is_autocommit();
+        if was_autocommit {
+            self.state_before_transaction = self.session.export_state();
+        }
+        SessionCall { was_autocommit }
+    }
+
+    /// `request_sql` is all that the client's request executes.
+    fn finish_call(&mut self, call: SessionCall, request_sql: &str, error: Option<&SqlError>) {
+        self.end_work();
+        self.decide_admission(error);
+        if let Some(error) = error
+            && !call.was_autocommit
+            && self.session.is_autocommit()
+            && !is_expected_end(request_sql, error)
+        {
+            self.abort_reason = Some(format!("an earlier statement failed: {error}"));
+        }
     }
 
     fn end_work(&mut self) {
@@ -248,7 +274,10 @@ impl Stream {
             if transaction_end.is_some() && is_rolled_back {
                 self.abort_reason = None;
             }
-            return Err(SqlError::Sql { code: "TRANSACTION_ABORTED", message });
+            return Err(match self.may_repeat_commit {
+                true => create_repeated_commit_error(),
+                false => SqlError::Sql { code: "TRANSACTION_ABORTED", message },
+            });
         }
         if self.session.is_autocommit() {
             self.state_before_transaction = self.session.export_state();
@@ -276,25 +305,6 @@ impl Stream {
             }
             _ => Admission::Admitted,
         };
-    }
-
-    /// A rollback that the SQL itself asks for, as `INSERT OR ROLLBACK` does, is not an abort, and
-    /// neither is a failed COMMIT: the client knows that those end the transaction.
-    fn detect_abort(&mut self, sql: &str, was_autocommit: bool, error: &SqlError) {
-        let is_caused_by_system = match error {
-            SqlError::Store(_) => true,
-            SqlError::Sql { code, .. } => {
-                let code = get_primary_code(code);
-                code.starts_with("SQLITE_") && !matches!(code, "SQLITE_CONSTRAINT" | "SQLITE_ERROR")
-            }
-        };
-        if !was_autocommit
-            && self.session.is_autocommit()
-            && is_caused_by_system
-            && parse_transaction_end(sql).is_none()
-        {
-            self.abort_reason = Some(format!("an earlier statement failed: {error}"));
-        }
     }
 
     async fn write_statement_result(
@@ -363,6 +373,29 @@ impl Stream {
         output.json.0.append(&mut errors.0);
         output.json.write_raw("]}");
     }
+}
+
+pub fn create_repeated_commit_error() -> SqlError {
+    let message = "the transaction's stream was lost, as when its query node fails. It was rolled \
+                   back, unless this request repeats one that committed it";
+    error!(OutcomeUnknown, "{message}").into()
+}
+
+#[must_use]
+struct SessionCall {
+    was_autocommit: bool,
+}
+
+/// Returns whether the client knows that `error` can end its transaction: `request_sql` asks for the
+/// rollback, as `INSERT OR ROLLBACK` does, or is a commit that has failed.
+fn is_expected_end(request_sql: &str, error: &SqlError) -> bool {
+    parse_transaction_end(request_sql).is_some()
+        || match error {
+            SqlError::Store(error) => {
+                error.code == ErrorCode::OutcomeUnknown && may_commit(request_sql)
+            }
+            SqlError::Sql { code, .. } => get_primary_code(code) == "SQLITE_CONSTRAINT",
+        }
 }
 
 struct ResultWriter<'a> {

@@ -49,7 +49,10 @@ impl ApiError {
             Self::InvalidRequest(_) | Self::Connect { .. } => false,
             Self::Transport(_) | Self::Timeout(_) | Self::InvalidResponse(_) => true,
             Self::Response { .. } | Self::Sql(_) => {
-                self.get_code().is_some_and(|code| code.eq_ignore_ascii_case("outcome_unknown"))
+                self.get_code().is_some_and(|code| {
+                    // A proxy may have repeated the request.
+                    code == "BATON_REUSED" || code.eq_ignore_ascii_case("outcome_unknown")
+                })
             }
         }
     }

@@ -25,10 +25,10 @@ async fn continue_transaction_through_either_node() {
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
     let response = stream.post_pipeline(second, &[create_execute("COMMIT")]).await;
     assert!(response.get_lsn().is_some());
-    assert_eq!(
-        stream.execute_sql(first, INSERT_ITEM).await["error"]["code"],
-        "TRANSACTION_ABORTED"
-    );
+    for sql in [INSERT_ITEM, "COMMIT", "ROLLBACK"] {
+        let response = stream.post_pipeline(first, &[create_execute(sql)]).await;
+        assert_error(&response, 400, "BATON_REUSED", "already used");
+    }
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["3"]]));
 }
 

@@ -1,5 +1,6 @@
 //! The Hrana protocol on real clusters with two query nodes.
 
+mod aborts;
 mod bad_input;
 mod batons;
 mod consecutive_writes;

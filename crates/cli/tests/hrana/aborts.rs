@@ -1,0 +1,80 @@
+//! A stream reports `TRANSACTION_ABORTED` exactly if its transaction was rolled back.
+
+use pagefork_test_support::NodeRole;
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
+
+fn create_sequence(sql: &str) -> Value {
+    json!({"type": "sequence", "sql": sql})
+}
+
+#[tokio::test]
+async fn abort_only_the_transaction_that_a_script_leaves_unfinished() {
+    let fixture = Fixture::start().await;
+    let overflow = "INSERT INTO items VALUES (50, zeroblob(100000))";
+    for (setup, script, expected_code) in [
+        ("SELECT 1", format!("BEGIN; {overflow}"), json!("TRANSACTION_ABORTED")),
+        ("BEGIN", format!("COMMIT; {overflow}"), Value::Null),
+    ] {
+        let requests = ["PRAGMA max_page_count = 10", setup, &script, INSERT_ITEM];
+        let mut stream = HttpStream::new(MAIN_PATH);
+        let results =
+            stream.run_pipeline(&fixture.clients[0], &requests.map(create_sequence)).await;
+        assert_eq!(results[2]["error"]["code"], "SQLITE_FULL", "{results:?}");
+        assert_eq!(results[3]["error"]["code"], expected_code, "{results:?}");
+    }
+}
+
+#[tokio::test]
+async fn abort_a_transaction_that_a_description_rolled_back() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.query_rows(first, "CREATE VIRTUAL TABLE search USING fts5(body)").await;
+    stream.run_pipeline(second, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    for node_id in fixture.cluster.list_node_ids(NodeRole::Storage) {
+        fixture.cluster.kill_node(node_id).await;
+    }
+    let describe = json!({"type": "describe", "sql": "INSERT INTO search VALUES ('a')"});
+    let results = stream.run_pipeline(second, &[describe, create_execute(INSERT_ITEM)]).await;
+    assert_eq!(results[0]["type"], "error", "{results:?}");
+    assert_eq!(results[1]["error"]["code"], "TRANSACTION_ABORTED", "{results:?}");
+}
+
+#[tokio::test]
+async fn report_an_unknown_outcome_for_a_commit_whose_node_is_lost() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let store_sql = |sql_id| json!({"type": "store_sql", "sql_id": sql_id, "sql": "END"});
+    let execute_stored = |sql_id| json!({"type": "execute", "stmt": {"sql_id": sql_id}});
+    stream.run_pipeline(first, &[store_sql(1), create_execute("SAVEPOINT s")]).await;
+    let requests = [INSERT_ITEM, "COMMIT"].map(create_execute);
+    assert!(stream.post_pipeline(first, &requests).await.get_lsn().is_some());
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+
+    for requests in [
+        requests.to_vec(),
+        vec![create_sequence("SELECT 1; /* last */ release s")],
+        vec![json!({"type": "batch", "batch": create_batch(&[INSERT_ITEM, "COMMIT"])})],
+        vec![execute_stored(1)],
+        vec![store_sql(2), execute_stored(2)],
+    ] {
+        let text = json!(stream.clone().run_pipeline(second, &requests).await).to_string();
+        assert!(text.contains("outcome_unknown") && !text.contains("ABORTED"), "{text}");
+    }
+}
+
+#[tokio::test]
+async fn keep_the_pragmas_that_a_script_set_before_its_transaction() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(first, &[create_sequence("PRAGMA foreign_keys = OFF; BEGIN")]).await;
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    stream.query_rows(second, "ROLLBACK").await;
+    assert_eq!(stream.query_rows(second, "PRAGMA foreign_keys").await, json!([["0"]]));
+}
