@@ -1,11 +1,11 @@
 #!/bin/sh
-# Lints the client programs and checks their formatting.
+# Lints the client programs and the scripts of the known issues, and checks their formatting.
 set -eu
 cd "$(dirname "$0")"
 ./install.sh
 node_modules/.bin/biome ci --error-on-warnings
-.venv/bin/ruff check --no-cache
-.venv/bin/ruff format --check --no-cache
+.venv/bin/ruff check --no-cache . ../known_issues
+.venv/bin/ruff format --check --no-cache . ../known_issues
 .venv/bin/mypy --cache-dir /dev/null --disallow-untyped-defs --ignore-missing-imports psycopg_client.py django_project \
   extension_*.py
 

@@ -1,0 +1,90 @@
+"""Helpers of the storage scripts."""
+
+import os
+import shutil
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+
+from harness import Cluster, Node, SqlError, create_temporary_directory, start_cluster, wait_until
+
+
+def is_listening(node: Node) -> bool:
+    host, port = node["address"].rsplit(":", 1)
+    with socket.socket() as connection:
+        connection.settimeout(1)
+        return connection.connect_ex((host, int(port))) == 0
+
+
+def stop_node(cluster: Cluster, node: Node) -> None:
+    """Sends SIGKILL, and waits until the port is free. The main thread exits before the files are closed."""
+    cluster.kill_node(node)
+    wait_until(lambda: not is_listening(node), 30, f"release of the port of node {node['id']}")
+    time.sleep(0.2)
+
+
+def restart_node(cluster: Cluster, node: Node, *flags: str) -> None:
+    stop_node(cluster, node)
+    cluster.start_node(node, *flags)
+    wait_until(lambda: is_listening(node), 30, f"start of node {node['id']}")
+
+
+def configure_controllers(cluster: Cluster, *flags: str) -> None:
+    for node in cluster.list_nodes("controller"):
+        restart_node(cluster, node, *flags)
+    time.sleep(3)
+    cluster.run_command("cluster", "status", "--wait")
+
+
+def flip_bit(path: Path, offset: int) -> None:
+    with path.open("r+b") as file:
+        file.seek(offset)
+        value = file.read(1)[0]
+        file.seek(offset)
+        file.write(bytes([value ^ 1]))
+
+
+def create_insert_statement(row_count: int, value_bytes: int) -> str:
+    return f"WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {row_count}) INSERT INTO t SELECT randomblob({value_bytes}) FROM s"
+
+
+def move_to_small_disk(cluster: Cluster, node: Node, root_directory: Path, mounts: ExitStack, size_mebibytes: int) -> Path:
+    """Restarts the node on an ext4 file system of its own, and returns the mount directory. Needs root."""
+    image_path, mount_directory = root_directory / f"{node['id']}.img", root_directory / str(node["id"])
+    mount_directory.mkdir()
+    subprocess.run(["mkfs.ext4", "-q", "-m", "0", "-b", "4096", image_path, f"{size_mebibytes}M"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["mount", "-o", "loop", image_path, mount_directory], check=True)
+    mounts.callback(subprocess.run, ["umount", "--lazy", mount_directory])
+    stop_node(cluster, node)
+    shutil.copytree(node["data_dir"], mount_directory / "data")
+    node["command"][node["command"].index("--data-dir") + 1] = str(mount_directory / "data")
+    restart_node(cluster, node)
+    return mount_directory
+
+
+def fill_file_system(directory: Path) -> None:
+    with (directory / "ballast").open("ab") as file:
+        for step_bytes in (64 << 20, 1 << 20, 4096):
+            with suppress(OSError):
+                for _ in range(1000):
+                    os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step_bytes)
+
+
+@contextmanager
+def start_cluster_on_small_disk(size_mebibytes: int) -> Iterator[Cluster]:
+    """All nodes share one file system. Needs root."""
+    with create_temporary_directory() as directory, ExitStack() as stack:
+        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mebibytes}m", "tmpfs", directory], check=True)
+        stack.callback(subprocess.run, ["umount", "--lazy", directory])
+        yield stack.enter_context(start_cluster(data_directory=directory / "data"))
+
+
+def get_sql_error(cluster: Cluster, tenant: str, statement: str) -> str | None:
+    try:
+        cluster.execute_sql(tenant, "main", statement)
+    except SqlError as error:
+        return str(error)
+    return None
