@@ -9,7 +9,8 @@
 //! - A read sees one immutable stack together with the retained set under which it was collected, so
 //!   it is exact or fails.
 //! - A durable LSN advances only after the data file and then the manifest are synced.
-//! - A data file is removed only when neither the manifest nor a reader refers to it.
+//! - A data file is removed only when neither the manifest nor a reader refers to it, and it is not
+//!   quarantined.
 
 mod block_cache;
 mod block_reader;
@@ -25,6 +26,7 @@ mod layer_writer;
 mod lineage;
 mod lookup;
 mod manifest;
+mod manifest_log;
 mod memory;
 mod memory_layer;
 mod merge;

@@ -1,37 +1,41 @@
 //! The durable state of all segments of a node: a snapshot, and a log of later changes.
 //!
 //! Format, whose version covers the data files too:
-//! - `manifest` is a metadata file that holds a log ID and every [`SegmentManifest`].
-//! - `<log ID>.log` holds records, little-endian: `length: u32, crc32c: u32, Vec<ManifestChange>`.
-//!   The first invalid record ends it.
+//! - `manifest` is a metadata file that holds a log ID, every [`SegmentManifest`] and the IDs of the
+//!   quarantined files. Version 1 has neither those IDs nor `applied_checksum`.
+//! - Each record of the log (see `manifest_log`) holds a `Vec<ManifestChange>`. The log is durable
+//!   before its snapshot is written. In version 1 it was created afterwards, and so may be missing.
 //!
 //! Invariant: after a restart or a failed write, the files may hold changes that a power loss would
 //! undo, or that memory lacks. Nothing is appended, and no published data file is removed, until a
 //! new snapshot is durable.
 
 use std::{
-    collections::BTreeMap,
-    io,
+    collections::{BTreeMap, BTreeSet},
     path::PathBuf,
     sync::{Arc, OnceLock, atomic::Ordering},
 };
 
-use pagefork_platform::{File, IoMode, MetadataFormat};
-use pagefork_types::{Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure};
+use pagefork_platform::{IoMode, MetadataFormat};
+use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure};
+use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
-    data_file::{DataFiles, FileId, Location, compute_block_checksum},
+    data_file::{DataFiles, FileId, Location},
     file_layer::{FileLayer, LayerSummary},
     lookup::Layer,
+    manifest_log::{LogWriter, StoredLog, parse_log_id},
     retained_set::StoredRetainedSet,
     segment::{LayerStack, SegmentState},
 };
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 1 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 2 };
+const VERSION_1_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
 const SNAPSHOT_FILE_NAME: &str = "manifest";
-const LOG_SUFFIX: &str = ".log";
+/// Of a copy of the snapshot from before the damage was handled.
+const QUARANTINE_SUFFIX: &str = ".quarantined";
 /// The approximate size of a segment in a snapshot.
 const SEGMENT_BYTES: u64 = 128;
 
@@ -40,7 +44,7 @@ const MAX_OBJECT_SIZE: u64 = 1 << 48;
 
 /// A segment as of its durable LSN.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct SegmentManifest {
+pub struct SegmentManifest<Checksum = Option<u32>> {
     pub key: SegmentKey,
     pub layout: TenantLayout,
     pub lsn: Lsn,
@@ -48,6 +52,15 @@ pub struct SegmentManifest {
     pub(crate) layers: Vec<(Location, LayerSummary, Option<StageId>)>,
     /// With the version of the catalog's snapshot.
     pub(crate) retained_set: Option<(Location, u64)>,
+    /// Of the record at `lsn`. Version 1 is decoded with `()`, which occupies no bytes.
+    pub(crate) applied_checksum: Checksum,
+}
+
+impl SegmentManifest<()> {
+    fn upgrade_format(self) -> SegmentManifest {
+        let Self { key, layout, lsn, layers, retained_set, applied_checksum: () } = self;
+        SegmentManifest { key, layout, lsn, layers, retained_set, applied_checksum: None }
+    }
 }
 
 impl SegmentManifest {
@@ -92,19 +105,15 @@ impl SegmentManifest {
             stack.retained_set = Some(StoredRetainedSet { object, version, set: OnceLock::new() });
         }
         (state.applied_lsn, state.durable_lsn, state.stack) = (self.lsn, self.lsn, Arc::new(stack));
+        state.applied_checksum = self.applied_checksum;
         Ok(state)
     }
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) enum ManifestChange {
-    Replace(SegmentManifest),
+pub(crate) enum ManifestChange<Checksum = Option<u32>> {
+    Replace(SegmentManifest<Checksum>),
     Remove(SegmentKey),
-}
-
-struct Log {
-    file: Arc<dyn File>,
-    length: u64,
 }
 
 pub(crate) struct Manifest {
@@ -112,44 +121,108 @@ pub(crate) struct Manifest {
     pub segments: BTreeMap<SegmentKey, SegmentManifest>,
     /// The bytes of each data file that `segments` refers to.
     pub live_bytes: FxHashMap<FileId, u64>,
+    /// The segments that a power loss or a restart could remove or set back. Readable during a write.
+    pub unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
+    /// Data files whose segments were dropped because of damage. They may hold the last copy of
+    /// something, so they stay, and so do the earlier logs and snapshots that describe them.
+    pub quarantined_files: BTreeSet<FileId>,
+    /// The content of a snapshot that must be copied before it is replaced.
+    quarantined_snapshot: Option<Vec<u8>>,
     /// `None` while a new snapshot is required.
-    log: Option<Log>,
+    log: Option<LogWriter>,
+    /// Stays the same until a snapshot is durable, so that failed attempts accumulate no files.
+    next_log_id: u64,
 }
 
 impl Manifest {
     pub fn new(files: Arc<DataFiles>) -> Self {
-        Self { files, segments: BTreeMap::new(), live_bytes: FxHashMap::default(), log: None }
+        Self {
+            next_log_id: files.environment.random.generate_u64(),
+            files,
+            segments: BTreeMap::new(),
+            live_bytes: FxHashMap::default(),
+            unsynced_keys: Arc::default(),
+            quarantined_files: BTreeSet::new(),
+            quarantined_snapshot: None,
+            log: None,
+        }
     }
 
-    fn get_log_path(&self, log_id: u64) -> PathBuf {
-        self.files.directory.join(format!("{log_id:016x}{LOG_SUFFIX}"))
+    fn get_snapshot_path(&self) -> PathBuf {
+        self.files.directory.join(SNAPSHOT_FILE_NAME)
     }
 
-    pub fn load_files(&mut self) -> Result<()> {
-        let file_system = self.files.environment.file_system.clone();
-        let snapshot: Option<(u64, Vec<SegmentManifest>)> =
-            FORMAT.read_file(&*file_system, &self.files.directory.join(SNAPSHOT_FILE_NAME))?;
-        let Some((log_id, segments)) = snapshot else { return Ok(()) };
-        segments.iter().try_for_each(SegmentManifest::validate)?;
-        self.apply_changes(segments.into_iter().map(ManifestChange::Replace));
-
-        let file = match file_system.open_file(&self.get_log_path(log_id), IoMode::Buffered) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
-            result => result?,
-        };
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_exact_at(&mut bytes, 0)?;
-        let mut remainder = &bytes[..];
-        while let Some((changes, next_records)) = split_record(remainder) {
-            for change in &changes {
-                if let ManifestChange::Replace(segment) = change {
-                    segment.validate()?;
-                }
+    /// Returns the log, unless the store is new. After `Corrupt`, `self` has the state before the damage.
+    pub fn load_files(&mut self) -> Result<Option<StoredLog>> {
+        let (files, path) = (self.files.clone(), self.get_snapshot_path());
+        let file_system = &*files.environment.file_system;
+        match FORMAT.read_file(file_system, &path) {
+            Ok(Some((log_id, segments, quarantined_files))) => {
+                self.quarantined_files = quarantined_files;
+                let log = self.replay_log(log_id, segments, std::convert::identity)?;
+                log.check_record_count(&files).map(|()| Some(log))
             }
-            self.apply_changes(changes);
-            remainder = next_records;
+            Ok(None) => {
+                // A new store writes its snapshot before any data file.
+                let file_count = files.files.lock().len();
+                ensure!(
+                    file_count == 0,
+                    Corrupt,
+                    "{} is missing, but {file_count} layer files exist",
+                    path.display()
+                );
+                Ok(None)
+            }
+            Err(error) if error.code == ErrorCode::InvalidArgument => {
+                let snapshot = match VERSION_1_FORMAT.read_file(file_system, &path) {
+                    Err(cause) if cause.code == ErrorCode::InvalidArgument => None,
+                    result => result?,
+                };
+                let (log_id, segments) = snapshot.ok_or(error)?;
+                let log = self.replay_log(log_id, segments, SegmentManifest::upgrade_format)?;
+                log.check_tail(&files).map(|()| Some(log))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    fn replay_log<Checksum: DeserializeOwned>(
+        &mut self,
+        log_id: u64,
+        segments: Vec<SegmentManifest<Checksum>>,
+        upgrade_format: fn(SegmentManifest<Checksum>) -> SegmentManifest,
+    ) -> Result<StoredLog> {
+        let log = StoredLog::read_log(&self.files, log_id)?;
+        let snapshot: Vec<_> = segments.into_iter().map(ManifestChange::Replace).collect();
+        for changes in std::iter::once(Ok(snapshot)).chain(log.list_payloads().map(codec::decode)) {
+            for change in changes? {
+                let change = match change {
+                    ManifestChange::Remove(key) => ManifestChange::Remove(key),
+                    ManifestChange::Replace(segment) => {
+                        let segment = upgrade_format(segment);
+                        segment.validate()?;
+                        ManifestChange::Replace(segment)
+                    }
+                };
+                self.apply_changes([change]);
+            }
+        }
+        Ok(log)
+    }
+
+    pub fn quarantine_files(&mut self, file_ids: Vec<FileId>) -> Result<()> {
+        if !file_ids.is_empty() {
+            self.quarantined_files.extend(file_ids);
+            let file_system = &self.files.environment.file_system;
+            self.quarantined_snapshot = file_system.read_file(&self.get_snapshot_path())?;
         }
         Ok(())
+    }
+
+    /// The files are removed after the next snapshot.
+    pub fn release_quarantined_files(&mut self) {
+        self.quarantined_files.clear();
+        (self.quarantined_snapshot, self.log) = (None, None);
     }
 
     /// Changes only the state in memory.
@@ -184,18 +257,39 @@ impl Manifest {
         self.log = None;
         let (file_system, directory) =
             (&*self.files.environment.file_system, &self.files.directory);
-        let log_id = self.files.environment.random.generate_u64();
-        let snapshot = (log_id, self.segments.values().collect::<Vec<_>>());
-        FORMAT.write_file(file_system, &directory.join(SNAPSHOT_FILE_NAME), &snapshot)?;
-        for name in file_system.list_directory(directory)? {
-            if name.ends_with(LOG_SUFFIX) {
-                file_system.remove_file(&directory.join(name))?;
+        let log_id = self.next_log_id;
+        if let Some(bytes) = &self.quarantined_snapshot {
+            let path = directory.join(format!("{log_id:016x}{QUARANTINE_SUFFIX}"));
+            let file = file_system.create_file(&path, IoMode::Buffered)?;
+            file.write_all_at(bytes, 0)?;
+            file.sync_data()?;
+            self.quarantined_snapshot = None;
+        }
+        let log = LogWriter::create_log(&self.files, log_id)?;
+        let snapshot = (log_id, Vec::from_iter(self.segments.values()), &self.quarantined_files);
+        FORMAT.write_file(file_system, &self.get_snapshot_path(), &snapshot)?;
+        self.unsynced_keys.lock().clear();
+        if self.quarantined_files.is_empty() {
+            for name in file_system.list_directory(directory)? {
+                if parse_log_id(&name).is_some_and(|id| id != log_id)
+                    || name.ends_with(QUARANTINE_SUFFIX)
+                {
+                    file_system.remove_file(&directory.join(name))?;
+                }
             }
         }
-        let file = file_system.create_file(&self.get_log_path(log_id), IoMode::Buffered)?;
-        file_system.sync_directory(directory)?;
-        self.log = Some(Log { file, length: 0 });
+        (self.log, self.next_log_id) = (Some(log), self.files.environment.random.generate_u64());
         Ok(())
+    }
+
+    /// Returns the segment that `change` removes or sets back, if it does.
+    fn find_reverted_key(&self, change: &ManifestChange) -> Option<SegmentKey> {
+        match change {
+            ManifestChange::Remove(key) => Some(*key),
+            ManifestChange::Replace(SegmentManifest { key, lsn, .. }) => {
+                (*lsn < self.segments.get(key)?.lsn).then_some(*key)
+            }
+        }
     }
 
     /// Durably applies all of `changes`, whose data files must be synced. After an error, a restart
@@ -218,16 +312,15 @@ impl Manifest {
             self.files.files.lock()[&file_id].is_published.store(true, Ordering::Relaxed);
         }
 
-        let payload = codec::encode(&changes);
-        let length = u32::try_from(payload.len()).expect("a record is smaller than 4 GiB");
-        let record =
-            [&length.to_le_bytes(), &compute_block_checksum(&payload), &payload[..]].concat();
         let mut log = self.log.take().expect("the log is prepared");
-        log.file.write_all_at(&record, log.length)?;
-        log.file.sync_data()?;
-        log.length += record.len() as u64;
+        let start_length = log.length;
+        if let Err(error) = log.append_record(&codec::encode(&changes)) {
+            let keys = changes.iter().filter_map(|change| self.find_reverted_key(change));
+            self.unsynced_keys.lock().extend(keys);
+            return Err(error);
+        }
+        self.files.counters.written_bytes.fetch_add(log.length - start_length, Ordering::Relaxed);
         self.log = Some(log);
-        self.files.counters.written_bytes.fetch_add(record.len() as u64, Ordering::Relaxed);
         self.apply_changes(changes);
         Ok(())
     }
@@ -241,15 +334,8 @@ impl Manifest {
         }
         self.files.remove_files(|file_id, file| {
             !self.live_bytes.contains_key(&file_id)
+                && !self.quarantined_files.contains(&file_id)
                 && (self.log.is_some() || !file.is_published.load(Ordering::Relaxed))
         });
     }
-}
-
-fn split_record(bytes: &[u8]) -> Option<(Vec<ManifestChange>, &[u8])> {
-    let (length, remainder) = bytes.split_first_chunk()?;
-    let (checksum, remainder) = remainder.split_first_chunk()?;
-    let (payload, remainder) = remainder.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-    let changes = (compute_block_checksum(payload) == *checksum).then(|| codec::decode(payload))?;
-    Some((changes.ok()?, remainder))
 }

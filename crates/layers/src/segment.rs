@@ -11,7 +11,7 @@ use std::{
 
 use pagefork_protocol::{
     retention::TimelineLink,
-    storage::{SegmentChange, SegmentRecord, SegmentStatus},
+    storage::{MIN_RECOVERED_LSN, SegmentChange, SegmentRecord},
 };
 use pagefork_types::{Lsn, PageBatch, Result, SegmentKey, StageId, TenantId, TenantLayout, ensure};
 use parking_lot::{Mutex, RwLock};
@@ -59,6 +59,8 @@ pub(crate) struct Stage {
 
 pub(crate) struct SegmentState {
     pub applied_lsn: Lsn,
+    /// Of the record at `applied_lsn`, if it is known.
+    pub applied_checksum: Option<u32>,
     pub durable_lsn: Lsn,
     /// Receives commits, and lies above `stack`.
     pub active_layer: MemoryLayer,
@@ -73,6 +75,7 @@ impl SegmentState {
         let tenant_memory = files.unflushed_memory.open_account(tenant_id);
         Self {
             applied_lsn: Lsn::ZERO,
+            applied_checksum: None,
             durable_lsn: Lsn::ZERO,
             active_layer: MemoryLayer::new(&tenant_memory),
             stack: Arc::default(),
@@ -110,6 +113,7 @@ impl SegmentState {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SegmentSummary {
     pub applied_lsn: Lsn,
+    pub applied_checksum: Option<u32>,
     pub durable_lsn: Lsn,
     pub memory_bytes: u64,
     /// The sum of `memory_bytes` over the tenant's segments, and what running jobs still hold.
@@ -123,13 +127,8 @@ pub struct SegmentSummary {
 }
 
 impl SegmentSummary {
-    pub fn to_status(self) -> SegmentStatus {
-        let Self { applied_lsn, durable_lsn, .. } = self;
-        SegmentStatus {
-            applied_lsn,
-            durable_lsn,
-            physical_bytes: self.memory_bytes + self.file_bytes,
-        }
+    pub fn get_physical_bytes(&self) -> u64 {
+        self.memory_bytes + self.file_bytes
     }
 }
 
@@ -139,6 +138,8 @@ pub enum IngestOutcome {
     Duplicate,
     /// The record's predecessor has not been applied.
     Gap,
+    /// The record and the segment belong to different histories, or the segment is fenced.
+    Diverged,
 }
 
 pub struct Segment {
@@ -152,6 +153,8 @@ pub struct Segment {
     /// The pages of recent small reads that preferred this replica.
     pub(crate) read_page_count: AtomicUsize,
     is_locked: AtomicBool,
+    is_being_removed: AtomicBool,
+    is_fenced: AtomicBool,
 }
 
 /// The exclusive right to replace a segment's layers. It does not exclude reads or ingest.
@@ -161,6 +164,11 @@ pub struct SegmentGuard {
 }
 
 impl SegmentGuard {
+    /// Withholds the segment's durable LSN from [`crate::Store::get_status`] while it is locked.
+    pub fn begin_removal(&self) {
+        self.segment.is_being_removed.store(true, Ordering::SeqCst);
+    }
+
     pub(crate) fn lock_permanently(mut self) {
         self.is_permanent = true;
     }
@@ -176,6 +184,7 @@ impl Deref for SegmentGuard {
 
 impl Drop for SegmentGuard {
     fn drop(&mut self) {
+        self.segment.is_being_removed.store(self.is_permanent, Ordering::SeqCst);
         self.segment.is_locked.store(self.is_permanent, Ordering::Release);
     }
 }
@@ -189,8 +198,45 @@ impl Segment {
     ) -> Self {
         let lineage = Lineage::new(&files.metadata_memory);
         let (state, lineage) = (RwLock::new(state), RwLock::new(lineage));
-        let (reserved_locations, read_page_count, is_locked) = Default::default();
-        Self { key, layout, files, state, lineage, reserved_locations, read_page_count, is_locked }
+        let (reserved_locations, read_page_count) = Default::default();
+        let (is_locked, is_being_removed, is_fenced) = Default::default();
+        Self {
+            key,
+            layout,
+            files,
+            state,
+            lineage,
+            reserved_locations,
+            read_page_count,
+            is_locked,
+            is_being_removed,
+            is_fenced,
+        }
+    }
+
+    pub(crate) fn is_being_removed(&self) -> bool {
+        self.is_being_removed.load(Ordering::SeqCst)
+    }
+
+    /// Marks the segment as diverged from the log. Returns whether it was not marked before.
+    pub fn set_fence(&self) -> bool {
+        !self.is_fenced.swap(true, Ordering::SeqCst)
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced.load(Ordering::SeqCst)
+    }
+
+    /// Fails with `Corrupt` if the segment is fenced.
+    pub fn check_fence(&self) -> Result<()> {
+        ensure!(
+            !self.is_fenced(),
+            Corrupt,
+            "this replica of segment {} has diverged from the log at or before lsn={}",
+            self.key,
+            self.get_applied_lsn()
+        );
+        Ok(())
     }
 
     pub fn try_lock(self: &Arc<Self>) -> Option<SegmentGuard> {
@@ -210,6 +256,7 @@ impl Segment {
         let state = self.state.read();
         let mut summary = SegmentSummary {
             applied_lsn: state.applied_lsn,
+            applied_checksum: state.applied_checksum,
             durable_lsn: state.durable_lsn,
             tenant_memory_bytes: state.tenant_memory.get_bytes(),
             max_commit_count: state.active_layer.max_commit_count,
@@ -305,12 +352,22 @@ impl Segment {
             SegmentChange::AbortStage { .. } => {}
         }
 
+        let checksum = record.compute_checksum();
         let (mut state, lsn) = (self.state.write(), record.lsn);
+        let is_diverged = if lsn == state.applied_lsn {
+            state.applied_checksum.is_some_and(|applied_checksum| applied_checksum != checksum)
+        } else {
+            // After a forced recovery of the log, the replica can be past the predecessor. The records
+            // in between are on timelines that no branch reads any more.
+            record.previous_lsn < state.applied_lsn
+                && (state.applied_lsn..MIN_RECOVERED_LSN).contains(&lsn)
+        };
+        if is_diverged || self.is_fenced() {
+            return Ok(IngestOutcome::Diverged);
+        }
         if lsn <= state.applied_lsn {
             return Ok(IngestOutcome::Duplicate);
         }
-        // After a forced recovery of the log, the replica can be past the predecessor. The records in
-        // between are on timelines that no branch reads any more.
         if record.previous_lsn > state.applied_lsn {
             return Ok(IngestOutcome::Gap);
         }
@@ -329,7 +386,7 @@ impl Segment {
             }
             SegmentChange::AbortStage { stage_id } => drop(state.stages.remove(stage_id)),
         }
-        state.applied_lsn = lsn;
+        (state.applied_lsn, state.applied_checksum) = (lsn, Some(checksum));
         Ok(IngestOutcome::Applied)
     }
 }

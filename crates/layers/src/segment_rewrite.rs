@@ -48,6 +48,7 @@ enum Task {
 pub(crate) struct SegmentRewrite {
     pub request: RewriteRequest,
     lsn: Lsn,
+    applied_checksum: Option<u32>,
     /// With the request's `merged_layers` in place.
     stack: Arc<LayerStack>,
     /// The length of the segment's own stack at `lsn`.
@@ -72,6 +73,7 @@ impl SegmentRewrite {
         let mut state = segment.state.write();
         state.freeze_active_layer();
         let (lsn, stack, stages) = (state.applied_lsn, state.stack.clone(), state.stages.clone());
+        let applied_checksum = state.applied_checksum;
         drop(state);
 
         let captured_layer_count = stack.layers.len();
@@ -111,6 +113,7 @@ impl SegmentRewrite {
         Ok(Self {
             request,
             lsn,
+            applied_checksum,
             stack,
             captured_layer_count,
             stages,
@@ -223,6 +226,7 @@ impl SegmentRewrite {
             key: self.request.segment.key,
             layout: self.request.segment.layout,
             lsn: self.lsn,
+            applied_checksum: self.applied_checksum,
             layers: layers.map(|(layer, id)| (locate(&layer.object), layer.summary, id)).collect(),
             retained_set: self.get_retained_set().map(|set| (locate(&set.object), set.version)),
         }

@@ -7,9 +7,10 @@ use std::{
 };
 
 use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, File};
-use pagefork_types::{ErrorCode, Result, SegmentKey, TenantLayout};
+use pagefork_protocol::storage::SegmentStatus;
+use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, TenantLayout};
 use parking_lot::{Mutex, RwLock};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -51,14 +52,17 @@ pub struct Store {
     pub(crate) files: Arc<DataFiles>,
     /// Held across disk writes, so only blocking methods take it.
     pub(crate) manifest: Mutex<Manifest>,
+    /// Shared with `manifest`.
+    unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
     segments: RwLock<FxHashMap<SegmentKey, Arc<Segment>>>,
 }
 
 impl Store {
     /// Recovers the durable state without reading a data file. Blocks.
     ///
-    /// A segment whose data file is missing is dropped, and so are all if the manifest is corrupt.
-    /// Unless `has_replicas`, the data cannot be replaced, so either case is an error instead.
+    /// A segment whose data file is missing is dropped, and so is whatever follows damage in the
+    /// manifest. Their files are quarantined. Unless `has_replicas`, the data cannot be replaced, so
+    /// either case is an error instead.
     pub fn open(
         environment: Environment,
         directory: PathBuf,
@@ -72,12 +76,15 @@ impl Store {
             files.register_file(file_id)?;
         }
         let mut manifest = Manifest::new(files.clone());
-        match manifest.load_files() {
+        let mut orphaned_files = Vec::new();
+        let stored_log = match manifest.load_files() {
             Err(error) if error.code == ErrorCode::Corrupt && has_replicas => {
-                tracing::error!(%error, "dropping all segments, which other replicas will restore");
+                tracing::error!(%error, "the manifest is damaged; other replicas will restore its segments");
+                orphaned_files.extend(files.files.lock().keys());
+                None
             }
-            result => result?,
-        }
+            result => result.map_err(|error| error.add_context("cannot load the manifest"))?,
+        };
 
         let (mut segments, mut removals) = (FxHashMap::default(), Vec::new());
         for (&key, segment) in &manifest.segments {
@@ -89,15 +96,52 @@ impl Store {
                 Err(error) if has_replicas => {
                     tracing::error!(%error, %key, "dropping a segment, which another replica will restore");
                     removals.push(ManifestChange::Remove(key));
+                    orphaned_files
+                        .extend(segment.list_locations().map(|location| location.file_id));
                 }
                 Err(error) => return Err(error.add_context(format_args!("segment {key}"))),
             }
         }
         manifest.apply_changes(removals);
+        manifest.quarantine_files(orphaned_files)?;
+        // The files were read through the page cache, which also holds what was never synced.
+        let unsynced_keys = manifest.unsynced_keys.clone();
+        unsynced_keys.lock().extend(segments.keys());
         if let Err(error) = manifest.prepare_log() {
             tracing::warn!(%error, "cannot write the manifest; it will be retried");
+            if stored_log.is_some_and(|log| log.sync_in_place(&files).is_ok()) {
+                unsynced_keys.lock().clear();
+            }
         }
-        Ok(Self { files, manifest: Mutex::new(manifest), segments: RwLock::new(segments) })
+        let (manifest, segments) = (Mutex::new(manifest), RwLock::new(segments));
+        Ok(Self { files, manifest, unsynced_keys, segments })
+    }
+
+    /// Returns what other nodes may rely on. A segment that is being removed, or whose manifest entry
+    /// this process has not synced, has no durable LSN. The store does not track `is_damaged`.
+    pub fn get_status(&self, key: SegmentKey) -> SegmentStatus {
+        let Some(segment) = self.get_segment(key) else { return SegmentStatus::default() };
+        let summary = segment.get_summary();
+        // A failed removal enters `unsynced_keys` before it ends, hence this order.
+        let is_durable = !segment.is_being_removed() && !self.unsynced_keys.lock().contains(&key);
+        SegmentStatus {
+            applied_lsn: summary.applied_lsn,
+            applied_checksum: summary.applied_checksum,
+            durable_lsn: if is_durable { summary.durable_lsn } else { Lsn::ZERO },
+            physical_bytes: summary.get_physical_bytes(),
+            is_damaged: false,
+            is_fenced: segment.is_fenced(),
+        }
+    }
+
+    /// Blocks.
+    pub fn has_quarantined_files(&self) -> bool {
+        !self.manifest.lock().quarantined_files.is_empty()
+    }
+
+    /// Lets [`Self::release_resources`] remove the quarantined files. Blocks.
+    pub fn release_quarantined_files(&self) {
+        self.manifest.lock().release_quarantined_files();
     }
 
     pub fn get_segment(&self, key: SegmentKey) -> Option<Arc<Segment>> {

@@ -59,6 +59,10 @@ impl SegmentImport {
 
     /// Blocks.
     pub fn append_part(&mut self, part: &[u8]) -> Result<()> {
+        if self.file.get_length() == 0 {
+            // A data file beside no manifest would count as damage at the next start.
+            self.store.manifest.lock().prepare_log()?;
+        }
         let location = self.manifest.list_locations().nth(self.objects.len());
         let location = location.expect("a part is missing");
         let remaining_bytes = location.length - self.file.get_object_length();

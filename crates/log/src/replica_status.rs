@@ -6,26 +6,30 @@ use futures_util::future::join_all;
 use pagefork_catalog::{Catalog, PartitionSettings, Segment};
 use pagefork_membership::{Cluster, NodeContext};
 use pagefork_protocol::{
-    cluster::{ClusterMap, GetPartitionStatus, NodeState},
-    storage::GetSegmentStatus,
+    cluster::{GetPartitionStatus, NodeState},
+    storage::{GetSegmentStatus, SegmentStatus},
     verification::{CountSegments, ListSegments, SegmentCounts, SegmentPlacement},
 };
 use pagefork_rpc::Router;
-use pagefork_types::{Lsn, NodeId, Result, SegmentKey};
+use pagefork_types::{NodeId, Result, SegmentKey};
 use rustc_hash::FxHashMap;
 use tokio::time;
 
-use crate::{delivery::MIN_DURABLE_REPLICA_COUNT, node::LogNode};
+use crate::{
+    delivery::{MIN_DURABLE_REPLICA_COUNT, approve_removals, is_diverged},
+    node::LogNode,
+};
 
 /// The replicas of a storage node that takes longer to respond count as incomplete.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_SEGMENTS_PER_REQUEST: usize = 8192;
 
-type AppliedLsns = FxHashMap<(NodeId, SegmentKey), Lsn>;
+type ReplicaStatuses = FxHashMap<(NodeId, SegmentKey), SegmentStatus>;
 
 pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
     router.add_route(node.clone(), list_segments);
     router.add_route(node.clone(), count_segments);
+    router.add_route(node.clone(), approve_removals);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetPartitionStatus| {
         node.find_partition(request.partition_id)?.group.get_status().await
     });
@@ -49,16 +53,29 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
     partition.group.confirm_leadership().await?;
     let NodeContext { cluster, environment, .. } = &node.context;
     let (map, catalog) = (cluster.get_map(), partition.machine.0.read().catalog.clone());
-    let applied_lsns = fetch_applied_lsns(cluster, &map, &catalog).await;
+    let mut statuses = fetch_statuses(cluster, catalog.list_segments().collect()).await;
+    // The reports can include records that are newer than `catalog`.
+    partition.group.confirm_leadership().await?;
+    let later_catalog = partition.machine.0.read().catalog.clone();
     let settings = PartitionSettings::from_map(&map, request.partition_id);
-    Ok(environment.run_blocking(move || count_replicas(&catalog, &settings, &applied_lsns)).await)
+    let count = move || {
+        for (&(_, key), status) in &mut statuses {
+            status.is_fenced = is_diverged(&later_catalog, key, status);
+        }
+        count_replicas(&catalog, &settings, &statuses)
+    };
+    Ok(environment.run_blocking(count).await)
 }
 
-/// Omits the replicas whose node does not respond.
-async fn fetch_applied_lsns(cluster: &Cluster, map: &ClusterMap, catalog: &Catalog) -> AppliedLsns {
+/// Asks every replica of `segments`. Omits those whose node does not respond.
+pub(crate) async fn fetch_statuses(
+    cluster: &Cluster,
+    segments: Vec<(SegmentKey, &Segment)>,
+) -> ReplicaStatuses {
+    let map = cluster.get_map();
     let mut keys_by_node = BTreeMap::<NodeId, Vec<SegmentKey>>::new();
-    for (key, segment) in catalog.list_segments() {
-        for &node_id in segment.list_serving_replicas() {
+    for (key, segment) in segments {
+        for &node_id in &segment.replicas {
             keys_by_node.entry(node_id).or_default().push(key);
         }
         tokio::task::coop::consume_budget().await;
@@ -68,7 +85,7 @@ async fn fetch_applied_lsns(cluster: &Cluster, map: &ClusterMap, catalog: &Catal
         let request = GetSegmentStatus { segments, request_flush: false };
         let response = time::timeout(STATUS_TIMEOUT, cluster.send_to_node(node_id, &request));
         let statuses = request.segments.into_iter().zip(response.await.ok()?.ok()?.statuses);
-        Some(statuses.map(move |(key, status)| ((node_id, key), status.applied_lsn)))
+        Some(statuses.map(move |(key, status)| ((node_id, key), status)))
     };
     let mut fetches = Vec::new();
     for (&node_id, keys) in &keys_by_node {
@@ -82,7 +99,7 @@ async fn fetch_applied_lsns(cluster: &Cluster, map: &ClusterMap, catalog: &Catal
 fn count_replicas(
     catalog: &Catalog,
     settings: &PartitionSettings,
-    applied_lsns: &AppliedLsns,
+    statuses: &ReplicaStatuses,
 ) -> SegmentCounts {
     let mut counts = SegmentCounts::default();
     let installed_nodes = catalog.get_settings().storage_nodes.iter();
@@ -92,7 +109,9 @@ fn count_replicas(
     for (key, segment) in catalog.list_segments() {
         // A replica that has every trimmed record receives the others from the backlog.
         let is_complete = |node_id: NodeId| {
-            applied_lsns.get(&(node_id, key)).is_some_and(|&lsn| lsn >= segment.trimmed_lsn)
+            statuses
+                .get(&(node_id, key))
+                .is_some_and(|status| status.can_catch_up(segment.trimmed_lsn))
         };
         let serving_ids = segment.list_serving_replicas();
         let complete_count = serving_ids.iter().filter(|&&id| is_complete(id)).count();

@@ -30,6 +30,16 @@ pub trait FileSystem: Send + Sync + 'static {
     fn create_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>>;
     /// Opens an existing file for reading and writing.
     fn open_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>>;
+    /// Returns the file's content, or `None` if it does not exist.
+    fn read_file(&self, path: &Path) -> io::Result<Option<Vec<u8>>> {
+        let file = match self.open_file(path, IoMode::Buffered) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+            result => result?,
+        };
+        let mut bytes = vec![0; file.get_length()? as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        Ok(Some(bytes))
+    }
     fn rename_file(&self, source: &Path, destination: &Path) -> io::Result<()>;
     /// Open handles keep working.
     fn remove_file(&self, path: &Path) -> io::Result<()>;

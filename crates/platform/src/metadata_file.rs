@@ -3,7 +3,7 @@
 //! Format: `magic: [u8; 8], version: u32, value, crc32c: u32`, little-endian. The value uses
 //! `pagefork_types::codec`, and the checksum covers everything before it.
 
-use std::{io, path::Path};
+use std::path::Path;
 
 use pagefork_types::{Result, codec, ensure, error};
 use serde::{Serialize, de::DeserializeOwned};
@@ -43,12 +43,7 @@ impl MetadataFormat {
         file_system: &dyn FileSystem,
         path: &Path,
     ) -> Result<Option<T>> {
-        let file = match file_system.open_file(path, IoMode::Buffered) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            result => result?,
-        };
-        let mut bytes = vec![0; file.get_length()? as usize];
-        file.read_exact_at(&mut bytes, 0)?;
+        let Some(bytes) = file_system.read_file(path)? else { return Ok(None) };
         self.decode_value(&bytes).map(Some).map_err(|error| error.add_context(path.display()))
     }
 

@@ -1,11 +1,16 @@
-//! Requests to a storage node.
+//! Requests to a storage node, and its request to delete a replica.
 
 use pagefork_types::{
     Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantId, TenantLayout,
+    codec, compute_page_checksum,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, retention::TimelineLink};
+
+/// A forced recovery continues each tenant's LSNs from the time in microseconds, which exceeds this. A
+/// tenant with a lower LSN has had none, so its replicas hold no record that the log has lost.
+pub const MIN_RECOVERED_LSN: Lsn = Lsn(1 << 48);
 
 /// The part of a committed log record that concerns one segment.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +24,20 @@ pub struct SegmentRecord {
 }
 
 impl SegmentRecord {
+    /// Distinguishes records that have the same LSN. Manifests store the result, so it must not change.
+    pub fn compute_checksum(&self) -> u32 {
+        let hash_bytes = |bytes: &[u8]| compute_page_checksum(self.segment.tenant_id, 0, bytes);
+        let (commit, stage_id, pages) = match &self.change {
+            SegmentChange::Commit { timeline, discards, stage_id, pages } => {
+                (Some((timeline.id, discards)), *stage_id, Some(pages))
+            }
+            SegmentChange::StageChunk { stage_id, pages } => (None, Some(*stage_id), Some(pages)),
+            SegmentChange::AbortStage { stage_id } => (None, Some(*stage_id), None),
+        };
+        let pages_checksum = pages.map(|pages| hash_bytes(pages.as_bytes()));
+        hash_bytes(&codec::encode(&(self.previous_lsn, commit, stage_id, pages_checksum)))
+    }
+
     /// Returns the approximate memory that the record occupies.
     pub fn get_size_bytes(&self) -> usize {
         const OVERHEAD_BYTES: usize = 256;
@@ -57,7 +76,8 @@ pub enum SegmentChange {
 /// that the node made before is void.
 pub type Incarnation = u64;
 
-/// Applies records in order. A record at or below its segment's applied LSN is ignored.
+/// Applies records in order. A record at or below its segment's applied LSN is ignored. One that
+/// contradicts the replica's last record has the effect of [`FenceSegments`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestRecords {
     pub records: Vec<SegmentRecord>,
@@ -67,8 +87,8 @@ define_request!(300, IngestRecords => IngestResponse);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestResponse {
     pub incarnation: Incarnation,
-    /// The segments for which a record was not applied, because of a gap or for lack of memory, each
-    /// with its applied LSN.
+    /// The segments for which a record was not applied, because of a gap, a fence or a lack of memory,
+    /// each with its applied LSN.
     pub rejected: Vec<(SegmentKey, Lsn)>,
 }
 
@@ -100,11 +120,47 @@ pub struct DiskSpaceStatus {
 pub struct SegmentStatus {
     /// The replica is complete up to this LSN.
     pub applied_lsn: Lsn,
-    /// The replica stays complete up to this LSN through a power loss.
+    /// The checksum of the record at `applied_lsn`. `None` if there is none, or an earlier release applied it.
+    pub applied_checksum: Option<u32>,
+    /// The replica stays complete up to this LSN through a power loss, and through every removal or
+    /// repair that has begun.
     pub durable_lsn: Lsn,
     /// The segment's bytes in layer files, plus its bytes in memory that await a flush.
     pub physical_bytes: u64,
+    /// The replica has a corrupt block.
+    pub is_damaged: bool,
+    /// See [`FenceSegments`].
+    pub is_fenced: bool,
 }
+
+impl SegmentStatus {
+    /// Returns whether the replica is intact and durable, with every record that has left the backlog.
+    pub fn is_complete(&self, trimmed_lsn: Lsn) -> bool {
+        self.durable_lsn > Lsn::ZERO && self.can_catch_up(trimmed_lsn)
+    }
+
+    /// Returns whether the replica is intact, and needs only the backlog after a power loss.
+    pub fn can_catch_up(&self, trimmed_lsn: Lsn) -> bool {
+        self.durable_lsn >= trimmed_lsn && !self.is_damaged && !self.is_fenced
+    }
+}
+
+/// Marks replicas that hold records which the log did not write. Until the node restarts, they accept
+/// no record and serve no read or copy, and are neither collected nor replaced.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FenceSegments {
+    pub segments: Vec<SegmentKey>,
+}
+define_request!(306, FenceSegments => ());
+
+/// Asks a partition's leader which of its unlisted `copies` the node may delete: those whose serving
+/// replicas all report themselves complete now. If no replica holds a segment, the leader lists the node.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ApproveRemovals {
+    pub node_id: NodeId,
+    pub copies: Vec<(SegmentKey, SegmentStatus)>,
+}
+define_request!(307, ApproveRemovals => Vec<SegmentKey>);
 
 /// Starts to copy a whole segment from one of `sources`, unless the replica is complete up to
 /// `min_lsn` or a copy is in progress. Responds without waiting for the copy.

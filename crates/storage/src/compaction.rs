@@ -188,7 +188,7 @@ impl Node {
             .map(|segment| RewritePlan {
                 key: segment.key,
                 merge_from: Some(0),
-                size_bytes: segment.get_summary().to_status().physical_bytes,
+                size_bytes: segment.get_summary().get_physical_bytes(),
             })
             .collect();
         self.run_plans(RewriteKind::Collection, plans, BTreeSet::new()).await?;

@@ -41,7 +41,7 @@ fn measure_tenants(store: &Store) -> TenantSizes {
     let mut sizes = TenantSizes::new();
     for segment in store.list_segments() {
         *sizes.entry(segment.key.tenant_id).or_default() +=
-            segment.get_summary().to_status().physical_bytes;
+            segment.get_summary().get_physical_bytes();
     }
     sizes
 }

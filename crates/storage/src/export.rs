@@ -59,6 +59,7 @@ impl Node {
         request: BeginExport,
     ) -> Result<(u64, SegmentManifest)> {
         let BeginExport { segment: key, min_lsn } = request;
+        self.check_fence(key)?;
         let create_error =
             || error!(Unavailable, "segment {key} is not durable at min_lsn={min_lsn}");
         let segment = self.store.get_segment(key);

@@ -4,10 +4,10 @@ use std::sync::atomic::Ordering;
 
 use pagefork_layers::{IngestOutcome, SegmentSummary};
 use pagefork_protocol::storage::{
-    GetSegmentStatus, IngestRecords, IngestResponse, SegmentChange, SegmentRecord,
+    GetSegmentStatus, IngestRecords, IngestResponse, SegmentChange, SegmentRecord, SegmentStatus,
     SegmentStatusResponse,
 };
-use pagefork_types::{Lsn, Result};
+use pagefork_types::{Lsn, Result, SegmentKey};
 use rustc_hash::FxHashSet;
 
 use crate::node::Node;
@@ -71,7 +71,21 @@ impl Node {
             self.signal_progress(key);
             self.queue_flush(key, &segment.get_summary());
         }
-        Ok(outcome != IngestOutcome::Gap)
+        if outcome == IngestOutcome::Diverged {
+            self.fence_segment(key);
+        }
+        Ok(matches!(outcome, IngestOutcome::Applied | IngestOutcome::Duplicate))
+    }
+
+    pub fn fence_segment(&self, key: SegmentKey) {
+        if let Some(segment) = self.store.get_segment(key).filter(|segment| segment.set_fence()) {
+            let applied_lsn = segment.get_applied_lsn();
+            tracing::error!(%key, %applied_lsn, "a segment has diverged from the log; it is kept, but serves no reads");
+        }
+    }
+
+    pub fn check_fence(&self, key: SegmentKey) -> Result<()> {
+        self.store.get_segment(key).map_or(Ok(()), |segment| segment.check_fence())
     }
 
     /// A tenant is rejected once it holds as much memory as is still free, so that the largest tenants
@@ -82,12 +96,20 @@ impl Node {
         free_bytes <= if is_isolating { summary.tenant_memory_bytes } else { 0 }
     }
 
+    pub fn get_replica_status(&self, key: SegmentKey) -> SegmentStatus {
+        let is_damaged = self.is_damaged(key);
+        // Held while the store is read, so that no copy begins or ends in between.
+        let copy_lsns = self.repairs.min_copy_lsns.lock();
+        let status = self.store.get_status(key);
+        let durable_lsn = status.durable_lsn.min(*copy_lsns.get(&key).unwrap_or(&Lsn::MAX));
+        SegmentStatus { durable_lsn, is_damaged, ..status }
+    }
+
     pub fn get_segment_status(&self, request: GetSegmentStatus) -> SegmentStatusResponse {
         let incarnation = self.get_incarnation();
         self.removal_candidates.keep_segments(request.segments.iter().copied());
         let get_status = |&key| {
-            let summary = self.store.get_segment(key).map(|segment| segment.get_summary());
-            let status = summary.unwrap_or_default().to_status();
+            let status = self.get_replica_status(key);
             if request.request_flush && status.durable_lsn < status.applied_lsn {
                 self.request_flush(key);
             }

@@ -20,6 +20,7 @@ mod load_report;
 mod node;
 mod pacer;
 mod policy;
+mod quarantine;
 mod read;
 mod repair;
 mod replaced;

@@ -12,7 +12,7 @@ use std::{
 use pagefork_layers::{Segment, SegmentGuard, Store};
 use pagefork_membership::{Cluster, NodeContext};
 use pagefork_platform::{AsyncReader, Environment};
-use pagefork_protocol::storage::Incarnation;
+use pagefork_protocol::storage::{FenceSegments, Incarnation};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey};
 use parking_lot::Mutex;
@@ -145,6 +145,9 @@ pub async fn start_storage_node(
     node.store.set_naive_ancestor_walk(node.config.baselines.naive_ancestor_walk);
     add_routes(&node, router);
     node.start_load_reports();
+    if node.store.has_quarantined_files() {
+        tokio::spawn(node.clone().run_quarantine());
+    }
     tokio::spawn(node.clone().run_flushes());
     tokio::spawn(node.clone().run_compactions());
     tokio::spawn(node.clone().run_sweeps());
@@ -158,6 +161,10 @@ fn add_routes(node: &Arc<Node>, router: &mut Router) {
     router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request).await));
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
     router.add_route(node.clone(), async |node, request| node.start_repair(request));
+    router.add_route(node.clone(), async |node, FenceSegments { segments }| {
+        segments.into_iter().for_each(|key| node.fence_segment(key));
+        Ok(())
+    });
     router.add_inline_route(node.clone(), Node::serve_read);
     router.add_route(node.clone(), Node::scrub_segment);
     router.add_route(node.clone(), Node::compute_digests);

@@ -24,6 +24,7 @@ const MAX_CONCURRENT_RANGES: usize = 8;
 impl Node {
     /// A bulk read leaves its connection's task, so that one client can use several cores.
     pub async fn serve_read(self: Arc<Self>, request: ReadPages) -> Result<PageBatch> {
+        self.check_fence(request.segment)?;
         if !request.is_bulk() {
             return self.read_pages(request).await;
         }

@@ -1,10 +1,11 @@
 //! Replaces a segment with a peer's copy: on the log's request, or after finding a corrupt block.
 //!
 //! Invariant: a segment keeps serving what it can until a verified copy is durable, so a repair never
-//! reduces the number of replicas of any block.
+//! reduces the number of replicas of any block. The copy has every record that the segment has reported
+//! as durable.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -31,6 +32,9 @@ const DAMAGE_RETRY_FACTOR: u32 = 10;
 
 pub(crate) struct Repairs {
     pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
+    /// The LSN that each running copy is known to reach. The copy replaces whatever is flushed
+    /// meanwhile, so the segment reports no higher durable LSN.
+    pub min_copy_lsns: Mutex<BTreeMap<SegmentKey, Lsn>>,
     /// Paces the bytes that this node sends, receives and verifies.
     pub pacer: Pacer,
     /// The segments whose repair is queued or running.
@@ -44,6 +48,7 @@ impl Repairs {
     pub fn new(environment: &Environment, config: &StorageConfig) -> Self {
         Self {
             damaged_segments: Mutex::default(),
+            min_copy_lsns: Mutex::default(),
             pacer: Pacer::new(config.repair_bytes_per_second),
             active_segments: Mutex::default(),
             slots: Semaphore::new(config.repair_concurrency),
@@ -134,6 +139,7 @@ impl Node {
         min_lsn: Lsn,
         sources: &[NodeId],
     ) -> Result<()> {
+        self.check_fence(key)?;
         let map = self.cluster.get_map();
         let mut addresses: Vec<_> = (sources.iter())
             .filter_map(|&node_id| Some(&map.get_node(node_id)?.descriptor.address))
@@ -143,12 +149,17 @@ impl Node {
         let first_index = self.environment.random.generate_u64() as usize % addresses.len().max(1);
         addresses.rotate_left(first_index);
         let mut result = Err(error!(Unavailable, "segment {key} has no other known replica"));
+        let min_lsn = {
+            let mut copy_lsns = self.repairs.min_copy_lsns.lock();
+            *copy_lsns.entry(key).or_insert(min_lsn.max(self.get_applied_lsn(key)))
+        };
         for address in addresses {
             result = self.copy_from_source(key, min_lsn, address).await;
             if result.is_ok() {
                 break;
             }
         }
+        self.repairs.min_copy_lsns.lock().remove(&key);
         result
     }
 
@@ -170,6 +181,7 @@ impl Node {
         if guard.get_applied_lsn() >= lsn && !self.is_damaged(key) {
             return Ok(());
         }
+        guard.check_fence()?;
         if self.environment.run_blocking(move || import.install_copy(&guard)).await? {
             self.change_incarnation();
         }

@@ -1,14 +1,17 @@
 //! Removes the replicas that the log has replaced while this node was away.
 //!
 //! The log may give a segment back to this node at any time, so its answer counts only for segments
-//! that it has not mentioned since the question was sent.
+//! that it has not mentioned since the question was sent, and from then on the segment reports nothing
+//! as durable.
 
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use pagefork_layers::Segment;
-use pagefork_protocol::{cluster::NodeRole, retention::ListReplacedSegments};
-use pagefork_types::{Result, SegmentKey, error};
+use pagefork_protocol::{
+    cluster::NodeRole, retention::ListReplacedSegments, storage::ApproveRemovals,
+};
+use pagefork_types::{NodeId, Result, SegmentKey, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use tokio::time;
@@ -40,8 +43,13 @@ impl Node {
         for key in replaced_keys {
             guards.extend(self.store.get_segment(key).and_then(|segment| segment.try_lock()));
         }
-        let candidates = std::mem::take(&mut *self.removal_candidates.0.lock());
-        guards.retain(|guard| candidates.contains(&guard.key));
+        {
+            // Held until the removals have begun, so that a request either prevents one or sees it.
+            let mut candidates = self.removal_candidates.0.lock();
+            guards.retain(|guard| candidates.contains(&guard.key) && !guard.is_fenced());
+            guards.iter().for_each(|guard| guard.begin_removal());
+            *candidates = FxHashSet::default();
+        }
         if !guards.is_empty() {
             let store = self.store.clone();
             self.environment.run_blocking(move || store.remove_segments(guards)).await?;
@@ -49,6 +57,23 @@ impl Node {
             self.change_incarnation();
         }
         result
+    }
+
+    /// `keys` are of one partition.
+    async fn list_removable_segments(
+        &self,
+        node_id: NodeId,
+        keys: &[SegmentKey],
+    ) -> Result<Vec<SegmentKey>> {
+        let partition_id = keys[0].tenant_id.get_partition_id();
+        let request = ListReplacedSegments { node_id, segments: keys.to_vec() };
+        let unlisted_keys = self.cluster.query_partition(partition_id, &request).await?;
+        if unlisted_keys.is_empty() {
+            return Ok(unlisted_keys);
+        }
+        let copies = unlisted_keys.into_iter().map(|key| (key, self.get_replica_status(key)));
+        let request = ApproveRemovals { node_id, copies: copies.collect() };
+        self.cluster.query_partition(partition_id, &request).await
     }
 
     /// Returns the answers of the partitions that responded, and the first error of the others.
@@ -62,9 +87,9 @@ impl Node {
         let partitions =
             keys.chunk_by(|left, right| get_partition_id(left) == get_partition_id(right));
         let queries = partitions.map(async |keys| {
-            let request = ListReplacedSegments { node_id: node.id, segments: keys.to_vec() };
-            let response = self.cluster.query_partition(get_partition_id(&keys[0]), &request);
-            let timeout = self.config.retention_timeout;
+            let response = self.list_removable_segments(node.id, keys);
+            // It covers two requests.
+            let timeout = 2 * self.config.retention_timeout;
             (time::timeout(timeout, response).await)
                 .map_err(|_| error!(Unavailable, "the log did not respond within {timeout:?}"))?
         });

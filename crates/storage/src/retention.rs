@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use futures_util::future::join_all;
 use pagefork_layers::RetentionRules;
 use pagefork_protocol::retention::{GetRetention, Retention};
-use pagefork_types::{Result, TenantId, ensure, error};
+use pagefork_types::{Result, SegmentKey, TenantId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
@@ -65,6 +65,11 @@ impl RetentionCache {
 }
 
 impl Node {
+    /// Returns the cached snapshot, unless the segment has another history than the one it describes.
+    pub fn get_retention_rules(&self, key: SegmentKey) -> Option<Arc<RetentionRules>> {
+        self.retention.get_rules(key.tenant_id).filter(|_| self.check_fence(key).is_ok())
+    }
+
     /// Refreshes the snapshots that are due, within `retention_timeout`. Keeps the old ones on failure.
     pub async fn refresh_retention(&self, tenant_ids: impl Iterator<Item = TenantId>) {
         let now = Instant::now();

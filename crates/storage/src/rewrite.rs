@@ -85,7 +85,7 @@ impl Node {
         kind: RewriteKind,
         plan: &RewritePlan,
     ) -> (Option<Arc<RetentionRules>>, bool) {
-        let rules = self.retention.get_rules(plan.key.tenant_id);
+        let rules = self.get_retention_rules(plan.key);
         // Dropping a version obliges the rewrite to store the retained set, which can be larger.
         let timeline_count = rules.as_ref().map_or(0, |rules| rules.get_timeline_count() as u64);
         let is_profitable = kind == RewriteKind::Collection

@@ -110,7 +110,7 @@ impl Node {
         if swept.durable_lsn != durable_lsn {
             *swept = SweptSegment { last_scan: swept.last_scan, ..new_entry() };
         }
-        let rules = self.retention.get_rules(key.tenant_id)?;
+        let rules = self.get_retention_rules(key)?;
         let is_idle = swept.write_time.elapsed() >= self.config.idle_duration;
         let state = CheckedState { durable_lsn, snapshot_version: rules.get_version(), is_idle };
         (swept.checked_state != Some(state) && !self.is_damaged(key)).then_some((rules, state))

@@ -59,6 +59,7 @@ impl Node {
     ) -> Result<Vec<(u32, IntervalChanges)>> {
         let key = request.segment;
         let segment = self.wait_for_replica(key, request.wait_lsn).await?;
+        segment.check_fence()?;
         let scan = self.run_repair_job(key, VersionScan::new(&segment, request)).await;
         Ok(scan.inspect_err(|error| self.report_error(key, error))?.into_changes())
     }

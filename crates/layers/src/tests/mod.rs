@@ -2,6 +2,7 @@
 //! faults exist only under `cfg(test)`.
 
 mod fuzz;
+mod manifest_damage;
 mod model;
 mod replica;
 mod scenarios;

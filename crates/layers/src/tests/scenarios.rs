@@ -296,6 +296,7 @@ fn remove_unused_files_of_an_idle_store_whose_disk_failed_at_its_start() {
     replica.disk.flip_bit("/layers/manifest".as_ref(), 0);
     replica.disk.set_error_probability(DiskOperation::Write, 1.0);
     replica.restart_store(true).unwrap();
+    replica.store.release_quarantined_files();
     let has_data_file = || {
         let files = replica.disk.list_files();
         files

@@ -21,18 +21,32 @@ pub(super) struct Cursors {
 pub(super) struct Cursor {
     /// The node is assumed to have applied the records up to this LSN.
     pub sent_lsn: Lsn,
-    /// From the node's last report.
-    applied_lsn: Lsn,
-    /// From the node's last report; `Lsn::ZERO` if that report is void.
-    pub durable_lsn: Lsn,
+    /// The node's last report. Its `durable_lsn` is `Lsn::ZERO` if it is void.
+    pub report: Report,
     /// When the node last had nothing to do in this segment, or applied or flushed more of it.
     pub progressed_at: Instant,
     pub repair_requested_at: Option<Instant>,
     /// A replacement waits for this replica's reports.
     pub is_pinned: bool,
     is_ready: bool,
-    /// The node rejected a record. Nothing more is sent until its next report.
+    /// The node rejected a record, or has diverged. Nothing more is sent until its next report.
     is_suspended: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Report {
+    pub status: SegmentStatus,
+    /// The segment's placement epoch before the request was sent.
+    pub placement_epoch: Option<u32>,
+    pub is_diverged: bool,
+}
+
+impl Report {
+    /// Returns the status, if it is evidence for the segment's current placement.
+    pub fn get_current_status(&self, segment: &Segment) -> Option<SegmentStatus> {
+        (self.placement_epoch == Some(segment.placement_epoch) && !self.is_diverged)
+            .then_some(self.status)
+    }
 }
 
 impl Cursors {
@@ -45,8 +59,7 @@ impl Cursors {
     pub fn track_segment(&mut self, key: SegmentKey, sent_lsn: Lsn) -> &mut Cursor {
         self.by_segment.entry(key).or_insert_with(|| Cursor {
             sent_lsn,
-            applied_lsn: Lsn::ZERO,
-            durable_lsn: Lsn::ZERO,
+            report: Report::default(),
             progressed_at: Instant::now(),
             repair_requested_at: None,
             is_pinned: false,
@@ -99,26 +112,25 @@ impl Cursors {
     }
 
     /// Applies a report that the node made after it had answered every batch.
-    pub fn apply_status(
-        &mut self,
-        key: SegmentKey,
-        status: SegmentStatus,
-        segment: Option<&Segment>,
-    ) {
+    pub fn apply_status(&mut self, key: SegmentKey, report: Report, segment: Option<&Segment>) {
         let (Some(segment), Some(cursor)) = (segment, self.by_segment.get_mut(&key)) else {
             self.by_segment.remove(&key);
             return;
         };
-        let applied_lsn = std::mem::replace(&mut cursor.applied_lsn, status.applied_lsn);
-        if status.applied_lsn > applied_lsn
-            || status.durable_lsn > cursor.durable_lsn
+        let status = report.status;
+        let previous_status = std::mem::replace(&mut cursor.report, report).status;
+        cursor.is_suspended = report.is_diverged;
+        if report.is_diverged {
+            return;
+        }
+        if status.applied_lsn > previous_status.applied_lsn
+            || status.durable_lsn > previous_status.durable_lsn
             || status.durable_lsn >= segment.last_write_lsn
         {
             cursor.progressed_at = Instant::now();
         }
-        cursor.is_suspended = false;
         cursor.repair_requested_at.take_if(|_| status.applied_lsn >= segment.trimmed_lsn);
-        (cursor.sent_lsn, cursor.durable_lsn) = (status.applied_lsn, status.durable_lsn);
+        cursor.sent_lsn = status.applied_lsn;
         if status.applied_lsn < segment.last_write_lsn {
             self.mark_ready(key);
         } else if status.durable_lsn.min(segment.trimmed_lsn) >= segment.last_write_lsn
@@ -128,11 +140,18 @@ impl Cursors {
         }
     }
 
+    pub fn list_diverged_reports(&self) -> Vec<(SegmentKey, SegmentStatus)> {
+        let cursors = self.by_segment.iter().filter(|(_, cursor)| cursor.report.is_diverged);
+        cursors.map(|(&key, cursor)| (key, cursor.report.status)).collect()
+    }
+
     pub fn suspend_segment(&mut self, key: SegmentKey) {
         self.by_segment.entry(key).and_modify(|cursor| cursor.is_suspended = true);
     }
 
     pub fn void_reports(&mut self) {
-        self.by_segment.values_mut().for_each(|cursor| cursor.durable_lsn = Lsn::ZERO);
+        self.by_segment
+            .values_mut()
+            .for_each(|cursor| cursor.report.status.durable_lsn = Lsn::ZERO);
     }
 }

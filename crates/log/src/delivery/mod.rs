@@ -2,17 +2,23 @@
 //! durable there.
 //!
 //! Invariant: while a segment has a backlog, each of its replicas has a cursor, and a replica without
-//! a recent report of its own counts as holding nothing.
+//! a recent report of its own counts as holding nothing. A report counts only in the placement epoch in
+//! which it was requested: in another, the node may have deleted its copy since.
 //!
 //! Lock order: the partition's state, then `Delivery::queues`, then one queue's cursors.
 
 mod cursors;
 mod disk_space;
+mod divergence;
 mod replacement;
 mod sender;
 mod trimmer;
+mod unlisted;
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
@@ -24,8 +30,10 @@ use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::{sync::Notify, task::JoinSet, time};
 
-pub(crate) use self::trimmer::MIN_DURABLE_REPLICA_COUNT;
 use self::{cursors::Cursors, sender::Sender};
+pub(crate) use self::{
+    divergence::is_diverged, trimmer::MIN_DURABLE_REPLICA_COUNT, unlisted::approve_removals,
+};
 use crate::{LogConfig, partition::Partition};
 
 /// Every replica of every segment is checked this often, so that a lost one is found and repaired
@@ -42,6 +50,9 @@ pub(crate) struct Delivery {
     /// Set when a storage node restarts or becomes reachable again.
     full_check_requested: Notify,
     status_reported: Notify,
+    divergence_reported: Notify,
+    /// Set when a placement has changed outside a move.
+    is_scan_requested: AtomicBool,
 }
 
 /// The work for one storage node.
@@ -129,7 +140,7 @@ pub(crate) async fn run_delivery(
                 time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
         }
     };
-    tokio::join!(biased; check_all_segments, start_senders, trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
+    tokio::join!(biased; check_all_segments, start_senders, divergence::run_fencing(partition, &delivery, cluster), trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
 }
 
 #[cfg(test)]

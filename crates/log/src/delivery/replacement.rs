@@ -4,12 +4,12 @@
 //! Invariant: a replica is removed only when all that remain are complete. A move's state is in the
 //! catalog, so the next leader continues it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, sync::atomic::Ordering, time::Duration};
 
 use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_catalog::{Command, PartitionSettings, PlacementChange, Segment};
 use pagefork_membership::Cluster;
-use pagefork_types::{Lsn, NodeId, PartitionId, SegmentKey};
+use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
 use tokio::time::{self, Instant};
@@ -45,7 +45,10 @@ pub(super) async fn run_replacements(
     let mut moves = FuturesUnordered::new();
     let mut next_scan_time = Instant::now();
     loop {
-        if mover.update_settings(cluster, partition_id) || Instant::now() >= next_scan_time {
+        if mover.update_settings(cluster, partition_id)
+            || delivery.is_scan_requested.swap(false, Ordering::Relaxed)
+            || Instant::now() >= next_scan_time
+        {
             queue = mover.list_misplaced_segments().await;
             next_scan_time = Instant::now() + SCAN_INTERVAL;
         }
@@ -139,8 +142,9 @@ impl Mover<'_> {
     fn is_replica_complete(&self, key: SegmentKey, segment: &Segment, node_id: NodeId) -> bool {
         let queue = self.delivery.get_queue(node_id);
         let cursors = queue.cursors.lock();
-        let min_durable_lsn = segment.trimmed_lsn.max(Lsn(1));
-        cursors.by_segment.get(&key).is_some_and(|cursor| cursor.durable_lsn >= min_durable_lsn)
+        (cursors.by_segment.get(&key))
+            .and_then(|cursor| cursor.report.get_current_status(segment))
+            .is_some_and(|status| status.is_complete(segment.trimmed_lsn))
     }
 
     fn release_cursors(&self, key: SegmentKey, node_ids: &[NodeId]) {

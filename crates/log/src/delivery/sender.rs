@@ -11,7 +11,10 @@ use pagefork_protocol::{
 use pagefork_types::{NodeId, Result, SegmentKey, error};
 use tokio::time::{self, Instant};
 
-use super::{Delivery, FULL_CHECK_INTERVAL, NodeQueue, trimmer::PRESSURE_BACKLOG_SHARE};
+use super::{
+    Delivery, FULL_CHECK_INTERVAL, NodeQueue, cursors::Report, is_diverged,
+    trimmer::PRESSURE_BACKLOG_SHARE,
+};
 use crate::partition::PartitionMachine;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
@@ -158,16 +161,24 @@ impl Sender {
     }
 
     async fn request_status(&mut self, keys: &[SegmentKey], request_flush: bool) -> Result<()> {
+        let epochs: Vec<_> = {
+            let catalog = &self.machine.0.read().catalog;
+            keys.iter().map(|&key| Some(catalog.get_segment(key)?.placement_epoch)).collect()
+        };
         let response =
             self.call_node(&GetSegmentStatus { segments: keys.to_vec(), request_flush }).await?;
         self.observe_incarnation(response.incarnation);
         self.delivery.record_disk_space(self.node_id, response.disk_space);
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
-        for (&key, status) in keys.iter().zip(response.statuses) {
+        for ((&key, status), placement_epoch) in keys.iter().zip(response.statuses).zip(epochs) {
             let segment =
                 catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
-            cursors.apply_status(key, status, segment);
+            let is_diverged = is_diverged(catalog, key, &status);
+            cursors.apply_status(key, Report { status, placement_epoch, is_diverged }, segment);
+            if is_diverged && !status.is_fenced {
+                self.delivery.divergence_reported.notify_one();
+            }
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagefork_catalog::{Command, TrimPoint};
 use pagefork_types::{Lsn, SegmentKey};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time;
 
 use super::Delivery;
@@ -41,17 +41,22 @@ fn list_trim_points(
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
     let mut reports: FxHashMap<SegmentKey, Vec<ReplicaProgress>> = FxHashMap::default();
+    let mut diverged_keys = FxHashSet::default();
     for (node_id, queue) in delivery.queues.read().iter() {
         for (&key, cursor) in &queue.cursors.lock().by_segment {
-            if catalog.get_segment(key).is_none_or(|segment| !segment.replicas.contains(node_id)) {
+            let segment = catalog.get_segment(key);
+            let Some(segment) = segment.filter(|segment| segment.replicas.contains(node_id)) else {
                 continue;
-            }
+            };
+            diverged_keys.extend(cursor.report.is_diverged.then_some(key));
+            let status = cursor.report.get_current_status(segment).unwrap_or_default();
             reports
                 .entry(key)
                 .or_default()
-                .push((cursor.durable_lsn, now.saturating_duration_since(cursor.progressed_at)));
+                .push((status.durable_lsn, now.saturating_duration_since(cursor.progressed_at)));
         }
     }
+    reports.retain(|key, _| !diverged_keys.contains(key));
     let find_trim_point = |(key, mut replicas): (SegmentKey, Vec<ReplicaProgress>)| {
         let segment = catalog
             .get_segment(key)

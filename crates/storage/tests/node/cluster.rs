@@ -16,7 +16,8 @@ use pagefork_protocol::{
     cluster::{ClusterMap, NodeDescriptor, NodeInfo, NodeRole, PartitionInfo},
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     storage::{
-        GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus, SegmentStatusResponse,
+        ApproveRemovals, GetSegmentStatus, IngestRecords, SegmentRecord, SegmentStatus,
+        SegmentStatusResponse,
     },
 };
 use pagefork_rpc::{Router, RpcClient};
@@ -49,6 +50,8 @@ pub struct LogState {
     pub replaced_segments: BTreeSet<SegmentKey>,
     /// Delays the response to `ListReplacedSegments`.
     pub replacement_delay: Duration,
+    /// A response to `ListReplacedSegments` has listed a segment.
+    pub has_listed_replacement: bool,
 }
 
 type SharedLog = Arc<Mutex<LogState>>;
@@ -119,9 +122,13 @@ fn create_log_router(log: &SharedLog) -> Router {
     });
     router.add_route(log.clone(), async |log, ListReplacedSegments { mut segments, .. }| {
         segments.retain(|key| log.lock().replaced_segments.contains(key));
+        log.lock().has_listed_replacement |= !segments.is_empty();
         let delay = log.lock().replacement_delay;
         time::sleep(delay).await;
         Ok(segments)
+    });
+    router.add_route((), async |(), ApproveRemovals { copies, .. }| {
+        Ok(copies.into_iter().map(|(key, _)| key).collect())
     });
     router.add_route((), async |(), ListReplicas { .. }| Ok(STORAGE_NODE_IDS.into()));
     router
@@ -159,6 +166,11 @@ impl TestCluster {
     /// Restarts a storage node after a power loss.
     pub async fn restart_node(&self, index: usize) {
         self.hosts[index].get_disk().lose_power();
+        self.restart_process(index).await;
+    }
+
+    /// Restarts a storage node, which still sees its unsynced writes.
+    pub async fn restart_process(&self, index: usize) {
         let (environment, config) = (self.hosts[index].start_process(), self.config.clone());
         let disk_bytes_per_second = self.disk_bytes_per_second;
         let start_node = async move {

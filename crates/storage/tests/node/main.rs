@@ -7,3 +7,4 @@ mod durability;
 mod isolation;
 mod reads;
 mod repair;
+mod reports;

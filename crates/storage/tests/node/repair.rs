@@ -9,7 +9,7 @@ use pagefork_types::{ErrorCode, SegmentIndex};
 use crate::cluster::{STORAGE_NODE_IDS, TestCluster, generate_pages, wait_until};
 
 /// Returns the only position of a tenant that both nodes hold in one file.
-async fn write_to_both_nodes(cluster: &TestCluster) -> Position {
+pub async fn write_to_both_nodes(cluster: &TestCluster) -> Position {
     let position = cluster.overwrite_pages(1, 0..100);
     for index in 0..2 {
         cluster.deliver_records(index, 1).await;
@@ -18,7 +18,7 @@ async fn write_to_both_nodes(cluster: &TestCluster) -> Position {
     position
 }
 
-fn corrupt_data_file(cluster: &TestCluster, index: usize, offset: u64) {
+pub fn corrupt_data_file(cluster: &TestCluster, index: usize, offset: u64) {
     cluster.hosts[index].get_disk().flip_bit(&cluster.list_data_files(index)[0].0, offset * 8);
 }
 
