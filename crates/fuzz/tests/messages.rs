@@ -73,6 +73,8 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<backup::SubmitRecord>();
     fuzz_request::<storage::IngestRecords>();
     fuzz_request::<storage::GetSegmentStatus>();
+    fuzz_request::<storage::FenceSegments>();
+    fuzz_request::<storage::ApproveRemovals>();
     fuzz_request::<storage::RepairSegment>();
     fuzz_request::<storage::ReadPages>();
     fuzz_request::<verification::ListSegments>();

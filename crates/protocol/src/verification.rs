@@ -35,8 +35,10 @@ define_request!(232, CountSegments => SegmentCounts);
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct SegmentCounts {
     pub total_count: u64,
-    /// Segments with a serving replica that does not respond, or that awaits a copy.
+    /// Segments with a serving replica that does not respond, awaits a copy, is damaged or has diverged.
     pub degraded_count: u64,
+    /// Segments with a replica that holds records which the log did not write.
+    pub diverged_count: u64,
     /// Segments that are not yet on the nodes that should hold them.
     pub moving_count: u64,
     /// Lists the storage nodes that hold a replica, and those on which the catalog may place one.

@@ -28,8 +28,8 @@ const RECOVERY_TIMEOUT: Duration = Duration::from_secs(20);
 /// After the recovery timeout, the workload continues for this long without one node of each role.
 const DEGRADED_DURATION: Duration = Duration::from_secs(5);
 /// The only files that a storage node without segments may keep. A name ends with one of these.
-const STORAGE_METADATA_SUFFIXES: [&str; 5] =
-    ["identity", "cluster-map", "manifest", ".log", ".tmp"];
+const STORAGE_METADATA_SUFFIXES: [&str; 6] =
+    ["identity", "cluster-map", "manifest", ".log", ".count", ".tmp"];
 const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
 /// Ends a run in which an operation never completes.
 pub const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
