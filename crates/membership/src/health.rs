@@ -123,6 +123,9 @@ impl ClusterHealth {
             if let Some(count @ 1..) = health.map(|health| health.segments.degraded_count) {
                 problems.push(format!("{count} segments of {name} lack a replica"));
             }
+            if let Some(count @ 1..) = health.map(|health| health.segments.diverged_count) {
+                problems.push(format!("{count} segments of {name} have diverged from the log"));
+            }
         }
         let cut_links: BTreeSet<_> =
             self.partitions.values().flat_map(|it| &it.cut_links).collect();

@@ -11,5 +11,6 @@ mod founding;
 mod late_changes;
 mod partitions;
 mod quotas;
+mod segment_replicas;
 mod tenant;
 mod writers;

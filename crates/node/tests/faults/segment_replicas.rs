@@ -1,0 +1,267 @@
+//! Gives the log false or outdated knowledge of a segment's replicas, and checks that no copy is lost.
+
+use std::{path::PathBuf, sync::Arc, time::Duration};
+
+use pagefork_log::GetPartitionStatistics;
+use pagefork_node::start_node;
+use pagefork_protocol::{
+    cluster::{DrainNode, NodeRole, RemoveNode},
+    retention::ListReplicas,
+    storage::{
+        GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment, SegmentStatus,
+        SegmentStatusResponse,
+    },
+    verification::{CountSegments, ScrubSegment, SegmentCounts},
+};
+use pagefork_simulated_platform::{DiskCopy, Simulation, run_simulation};
+use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
+
+use crate::{
+    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
+    tenant::{TestTenant, create_client},
+};
+
+/// Covers a flush, the trim of the backlog and several sweeps.
+const SETTLING_DURATION: Duration = Duration::from_secs(60);
+
+async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
+    while !condition().await {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+fn list_layer_files(node: &TestNode) -> Vec<PathBuf> {
+    let paths = node.host.get_disk().list_files().into_iter().map(|(path, _)| path);
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "layers")).collect()
+}
+
+/// A cluster with one segment, which has left the backlog.
+struct Fixture {
+    nodes: TestCluster,
+    tenant: TestTenant,
+    segment: SegmentKey,
+}
+
+impl Fixture {
+    async fn start(simulation: &Simulation) -> Self {
+        let nodes = TestCluster::start(simulation).await;
+        let mut tenant = TestTenant::create(&nodes, 1).await;
+        tenant.write_pages(0..16, 0).await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        let tenant_id = tenant.get_main_address().tenant_id;
+        Self { nodes, tenant, segment: SegmentKey { tenant_id, index: SegmentIndex(0) } }
+    }
+
+    async fn find_node_id(&self, node: &TestNode) -> NodeId {
+        let address = &node.config.descriptor.address;
+        let find_id = || self.nodes.cluster.get_map().find_node(address).map(|node| node.id);
+        wait_until("the node is in the map", async || find_id().is_some()).await;
+        find_id().unwrap()
+    }
+
+    async fn set_draining(&self, node_id: NodeId, is_draining: bool) {
+        self.nodes.submit_request(&DrainNode { node_id, is_draining }).await.unwrap();
+    }
+
+    async fn is_replica(&self, node_id: NodeId) -> bool {
+        let (segment, partition_id) = (self.segment, self.segment.tenant_id.get_partition_id());
+        let node_ids =
+            self.nodes.cluster.query_partition(partition_id, &ListReplicas { segment }).await;
+        node_ids.unwrap().contains(&node_id)
+    }
+
+    async fn count_segments(&self) -> SegmentCounts {
+        let partition_id = self.segment.tenant_id.get_partition_id();
+        let request = CountSegments { partition_id };
+        self.nodes.cluster.query_partition(partition_id, &request).await.unwrap()
+    }
+
+    fn copy_log_disks(&self) -> Vec<DiskCopy> {
+        self.nodes.log_nodes.iter().map(|node| node.host.get_disk().create_copy()).collect()
+    }
+
+    /// Makes the log lose its later entries, and empties the client's cache.
+    async fn restore_log_disks(&mut self, copies: &[DiskCopy]) {
+        for (node, copy) in self.nodes.log_nodes.iter().zip(copies) {
+            node.host.get_disk().restore_copy(copy);
+            node.host.get_disk().lose_power();
+            node.start_process();
+        }
+        self.nodes.wait_until_serving().await;
+        self.tenant.client = create_client(&self.nodes.query_host, self.nodes.cluster.clone());
+    }
+}
+
+#[test]
+fn find_a_segment_whose_move_the_log_has_lost() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let log_disks = fixture.copy_log_disks();
+        for index in 3..6 {
+            TestNode::new(&simulation, NodeRole::Storage, index).start_process().await.unwrap();
+        }
+        for node in &fixture.nodes.storage_nodes {
+            fixture.set_draining(fixture.find_node_id(node).await, true).await;
+            wait_until("the node deletes its copy", async || list_layer_files(node).is_empty())
+                .await;
+        }
+        fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        for node in &fixture.nodes.storage_nodes {
+            let node_id = fixture.find_node_id(node).await;
+            fixture.nodes.submit_request(&RemoveNode { node_id }).await.unwrap();
+        }
+        fixture.restore_log_disks(&log_disks).await;
+        time::sleep(SETTLING_DURATION).await;
+        fixture.tenant.verify_pages().await;
+        let counts = fixture.count_segments().await;
+        assert_eq!((counts.degraded_count, counts.moving_count), (0, 0));
+    });
+}
+
+#[test]
+fn report_a_log_that_reuses_lsns_and_keep_both_histories() {
+    for new_commit_count in 0..4 {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            let log_disks = fixture.copy_log_disks();
+            for version in 1..3 {
+                fixture.tenant.write_pages(16..32, version).await.unwrap();
+            }
+            time::sleep(SETTLING_DURATION).await;
+            let storage_nodes = fixture.nodes.storage_nodes.clone();
+            let layer_files: Vec<_> = storage_nodes.iter().map(list_layer_files).collect();
+            storage_nodes.iter().for_each(|node| node.host.crash_process());
+            fixture.restore_log_disks(&log_disks).await;
+            for page_number in 16..16 + new_commit_count {
+                fixture.tenant.write_pages(page_number..page_number + 1, 9).await.unwrap();
+            }
+            storage_nodes.iter().for_each(|node| drop(node.start_process()));
+            time::sleep(2 * SETTLING_DURATION).await;
+
+            let counts = fixture.count_segments().await;
+            assert_eq!((counts.degraded_count, counts.diverged_count), (1, 1));
+            let snapshot = fixture.tenant.open_head().await.unwrap();
+            let error = snapshot.read_page_uncached(0).await.unwrap_err();
+            assert!(error.message.contains("diverged"), "{error}");
+            assert!(storage_nodes.iter().map(list_layer_files).eq(layer_files));
+            let partition_id = fixture.segment.tenant_id.get_partition_id();
+            let request = GetPartitionStatistics { partition_id };
+            let statistics = fixture.nodes.cluster.query_partition(partition_id, &request).await;
+            assert!(statistics.unwrap().backlog_bytes >= 4096 * u64::from(new_commit_count));
+        });
+    }
+}
+
+#[test]
+fn count_no_damaged_replica_as_complete() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let (node, peers) = fixture.nodes.storage_nodes.split_first().unwrap();
+        peers.iter().for_each(|peer| simulation.block_link(&node.host, &peer.host));
+        node.host.get_disk().flip_bit(&list_layer_files(node)[0], 800);
+        let (node_id, segment) = (fixture.find_node_id(node).await, fixture.segment);
+        fixture.nodes.cluster.send_to_node(node_id, &ScrubSegment { segment }).await.unwrap_err();
+        let counts = fixture.count_segments().await;
+        assert_eq!(counts.degraded_count, 1);
+        assert_eq!(counts.nodes[&fixture.find_node_id(&peers[0]).await].required_count, 1);
+        simulation.heal_network();
+        let is_repaired = async || fixture.count_segments().await.degraded_count == 0;
+        wait_until("the replica is repaired", is_repaired).await;
+    });
+}
+
+#[test]
+fn keep_the_files_of_a_corrupt_manifest_until_the_repair_ends() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let (node, peers) = fixture.nodes.storage_nodes.split_first().unwrap();
+        peers.iter().for_each(|peer| peer.host.crash_process());
+        let layer_file = list_layer_files(node).remove(0);
+        node.host.get_disk().flip_bit("/data/layers/manifest".as_ref(), 100);
+        node.start_process();
+        time::sleep(SETTLING_DURATION).await;
+        assert!(list_layer_files(node).contains(&layer_file));
+        peers.iter().for_each(|peer| drop(peer.start_process()));
+        let is_deleted = async || !list_layer_files(node).contains(&layer_file);
+        wait_until("the quarantined file is deleted", is_deleted).await;
+        peers.iter().for_each(|peer| peer.host.crash_process());
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+/// A storage node that stores only an LSN, and whose status responses a test can delay.
+#[derive(Default)]
+struct MockStorage {
+    durable_lsn: Lsn,
+    is_delaying: bool,
+    delayed_response_count: usize,
+}
+
+async fn start_mock_storage(node: &TestNode) -> Arc<watch::Sender<MockStorage>> {
+    let mock = Arc::new(watch::Sender::new(MockStorage::default()));
+    let (environment, config, state) =
+        (node.host.start_process(), node.config.clone(), mock.clone());
+    let start_process = async move {
+        let listener = environment.network.listen(&config.descriptor.address).await.unwrap();
+        let started = start_node(environment, listener, config, async move |_, router| {
+            router.add_route(state.clone(), async |state, RepairSegment { min_lsn, .. }| {
+                state.send_modify(|state| state.durable_lsn = min_lsn);
+                Ok(())
+            });
+            router.add_route((), async |(), IngestRecords { .. }| {
+                Ok(IngestResponse { incarnation: 1, rejected: Vec::new() })
+            });
+            router.add_route(state, async |state, GetSegmentStatus { segments, .. }| {
+                let durable_lsn = state.borrow().durable_lsn;
+                let status =
+                    SegmentStatus { applied_lsn: durable_lsn, durable_lsn, ..Default::default() };
+                if state.borrow().is_delaying && !segments.is_empty() {
+                    state.send_modify(|state| state.delayed_response_count += 1);
+                    drop(state.subscribe().wait_for(|state| !state.is_delaying).await);
+                } else if state.borrow().delayed_response_count > 0 {
+                    std::future::pending::<()>().await;
+                }
+                let (statuses, disk_space) = (vec![status; segments.len()], Default::default());
+                Ok(SegmentStatusResponse { incarnation: 1, statuses, disk_space })
+            });
+            Ok(())
+        });
+        started.await.unwrap();
+    };
+    node.host.run_task(start_process).await;
+    mock
+}
+
+#[test]
+fn ignore_a_report_from_before_a_replica_was_dropped_and_added_again() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let mock_node = TestNode::new(&simulation, NodeRole::Storage, 3);
+        let mock = start_mock_storage(&mock_node).await;
+        let mock_id = fixture.find_node_id(&mock_node).await;
+        let real_id = fixture.find_node_id(&fixture.nodes.storage_nodes[0]).await;
+        fixture.set_draining(real_id, true).await;
+        wait_until("the real node is dropped", async || !fixture.is_replica(real_id).await).await;
+
+        // The backlog makes the leader poll the segment.
+        fixture.tenant.write_pages(0..1, 1).await.unwrap();
+        mock.send_modify(|mock| mock.is_delaying = true);
+        wait_until("a report is delayed", async || mock.borrow().delayed_response_count > 0).await;
+        fixture.set_draining(real_id, false).await;
+        fixture.set_draining(mock_id, true).await;
+        wait_until("the mock is dropped", async || !fixture.is_replica(mock_id).await).await;
+        fixture.set_draining(mock_id, false).await;
+        fixture.set_draining(real_id, true).await;
+        wait_until("the mock is added", async || fixture.is_replica(mock_id).await).await;
+        assert_eq!(mock.borrow().delayed_response_count, 1, "the delayed request has timed out");
+        mock.send_modify(|mock| mock.is_delaying = false);
+        time::sleep(SETTLING_DURATION).await;
+        assert!(fixture.is_replica(real_id).await);
+    });
+}
