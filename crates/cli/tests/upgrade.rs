@@ -11,10 +11,12 @@ use std::{
 
 use libtest_mimic::{Arguments, Completion, Failed, Trial};
 use pagefork_launcher::{Credentials, list_mark_directories, read_join_secret};
+use pagefork_node::get_cached_map;
 use pagefork_test_support::{
-    ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TestCluster, assert_contains,
-    capture_output, create_client_command, use_single_nodes,
+    ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster,
+    assert_contains, capture_output, create_client_command, use_single_nodes, wait_until,
 };
+use pagefork_types::FoundingId;
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/releases");
@@ -41,6 +43,13 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     let mut script = create_client_command(script_path, &description.url, &description.admin_token);
     script.arg(engine).arg(data_directory).env("PAGEFORK_BINARY", BINARY_PATH);
     let result = capture_output(&mut script).await;
+    for node in &description.nodes {
+        let has_founding_id = async || {
+            let map = get_cached_map(cluster.get_rpc_client(), &node.address).await;
+            map.is_ok_and(|map| matches!(map.founding_id, FoundingId::Upgraded(_)))
+        };
+        wait_until(has_founding_id, TEST_TIMEOUT).await;
+    }
     cluster.stop().await;
     let first_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 1 };
     for node in &description.nodes {

@@ -4,6 +4,7 @@ mod audit;
 mod fixture;
 mod markers;
 mod openapi;
+mod rebuilt_cluster;
 mod refusals;
 mod rotation;
 mod routes;

@@ -12,7 +12,7 @@ use pagefork_protocol::cluster::{
     ClusterMap, LegacyClusterMap, MapUpdate, NodeDescriptor, NodeInfo, NodeRole, NodeState,
     PartitionInfo,
 };
-use pagefork_protocol::keys::ChangeTokenKeys;
+use pagefork_protocol::keys::{ChangeTokenKeys, KeyKind};
 use pagefork_types::{FoundingId, NodeId, PartitionId, Result, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
@@ -213,8 +213,15 @@ impl Membership {
     }
 
     pub(super) fn set_founding_id(&mut self, founding_id: FoundingId) {
-        if self.map.founding_id.can_advance_to(founding_id) {
-            self.modify_map().founding_id = founding_id;
+        if !self.map.founding_id.can_advance_to(founding_id) {
+            return;
+        }
+        let map = self.modify_map();
+        map.founding_id = founding_id;
+        // A former cluster with the same join secret has signed tokens for the same tenant IDs.
+        if let FoundingId::Original(salt) = founding_id {
+            let keys = map.token_keys.keys.iter_mut();
+            keys.filter(|key| key.kind == KeyKind::Signing).for_each(|key| key.salt = salt.into());
         }
     }
 

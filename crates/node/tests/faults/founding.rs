@@ -208,3 +208,27 @@ fn readmit_nodes_and_skip_partition_ids_after_a_forced_recovery() {
         assert_eq!(list_problems(&cluster).await, [""; 0]);
     });
 }
+
+#[test]
+fn refuse_a_tenant_id_that_rolled_back_controllers_assign_again() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let controllers = &cluster.controllers;
+        let disks: Vec<_> = controllers.iter().map(|it| it.host.get_disk().create_copy()).collect();
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        for (node, disk) in controllers.iter().zip(&disks) {
+            node.host.get_disk().restore_copy(disk);
+            node.host.get_disk().lose_power();
+            node.start_process();
+        }
+        cluster.wait_until_serving().await;
+        let result = cluster.submit_request(&create_request(2, "bob")).await;
+        assert_eq!(result, Err(ErrorCode::Internal));
+        let result = cluster.submit_request(&ResolveTenant { name: "bob".to_owned() }).await;
+        assert_eq!(result, Err(ErrorCode::TenantNotFound));
+        let entry = cluster.submit_request(&create_request(3, "bob")).await.unwrap();
+        assert_ne!(entry.id, tenant.get_main_address().tenant_id);
+        tenant.verify_pages().await;
+    });
+}
