@@ -26,5 +26,5 @@ mod witnesses;
 pub use client::{BranchAddress, Client};
 pub use commit::CommitBuilder;
 pub use lock::BranchLock;
-pub use quota::{ConnectionPermit, TenantQuota};
+pub use quota::{ConnectionPermit, ListPermit, TenantQuota};
 pub use snapshot::Snapshot;

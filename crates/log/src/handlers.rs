@@ -5,11 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint},
-    history::ListHistory,
-    lookup::{
-        GetBranch, GetWrittenPages, IsTimelinePurged, ListBranches, ListDeletedBranches,
-        ReleaseLock, RenewLock,
-    },
+    lookup::{GetBranch, GetWrittenPages, IsTimelinePurged, ReleaseLock, RenewLock},
     record::{
         AppendRecord, AppendResponse, GetSessionGeneration, MAX_RECORD_PAGE_BYTES, RecordOutcome,
     },
@@ -74,20 +70,7 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
             .await?
             .get_branch(request.principal, &request.name)
     });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListBranches| {
-        let tenant = read_tenant(&node, request.tenant_id, request.principal).await?;
-        let list = move || {
-            tenant.list_branches(request.principal, request.after.as_deref(), request.limit)
-        };
-        Ok(node.context.environment.run_blocking(list).await)
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListDeletedBranches| {
-        let tenant = read_tenant(&node, request.tenant_id, request.principal).await?;
-        tenant.list_deleted_branches(request.principal, request.after, request.limit)
-    });
-    router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListHistory| {
-        read_tenant(&node, request.tenant_id, request.principal).await?.list_history(&request)
-    });
+    crate::lists::add_routes(node, router);
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: DescribePin| {
         let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
         node.context.environment.run_blocking(move || tenant.describe_pin(request.pin_id)).await
@@ -122,7 +105,7 @@ pub(crate) fn find_led_partition(node: &LogNode, tenant_id: TenantId) -> Result<
 }
 
 /// Returns a linearizable, immutable copy of the tenant.
-async fn read_tenant(
+pub(crate) async fn read_tenant(
     node: &LogNode,
     tenant_id: TenantId,
     principal: Principal,

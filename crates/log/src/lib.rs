@@ -10,6 +10,7 @@ mod change_feed;
 mod delivery;
 mod handlers;
 mod leader;
+mod lists;
 mod locks;
 mod node;
 mod optimistic_commit;

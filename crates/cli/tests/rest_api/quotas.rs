@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagefork_sdk::{ApiError, CreateBranchRequest, Method};
-use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use serde_json::{Value, json};
 
 use crate::fixture::{
@@ -190,4 +190,21 @@ async fn read_delete_and_drop_at_the_storage_quota() {
     assert_eq!(result.affected_row_count, 1);
     run_sql("main", "DROP TABLE items").await.unwrap();
     run_sql("main", "VACUUM").await.unwrap();
+}
+
+/// The paused log nodes keep every admitted list in progress.
+#[tokio::test]
+async fn bound_the_lists_in_progress() {
+    let fixture = Fixture::start().await;
+    let (client, log_ids) = (&fixture.owners[0], fixture.cluster.list_node_ids(NodeRole::Log));
+    for suffix in ["?limit=5000", "?deleted=true", "/main/history"] {
+        let path = format!("{BRANCHES_PATH}{suffix}");
+        let fetch_status = async || send_request(client, "GET", &path, "").await.0;
+        wait_until(async || fetch_status().await == 200, TEST_TIMEOUT).await;
+        log_ids.iter().for_each(|&id| fixture.cluster.pause_node(id).unwrap());
+        let mut statuses: FuturesUnordered<_> = (0..280).map(|_| fetch_status()).collect();
+        assert!(statuses.by_ref().any(async |status| status == 429).await, "{path}");
+        log_ids.iter().for_each(|&id| fixture.cluster.resume_node(id).unwrap());
+        statuses.count().await;
+    }
 }

@@ -6,6 +6,7 @@
 //! stays in force.
 
 mod connections;
+mod lists;
 mod metrics;
 mod reporter;
 
@@ -25,9 +26,9 @@ use tokio::{
     time::{self, Instant},
 };
 
-pub use self::connections::ConnectionPermit;
 pub(crate) use self::reporter::Quotas;
 use self::{connections::ConnectionCounts, reporter::ReportQueue};
+pub use self::{connections::ConnectionPermit, lists::ListPermit};
 
 const BURST_DURATION: Duration = Duration::from_secs(1);
 /// New work is refused if it would wait longer than this for the tenant's earlier work.
@@ -51,6 +52,8 @@ struct SharedState {
     state_changed: Notify,
     /// One permit per byte of the chunks in flight, of all of the tenant's commits.
     staging_permits: OnceLock<FairSemaphore>,
+    /// One permit per requested entry of the lists in progress.
+    list_permits: OnceLock<FairSemaphore>,
 }
 
 struct QuotaState {
@@ -95,6 +98,7 @@ impl TenantQuota {
             state,
             state_changed,
             staging_permits,
+            list_permits: OnceLock::new(),
         }))
     }
 

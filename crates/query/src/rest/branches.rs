@@ -3,14 +3,14 @@
 use axum::{
     Json,
     http::{StatusCode, header},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
 };
 use pagefork_api::{
     Branch, BranchList, CreateBranchRequest, DeleteBranchOptions, Deletion, LSN_HEADER,
     ListOptions, ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
 };
 use pagefork_auth::Access;
-use pagefork_client::BranchAddress;
+use pagefork_client::{BranchAddress, ListPermit};
 use pagefork_protocol::{
     lookup::{ListBranches, ListDeletedBranches},
     record::{Fork, Record, RecordOutcome},
@@ -22,7 +22,7 @@ use pagefork_types::{
 
 use super::{
     error::{RestResult, create_outcome_error},
-    paging::PageRequest,
+    paging::{PageRequest, create_page_response},
     request::{NoFields, RequestContext, RestRequest},
     time::{convert_from_api_time, convert_to_api_time},
 };
@@ -57,13 +57,13 @@ pub(super) async fn create_branch(
     responses((status = 200, description = "One page", body = BranchList)))]
 pub(super) async fn list_branches(
     RestRequest { context, path: tenant, query, .. }: RestRequest<String, NoFields, ListOptions>,
-) -> RestResult<Json<BranchList>> {
+) -> RestResult<Response> {
     let page = PageRequest::parse(&query)?;
     let fetch_page = |access| fetch_branches(&context, &tenant, access, &page, query.deleted);
-    let mut branches = context.run_with_access(&tenant, fetch_page).await?;
+    let (mut branches, permit) = context.run_with_access(&tenant, fetch_page).await?;
     let next_cursor =
         page.truncate_to_page(&mut branches, |branch| (&branch.name, branch.timeline_id));
-    Ok(Json(BranchList { branches, next_cursor }))
+    Ok(create_page_response(&BranchList { branches, next_cursor }, permit))
 }
 
 async fn fetch_branches(
@@ -72,17 +72,17 @@ async fn fetch_branches(
     Access { tenant_id, principal, .. }: Access,
     page: &PageRequest,
     deleted: bool,
-) -> Result<Vec<Branch>> {
+) -> Result<(Vec<Branch>, ListPermit)> {
     let (cluster, partition_id) = (&context.state.cluster, tenant_id.get_partition_id());
     let (after, limit) = (page.after.clone(), page.get_fetch_limit());
+    let permit =
+        context.state.client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
     if !deleted {
         let after = after.map(|(name, _)| name);
         let request = ListBranches { tenant_id, principal, after, limit };
         let branches = cluster.query_partition(partition_id, &request).await?;
-        return Ok(branches
-            .into_iter()
-            .map(|info| describe_branch(context, tenant, info))
-            .collect());
+        let branches = branches.into_iter().map(|info| describe_branch(context, tenant, info));
+        return Ok((branches.collect(), permit));
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
@@ -94,7 +94,7 @@ async fn fetch_branches(
         };
         Branch { deletion: Some(deletion), ..describe_branch(context, tenant, info.branch) }
     });
-    Ok(branches.collect())
+    Ok((branches.collect(), permit))
 }
 
 /// Get a branch

@@ -1,4 +1,4 @@
-use axum::Json;
+use axum::response::Response;
 use pagefork_api::{History, HistoryEntry, HistoryEvent, PageOptions};
 use pagefork_auth::Access;
 use pagefork_protocol::history::{self, ListHistory};
@@ -6,7 +6,7 @@ use pagefork_types::{Lsn, validate_branch_name};
 
 use super::{
     error::RestResult,
-    paging::PageRequest,
+    paging::{PageRequest, create_page_response},
     request::{NoFields, RestRequest},
     time::convert_to_api_time,
 };
@@ -20,20 +20,24 @@ use super::{
     responses((status = 200, description = "One page", body = History)))]
 pub(super) async fn list_history(
     request: RestRequest<(String, String), NoFields, PageOptions>,
-) -> RestResult<Json<History>> {
+) -> RestResult<Response> {
     let RestRequest { context, path: (tenant, name), query, .. } = request;
     validate_branch_name(&name)?;
     let page = PageRequest::new(query.limit, query.cursor.as_deref())?;
     let (before_lsn, limit) =
         (page.after.as_ref().map(|&(_, lsn)| Lsn(lsn)), page.get_fetch_limit());
-    let cluster = &context.state.cluster;
+    let (client, cluster) = (&context.state.client, &context.state.cluster);
     let fetch_page = |Access { tenant_id, principal, .. }| {
         let request = ListHistory { tenant_id, principal, name: name.clone(), before_lsn, limit };
-        async move { cluster.query_partition(tenant_id.get_partition_id(), &request).await }
+        async move {
+            let permit = client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
+            Ok((cluster.query_partition(tenant_id.get_partition_id(), &request).await?, permit))
+        }
     };
-    let mut entries = context.run_with_access(&tenant, fetch_page).await?;
+    let (mut entries, permit) = context.run_with_access(&tenant, fetch_page).await?;
     let next_cursor = page.truncate_to_page(&mut entries, |entry| ("", entry.lsn.0));
-    Ok(Json(History { entries: entries.into_iter().map(describe_entry).collect(), next_cursor }))
+    let entries = entries.into_iter().map(describe_entry).collect();
+    Ok(create_page_response(&History { entries, next_cursor }, permit))
 }
 
 fn describe_entry(entry: history::HistoryEntry) -> HistoryEntry {

@@ -1,0 +1,44 @@
+//! Bounds the list entries that a tenant has in flight through this node, and with them the responses
+//! that this node and the log's leader buffer.
+
+use std::time::Duration;
+
+use pagefork_scheduler::{
+    FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig,
+};
+use pagefork_types::{Result, error};
+use tokio::time;
+
+use super::TenantQuota;
+
+/// An entry takes up to about 2 KiB.
+const MAX_ENTRY_COUNT: u64 = 16_000;
+const MAX_WAITER_COUNT: usize = 256;
+const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[must_use]
+pub struct ListPermit {
+    _permit: Permit,
+    /// Prevents the eviction of the tenant's semaphore.
+    _quota: TenantQuota,
+}
+
+impl TenantQuota {
+    /// Precedes the request for a list of up to `entry_count` entries. The permit must last until the
+    /// client has received them.
+    pub async fn acquire_list_permit(self, entry_count: u32) -> Result<ListPermit> {
+        let config = SemaphoreConfig::new(Isolation::Enabled, MAX_ENTRY_COUNT, MAX_WAITER_COUNT);
+        let permits = self.0.list_permits.get_or_init(|| FairSemaphore::new(config));
+        let (tenant_id, cost) = (self.0.tenant_id, entry_count.into());
+        let request =
+            PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
+        match time::timeout(WAIT_TIMEOUT, permits.acquire_permit(request)).await {
+            Ok(Ok(permit)) => Ok(ListPermit { _permit: permit, _quota: self }),
+            _ => Err(error!(
+                QuotaExceeded,
+                "the tenant's lists in progress request {MAX_ENTRY_COUNT} entries, the most that one query \
+                 node allows; retry later"
+            )),
+        }
+    }
+}
