@@ -126,6 +126,9 @@ impl Worker {
         self.workload.write_started.notify_waiters();
         self.last_request_id.sequence_number += 1;
         self.last_request_id.acknowledged_below += 1;
+        let partition_id = tenant.id.get_partition_id();
+        self.last_request_id.generation =
+            *self.session_generations.entry(partition_id).or_default();
         let request = AppendRecord {
             tenant_id: tenant.id,
             principal: Principal::Admin,
@@ -136,10 +139,10 @@ impl Worker {
             release_lock: None,
             known_lsn: None,
         };
-        let append = || self.cluster.submit_to_partition(tenant.id.get_partition_id(), &request);
+        let append = || self.cluster.submit_to_partition(partition_id, &request);
         let (interval, result) = self.workload.retry_until_definite(append).await;
         if let Ok(response) = &result {
-            self.last_request_id.generation = response.generation;
+            self.session_generations.insert(partition_id, response.generation);
             self.record_acknowledgement(tenant, interval);
         }
         (interval, result.map(|response| response.outcome))

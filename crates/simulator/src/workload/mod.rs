@@ -10,9 +10,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use pagefork_client::Client;
 use pagefork_membership::Cluster;
 use pagefork_platform::Environment;
-use pagefork_protocol::{record::RequestId, tenant::Position};
+use pagefork_protocol::{
+    record::{RequestId, SessionGeneration},
+    tenant::Position,
+};
 use pagefork_simulated_platform::{SeededRandom, Simulation};
-use pagefork_types::{Lsn, MAIN_BRANCH, Result, TenantId, Timestamp};
+use pagefork_types::{Lsn, MAIN_BRANCH, PartitionId, Result, TenantId, Timestamp};
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rand::{
@@ -164,6 +167,7 @@ pub struct Worker {
     client: Client,
     random: SeededRandom,
     last_request_id: RequestId,
+    session_generations: BTreeMap<PartitionId, SessionGeneration>,
     held_snapshots: Vec<OpenedSnapshot>,
 }
 
@@ -191,6 +195,7 @@ impl Worker {
                 environment: environment.clone(),
                 client: client.clone(),
                 random,
+                session_generations: BTreeMap::new(),
                 last_request_id: RequestId {
                     client_id,
                     sequence_number: 0,
