@@ -216,9 +216,8 @@ impl Transaction {
             return Err(SqlError::from_result_code(ffi::SQLITE_READONLY, message));
         };
         if access.lock.is_none() {
-            let request = access.client.lock_branch(&access.branch, self.busy_timeout);
+            let request = access.client.lock_same_branch(&access.branch, &info, self.busy_timeout);
             let (head, lock) = coroutine::block_on(request)?.map_err(convert_lock_error)?;
-            check_timeline(&info, head.get_info())?;
             if head.get_info().lsn != info.lsn {
                 return Err(self.record_conflict());
             }
@@ -310,12 +309,4 @@ pub(crate) fn convert_lock_error(error: Error) -> SqlError {
         }
         _ => error.into(),
     }
-}
-
-/// Fails unless the timeline of a transaction's `snapshot` is still that of the branch's `head`.
-pub(crate) fn check_timeline(snapshot: &SnapshotInfo, head: &SnapshotInfo) -> SqlResult<()> {
-    if snapshot.timeline.id == head.timeline.id {
-        return Ok(());
-    }
-    Err(error!(TimelineReplaced, "the branch was reset or replaced during the transaction").into())
 }

@@ -25,7 +25,7 @@ use crate::{
     SqlError, SqlResult, SqliteEngine,
     context::ContextPointer,
     coroutine,
-    database_file::{Transaction, WriteAccess, check_timeline},
+    database_file::{Transaction, WriteAccess},
     engine_tag::IMPORT_COUNTER,
     erasure::{erase_free_space, read_free_space},
     scheduler::set_task_priority,
@@ -189,8 +189,12 @@ impl FileSession {
         if !info.is_writable || self.position != Position::Head {
             return Err(create_read_only_error());
         }
-        let Some((head, lock)) = self.wait_for_lock().await? else { return Ok(FileResponse::Busy) };
-        check_timeline(&info, &head)?;
+        let Some(result) = self.wait_for_lock().await.transpose() else {
+            return Ok(FileResponse::Busy);
+        };
+        let head = result.as_ref().map(|(head, _)| head);
+        self.engine.0.client.check_same_branch(self.branch.tenant_id, &info, head).await?;
+        let (head, lock) = result?;
         if head.lsn > info.lsn {
             self.lock_request = Some(LockRequest::Granted(head, lock));
             return Ok(FileResponse::Busy);

@@ -3,6 +3,7 @@
 mod aborts;
 mod bad_input;
 mod batons;
+mod branch_changes;
 mod consecutive_writes;
 mod cursors;
 mod equivalence;

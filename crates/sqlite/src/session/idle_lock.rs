@@ -4,10 +4,7 @@
 use rusqlite::ffi;
 
 use super::Session;
-use crate::{
-    SqlResult,
-    database_file::{check_timeline, convert_lock_error},
-};
+use crate::{SqlResult, database_file::convert_lock_error};
 
 impl Session {
     /// Lets other writers proceed. If one commits, this session's transaction cannot.
@@ -29,9 +26,9 @@ impl Session {
         else {
             return Ok(true);
         };
-        let request = self.engine.0.client.lock_branch(&self.branch, self.get_busy_timeout());
+        let request =
+            self.engine.0.client.lock_same_branch(&self.branch, &info, self.get_busy_timeout());
         let (head, lock) = request.await.map_err(convert_lock_error)?;
-        check_timeline(&info, head.get_info())?;
         let is_head = head.get_info().lsn == info.lsn;
         if let Some(connection) = self.connection.as_ref().filter(|_| is_head)
             && let Some(mut transaction) = connection.get_transaction()

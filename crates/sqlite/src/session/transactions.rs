@@ -11,7 +11,7 @@ use crate::{
     SqlResult,
     connection::{Connection, get_shareable_tag},
     coroutine::Runner,
-    database_file::{Transaction, WriteAccess, check_timeline, convert_lock_error},
+    database_file::{Transaction, WriteAccess, convert_lock_error},
     pool::PoolKey,
     sql_text::StatementKind,
 };
@@ -52,19 +52,22 @@ impl Session {
                 .validated_at
                 .is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
             if is_due && kind != StatementKind::EndTransaction {
-                check_timeline(
-                    &info,
-                    engine.client.open_snapshot(branch, Position::Head).await?.get_info(),
-                )?;
+                engine.client.open_same_branch(branch, &info).await?;
                 self.transaction.validated_at = Some(Instant::now());
             }
             return Ok(None);
         }
 
         self.is_head_confirmed = self.guessed_head.is_none();
+        let lock_branch = async || match &current_info {
+            Some(info) => {
+                Box::pin(engine.client.lock_same_branch(branch, info, busy_timeout)).await
+            }
+            None => engine.client.lock_branch(branch, busy_timeout).await,
+        };
         let locked_snapshot = match takes_lock {
             true if self.guessed_head.is_some() => self.guessed_head.take(),
-            true => match engine.client.lock_branch(branch, busy_timeout).await {
+            true => match lock_branch().await {
                 Ok(locked_snapshot) => Some(locked_snapshot),
                 // SQLite refuses the statement if it does write to the branch.
                 Err(error) if error.code == ErrorCode::PermissionDenied => None,
@@ -82,7 +85,10 @@ impl Session {
             return Err(Error::new(ErrorCode::InvalidArgument, message).into());
         }
         if let Some(info) = current_info {
-            check_timeline(&info, snapshot.get_info())?;
+            engine
+                .client
+                .check_same_branch(branch.tenant_id, &info, Ok(snapshot.get_info()))
+                .await?;
         }
         self.transaction.validated_at = Some(Instant::now());
         let write_access = can_write.then(|| WriteAccess {
