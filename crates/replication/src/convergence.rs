@@ -7,18 +7,18 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::{Arc, atomic::Ordering},
+    sync::atomic::Ordering,
     time::Duration,
 };
 
 use openraft::{BasicNode, ChangeMembers, Instant, async_runtime::WatchReceiver};
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{ErrorCode, Result, ensure, error};
 use tokio::time;
 
 use crate::{
     group::{GroupState, Statuses},
-    messages::{ReplicaKey, ResetReplica, Trust},
-    raft_types::{LogId, Membership, Raft, ReplicaId, StoredMembership, get_address, is_quorum},
+    messages::{RemovalProof, ReplicaKey, ResetReplica, Trust},
+    raft_types::{LogId, Membership, Raft, ReplicaId, get_address, is_quorum},
     replica::{Replica, convert_raft_error},
 };
 
@@ -32,8 +32,9 @@ const MIN_RESPONSIVE_DURATION: Duration = Duration::from_secs(10);
 
 impl GroupState {
     /// Returns a membership that was committed, and the group's latest, at a time during the call.
-    pub async fn confirm_membership(&self) -> Result<Arc<StoredMembership>> {
-        let raft = self.get_replica()?.get_raft()?;
+    pub async fn confirm_membership(&self) -> Result<(Membership, RemovalProof)> {
+        let replica = self.get_replica()?;
+        let raft = replica.get_raft()?;
         let term = self.get_leader_term()?;
         let state = raft.with_raft_state(|state| state.membership_state.clone());
         let state = state.await.map_err(convert_raft_error)?;
@@ -44,7 +45,11 @@ impl GroupState {
             "the membership of group {} is changing",
             self.id
         );
-        Ok(state.committed().clone())
+        let proof = RemovalProof {
+            history_id: replica.get_identity().history_id,
+            membership_log_id: *state.committed().log_id(),
+        };
+        Ok((state.committed().membership().clone(), proof))
     }
 }
 
@@ -210,26 +215,24 @@ impl Convergence<'_> {
             });
             !statuses.is_empty()
         };
-        // The statuses predate the confirmation, so no newer leader has added these replicas.
-        if !retain_replaceable(&view.membership)
-            || !retain_replaceable(self.group.confirm_membership().await?.membership())
-        {
+        if !retain_replaceable(&view.membership) {
             return Ok(false);
         }
+        // The statuses predate the confirmation, so no newer leader has added these replicas.
+        let (membership, proof) = self.group.confirm_membership().await?;
+        retain_replaceable(&membership);
         let (mut new_learners, mut old_learner_ids) = (BTreeMap::new(), BTreeSet::new());
         for (address, status) in statuses {
-            let key = ReplicaKey { group_id: self.group.id, replica_id: status.replica_id };
-            match self
-                .group
-                .node
-                .control_rpc
-                .call(&address, &ResetReplica(key), CHANGE_TIMEOUT)
-                .await
-            {
+            let target = ReplicaKey { group_id: self.group.id, replica_id: status.replica_id };
+            let request = ResetReplica { target, proof, expected_last_log_id: status.last_log_id };
+            match self.group.node.control_rpc.call(&address, &request, CHANGE_TIMEOUT).await {
                 Ok(replica_id) => {
                     old_learner_ids
                         .extend(view.find_id(view.membership.non_write_voter_ids(), &address));
                     new_learners.insert(replica_id, BasicNode::new(address));
+                }
+                Err(error) if error.code == ErrorCode::InvalidArgument => {
+                    tracing::error!(%error, "cannot create a learner");
                 }
                 Err(error) => tracing::debug!(%error, address, "cannot create a learner"),
             }
@@ -279,9 +282,15 @@ impl Convergence<'_> {
 
     /// Returns whether a voter could take over.
     async fn transfer_to_any_voter(&mut self, view: &View) -> Result<bool> {
-        for address in
-            view.members.iter().filter(|address| **address != self.group.node.config.address)
-        {
+        // If a move is cancelled after it has removed the leader, no voter may be a member.
+        let voter_addresses =
+            view.membership.voter_ids().filter_map(|id| get_address(&view.membership, id));
+        let other_addresses =
+            voter_addresses.filter(|address| view.members.iter().all(|member| member != address));
+        let mut addresses: Vec<_> =
+            view.members.iter().map(String::as_str).chain(other_addresses).collect();
+        addresses.retain(|address| *address != self.group.node.config.address);
+        for address in addresses {
             if let Some(replica_id) = self.find_successor(view, address).await {
                 return self.transfer_leadership(replica_id, address).await.map(|()| true);
             }

@@ -14,6 +14,7 @@ use pagefork_types::Result;
 
 use crate::{
     admission::{self, Poller},
+    fence,
     group::{GroupState, Statuses},
     host::DISK_RETRY_DELAY,
     identity::Identity,
@@ -94,12 +95,12 @@ pub(crate) async fn wait_for_decision(group: &GroupState, replica: &Replica) -> 
         }
         let mut survivor_addresses: BTreeSet<_> = named_addresses.iter().cloned().collect();
         if survivor_addresses.is_empty() {
-            let membership = admission::find_latest_membership(&statuses);
+            let membership = fence::find_latest_membership(&statuses);
             survivor_addresses.extend(membership.into_iter().flat_map(admission::list_addresses));
             survivor_addresses.extend(group.list_members());
             survivor_addresses.extend(statuses.keys().cloned());
         }
-        match decide_recovery(&group.node.config.address, &survivor_addresses, statuses) {
+        match decide_recovery(group, replica, &survivor_addresses, statuses) {
             Ok(decision) => return decision,
             Err(reason) => {
                 let reason = format!("force-recovery {reason}");
@@ -122,7 +123,8 @@ async fn has_confirmed_leader(group: &GroupState, replica: &Replica, statuses: &
 
 /// The error is the reason to wait.
 fn decide_recovery(
-    own_address: &str,
+    group: &GroupState,
+    replica: &Replica,
     survivor_addresses: &BTreeSet<String>,
     statuses: Statuses,
 ) -> Result<Decision, String> {
@@ -135,7 +137,9 @@ fn decide_recovery(
     let latest_term = statuses.values().map(|status| status.term).max().unwrap_or_default();
     let (survivors, others): (Statuses, Statuses) =
         statuses.into_iter().partition(|(address, _)| survivor_addresses.contains(address));
-    if admission::compute_fence(&survivors).is_some() {
+    if fence::has_verified_quorum(&survivors)
+        || fence::compute_fence(replica.id, &group.list_members(), &survivors).is_ok()
+    {
         return Ok(Decision::StartNormally);
     }
     let may_vote =
@@ -151,7 +155,7 @@ fn decide_recovery(
     let longest_log = (survivors.iter().filter(|(_, status)| status.origin.has_data()))
         .max_by_key(|&(address, status)| (status.last_log_id, may_vote(status), address));
     match longest_log {
-        Some((address, _)) if address != own_address => {
+        Some((address, _)) if *address != group.node.config.address => {
             Err(format!("takes effect on node {address}, which has the longest log"))
         }
         _ => Ok(Decision::ForceRecovery { latest_term }),

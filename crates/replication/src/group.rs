@@ -20,7 +20,7 @@ use crate::{
     StateMachine,
     host::Node,
     identity::{Identity, IdentityWriter},
-    messages::{GetReplicaStatus, ReplicaStatus},
+    messages::{GetReplicaStatus, RemovalProof, ReplicaStatus},
     proposals::Proposer,
     raft_types::{ReplicaId, get_address},
     reads::ReadRounds,
@@ -104,6 +104,7 @@ impl<S: StateMachine> Group<S> {
 /// Asks the supervisor to replace the replica `replica_id`, and to return the new ID.
 pub(crate) struct ResetRequest {
     pub replica_id: ReplicaId,
+    pub proof: RemovalProof,
     pub responder: oneshot::Sender<ReplicaId>,
 }
 
@@ -118,6 +119,8 @@ pub(crate) struct GroupState {
     /// Absent while a replica is loaded or stopped.
     pub replica: RwLock<Option<Arc<Replica>>>,
     pub leadership: watch::Sender<Option<u64>>,
+    /// The leader that last asked for this node's status.
+    pub leader_hint: RwLock<Option<String>>,
     pub read_rounds: ReadRounds,
     pub reset_requests: mpsc::Sender<ResetRequest>,
     pub identity_writer: IdentityWriter,
@@ -180,12 +183,16 @@ impl GroupState {
 
     pub fn get_status(&self) -> Result<ReplicaStatus> {
         let replica = self.get_replica()?;
+        let Identity { origin, history_id, tombstone, .. } = replica.get_identity();
         Ok(ReplicaStatus {
             replica_id: replica.id,
             format_version: self.format_version,
-            origin: replica.get_identity().origin,
+            origin,
+            history_id,
+            tombstone,
             // Trust is read first: the log that justifies it is then visible too.
             trust: replica.get_trust(),
+            generations: replica.log.get_generations(),
             last_log_id: replica.log.get_last_log_id(),
             term: replica.log.get_term(),
             membership: replica.find_membership(),
@@ -200,7 +207,8 @@ impl GroupState {
 
     /// Asks every address at once. A node with another format version counts as unreachable.
     pub async fn collect_statuses(&self, addresses: impl IntoIterator<Item = String>) -> Statuses {
-        let request = &GetReplicaStatus { group_id: self.id };
+        let leader_address = self.leadership.borrow().map(|_| self.node.config.address.clone());
+        let request = &GetReplicaStatus { group_id: self.id, leader_address };
         let responses = join_all(addresses.into_iter().map(|address| async move {
             let status = match address == self.node.config.address {
                 true => self.get_status().ok()?,

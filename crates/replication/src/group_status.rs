@@ -13,7 +13,7 @@ impl<S: StateMachine> Group<S> {
     /// Asks every voter. Fails unless this node leads the group and no change of members is uncommitted.
     pub async fn get_status(&self) -> Result<GroupStatus> {
         let group = &self.proposer.group;
-        let membership = group.confirm_membership().await?.membership().clone();
+        let (membership, _) = group.confirm_membership().await?;
         let committed = group.get_replica()?.get_raft()?.metrics().borrow_watched().local_committed;
         let min_index = committed.map_or(0, |id| id.index.saturating_sub(MAX_READY_LAG_ENTRIES));
         let get_member_address = |id| Some(get_address(&membership, id)?.to_owned());

@@ -2,17 +2,20 @@
 
 use std::sync::Arc;
 
+use futures_util::TryFutureExt;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp, ensure, error};
 use tokio::sync::oneshot;
 
 use crate::{
+    generations::CheckedResponse,
     group::ResetRequest,
     host::OpenGroups,
     messages::{
         AppendEntries, AppendResponse, CheckRemoval, GetReplicaStatus, GetTerm, GetTime,
-        ReplicaKey, RequestVote, ResetReplica, SendSnapshotChunk, TransferLeadership, Trust,
+        RecordGeneration, ReplicaKey, RequestVote, ResetReplica, SendSnapshotChunk,
+        TransferLeadership, Trust,
     },
     raft_types::{RaftTypes, ReplicaId},
     replica::{Replica, convert_raft_error},
@@ -25,19 +28,36 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     router.add_route(groups.clone(), receive_snapshot_chunk);
     router.add_route(groups.clone(), reset_replica);
     router.add_route(groups.clone(), async |groups, GetTerm(target)| {
-        Ok(get_verified_replica(&groups, target)?.log.get_term())
+        let replica = groups.get_group(target.group_id)?.get_replica()?;
+        ensure!(
+            replica.get_trust() == Trust::Verified
+                && replica.get_witness_id(replica.id) == target.replica_id,
+            Unavailable,
+            "the witness {target:?} is not on this node, or has not caught up"
+        );
+        Ok(replica.log.get_term())
     });
     router.add_route(groups.clone(), async |groups, GetTime(target)| {
         Ok(get_replica(&groups, target)?.node.environment.clock.get_time())
     });
     router.add_route(groups.clone(), async |groups, request: GetReplicaStatus| {
-        groups.request_group(request.group_id)?.get_status()
+        let group = groups.request_group(request.group_id)?;
+        if request.leader_address.is_some() {
+            *group.leader_hint.write() = request.leader_address;
+        }
+        group.get_status()
     });
     router.add_route(groups.clone(), async |groups, CheckRemoval(key)| {
-        let membership = groups.get_group(key.group_id)?.confirm_membership().await?;
+        let (membership, proof) = groups.get_group(key.group_id)?.confirm_membership().await?;
         // The initial membership has removed no replica.
-        Ok(membership.log_id().is_some_and(|log_id| log_id.index > 0)
-            && membership.membership().get_node(&key.replica_id).is_none())
+        let is_initial = proof.membership_log_id.is_none_or(|log_id| log_id.index == 0);
+        Ok((!is_initial && membership.get_node(&key.replica_id).is_none()).then_some(proof))
+    });
+    router.add_route(groups.clone(), async |groups, request: RecordGeneration| {
+        let replica = get_replica(&groups, request.target)?;
+        replica.node.wal.check_writable()?;
+        replica.record_generation(request.replica_id, request.generation).await;
+        Ok(())
     });
 }
 
@@ -55,16 +75,18 @@ fn get_verified_replica(groups: &OpenGroups, target: ReplicaKey) -> Result<Arc<R
 
 async fn append_entries(
     groups: Arc<OpenGroups>,
-    AppendEntries { target, request }: AppendEntries,
-) -> Result<(AppendResponse, Timestamp, bool)> {
+    AppendEntries { target, generations, request }: AppendEntries,
+) -> Result<(CheckedResponse<AppendResponse>, Timestamp, bool)> {
     let replica = get_replica(&groups, target)?;
     if !request.entries.is_empty() {
         replica.node.wal.check_writable()?;
     }
+    let raft = replica.get_raft()?;
     // A cooperative yield before the request reaches Raft would let the next request overtake it.
-    let result = tokio::task::unconstrained(replica.get_raft()?.append_entries(request)).await;
+    let append =
+        tokio::task::unconstrained(raft.append_entries(request)).map_err(convert_raft_error);
     Ok((
-        result.map_err(convert_raft_error)?.into(),
+        replica.handle_checked_request(&generations, append).await?.map(AppendResponse::from),
         replica.node.environment.clock.get_time(),
         replica.node.is_space_low(),
     ))
@@ -72,8 +94,8 @@ async fn append_entries(
 
 async fn request_vote(
     groups: Arc<OpenGroups>,
-    RequestVote { target, request, is_pre_vote }: RequestVote,
-) -> Result<VoteResponse<RaftTypes>> {
+    RequestVote { target, generations, request, is_pre_vote }: RequestVote,
+) -> Result<CheckedResponse<VoteResponse<RaftTypes>>> {
     let replica = get_replica(&groups, target)?;
     let raft = replica.get_raft()?;
     let fence = *replica.fence.lock();
@@ -82,9 +104,9 @@ async fn request_vote(
         Unavailable,
         "{target:?} may have acknowledged entries up to {fence:?}, which the candidate lacks"
     );
-    let response =
-        if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await };
-    response.map_err(convert_raft_error)
+    let vote =
+        async { if is_pre_vote { raft.pre_vote(request).await } else { raft.vote(request).await } };
+    replica.handle_checked_request(&generations, vote.map_err(convert_raft_error)).await
 }
 
 async fn transfer_leadership(
@@ -98,7 +120,7 @@ async fn transfer_leadership(
 async fn receive_snapshot_chunk(
     groups: Arc<OpenGroups>,
     chunk: SendSnapshotChunk,
-) -> Result<Option<SnapshotResponse<RaftTypes>>> {
+) -> Result<Option<CheckedResponse<SnapshotResponse<RaftTypes>>>> {
     let replica = get_replica(&groups, chunk.target)?;
     let mut incoming_snapshot = replica.incoming_snapshot.lock().await;
     let (raft, snapshots) = (replica.get_raft()?, &replica.snapshots);
@@ -111,23 +133,35 @@ async fn receive_snapshot_chunk(
         .take_if(|(id, partial)| *id == chunk.transfer_id && partial.length == chunk.offset)
         .ok_or_else(|| error!(Unavailable, "no snapshot transfer is at offset {}", chunk.offset))?;
     snapshots.append_bytes(&mut partial, &chunk.bytes).await?;
-    let Some((vote, meta)) = chunk.installation else {
+    let Some((vote, generations, meta)) = chunk.installation else {
         *incoming_snapshot = Some((transfer_id, partial));
         return Ok(None);
     };
     let snapshot = snapshots.sync_partial(partial, meta).await?;
     snapshots.read_content(snapshot.file.clone()).await?;
-    raft.install_full_snapshot(vote, snapshot.into()).await.map(Some).map_err(convert_raft_error)
+    let install = raft.install_full_snapshot(vote, snapshot.into()).map_err(convert_raft_error);
+    replica.handle_checked_request(&generations, install).await.map(Some)
 }
 
 async fn reset_replica(
     groups: Arc<OpenGroups>,
-    ResetReplica(key): ResetReplica,
+    ResetReplica { target: key, proof, expected_last_log_id }: ResetReplica,
 ) -> Result<ReplicaId> {
     let group = groups.get_group(key.group_id)?;
+    let replica = get_replica(&groups, key)?;
+    replica.check_removal_proof(proof)?;
+    ensure!(
+        replica.log.get_last_log_id() == expected_last_log_id,
+        Unavailable,
+        "the log of {key:?} no longer ends at {expected_last_log_id:?}"
+    );
     // The node's own member list is not consulted: a new controller learns it only from the group.
     let (responder, receiver) = oneshot::channel();
     // A full channel drops the responder, which fails this request.
-    let _ = group.reset_requests.try_send(ResetRequest { replica_id: key.replica_id, responder });
+    let _ = group.reset_requests.try_send(ResetRequest {
+        replica_id: key.replica_id,
+        proof,
+        responder,
+    });
     receiver.await.map_err(|_| error!(Unavailable, "{key:?} is not on this node, or is busy"))
 }

@@ -241,6 +241,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             members,
             replica: RwLock::default(),
             leadership: watch::Sender::default(),
+            leader_hint: RwLock::default(),
             read_rounds: Default::default(),
             reset_requests,
             identity_writer: Default::default(),

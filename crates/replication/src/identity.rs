@@ -1,6 +1,6 @@
 //! The file `group-<ID>` that names a group's replica on this node, and says how far it is trusted.
 //!
-//! Format: an [`Identity`] in a metadata file, version 1. The WAL's records and the snapshot belong to
+//! Format: an [`Identity`] in a metadata file, version 2. The WAL's records and the snapshot belong to
 //! a replica ID, so replacing the identity discards them atomically.
 
 use std::{
@@ -13,19 +13,22 @@ use std::{
 };
 
 use pagefork_platform::{Environment, FileSystem, MetadataFormat};
-use pagefork_types::Result;
+use pagefork_types::{ErrorCode, Result};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     host::{DISK_RETRY_DELAY, Node},
-    raft_types::{Membership, ReplicaId},
+    raft_types::{LogId, Membership, ReplicaId},
     scrubbing::scrub_metadata_file,
     wal::is_corrupt,
 };
 
 const IDENTITY_PREFIX: &str = "group-";
-const IDENTITY_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFGROUPI", version: 1 };
+const IDENTITY_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFGROUPI", version: 2 };
+const LEGACY_IDENTITY_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..IDENTITY_FORMAT };
+/// The history of every group that was founded with version 1 of the file.
+const LEGACY_HISTORY_ID: u64 = 0;
 
 /// How a replica came to be part of its group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -56,6 +59,10 @@ pub(crate) struct Identity {
     pub verified_boot_token: u64,
     /// The replica is known to have lost synced data.
     pub is_stale: bool,
+    /// The random ID of the group's founding. Absent while unassigned, and after a corrupt file.
+    pub history_id: Option<u64>,
+    /// The committed membership on whose evidence this disk erased its previous replica.
+    pub tombstone: Option<LogId>,
 }
 
 impl Identity {
@@ -66,6 +73,8 @@ impl Identity {
             format_version: Some(format_version),
             verified_boot_token: node.wal.boot_token,
             is_stale: false,
+            history_id: None,
+            tombstone: None,
         }
     }
 
@@ -88,6 +97,25 @@ fn get_identity_path(directory: &Path, group_id: u32) -> PathBuf {
     directory.join(format!("{IDENTITY_PREFIX}{group_id}"))
 }
 
+/// Reads either version of the file. Blocks.
+fn read_identity(file_system: &dyn FileSystem, path: &Path) -> Result<Option<Identity>> {
+    let fields = match LEGACY_IDENTITY_FORMAT.read_file(file_system, path) {
+        Err(error) if error.code == ErrorCode::InvalidArgument => {
+            return IDENTITY_FORMAT.read_file(file_system, path);
+        }
+        result => result?,
+    };
+    Ok(fields.map(|(replica_id, origin, format_version, verified_boot_token, is_stale)| Identity {
+        history_id: (origin != Origin::Unassigned).then_some(LEGACY_HISTORY_ID),
+        tombstone: None,
+        replica_id,
+        origin,
+        format_version,
+        verified_boot_token,
+        is_stale,
+    }))
+}
+
 /// Returns the identities by group ID. A corrupt file yields a stale replica without data. Blocks.
 pub(crate) fn read_identities(
     environment: &Environment,
@@ -99,7 +127,7 @@ pub(crate) fn read_identities(
         let Some(Ok(group_id)) = name.strip_prefix(IDENTITY_PREFIX).map(str::parse) else {
             continue;
         };
-        let identity = match IDENTITY_FORMAT.read_file(file_system, &directory.join(name)) {
+        let identity = match read_identity(file_system, &directory.join(name)) {
             Err(error) if is_corrupt(&error) => {
                 tracing::error!(%error, group_id, "the replica's identity is corrupt");
                 Some(Identity {
@@ -108,6 +136,8 @@ pub(crate) fn read_identities(
                     format_version: None,
                     verified_boot_token: 0,
                     is_stale: true,
+                    history_id: None,
+                    tombstone: None,
                 })
             }
             result => result?,

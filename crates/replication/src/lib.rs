@@ -8,14 +8,16 @@
 //! - A proposal is acknowledged only after a majority has synced it and this node has applied it.
 //! - A replica that may have forgotten a vote or an entry takes no part in Raft until its peers have
 //!   shown what it can have promised (`admission`), or it has a new ID (`convergence`).
-//! - A replica's data is deleted only on the word of a leader that has just confirmed its quorum.
+//! - A replica's data is deleted only on the word of a leader of its own history that has just confirmed its quorum.
 
 mod admission;
 mod compaction;
 mod config;
 mod convergence;
 mod disk_space;
+mod fence;
 mod forced_recovery;
+mod generations;
 mod group;
 mod group_status;
 mod handlers;

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use crate::{
+    generations::Generations,
     host::Node,
     raft_types::{Entry, LogId, Membership, Payload, RaftTypes, ReplicaId, Vote, create_log_id},
     wal::{self, HardState, LogContent, StoredEntry},
@@ -53,6 +54,32 @@ impl LogStore {
 
     pub fn get_term(&self) -> u64 {
         self.get_vote().map_or(0, |vote| vote.leader_id.term)
+    }
+
+    pub fn get_generations(&self) -> Generations {
+        self.content.lock().state.generations.clone()
+    }
+
+    pub fn get_generation(&self, replica_id: ReplicaId) -> u64 {
+        self.content.lock().state.generations.get_generation(replica_id)
+    }
+
+    /// Returns the stored generations if any of them is higher than in `generations`.
+    pub fn find_higher_generations(&self, generations: &Generations) -> Option<Generations> {
+        let stored_generations = &self.content.lock().state.generations;
+        (!generations.covers_all(stored_generations)).then(|| stored_generations.clone())
+    }
+
+    /// The change is durable before any later vote or entry.
+    pub fn merge_generations(&self, generations: &Generations) {
+        let content = &mut *self.content.lock();
+        if !content.state.generations.covers_all(generations)
+            && !self.is_discarded.load(Ordering::Relaxed)
+        {
+            let mut state = content.state.clone();
+            state.generations.merge_from(generations);
+            self.node.wal.set_state(self.replica_id, content, state);
+        }
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {
@@ -111,7 +138,7 @@ impl LogStore {
         let has_prefix = snapshot_log_id.is_some_and(|id| content.entries.contains_key(&id.index))
             && is_consecutive(content, content.state.last_purged.next_index());
         if !has_prefix && content.state.last_purged != snapshot_log_id {
-            let state = HardState { last_purged: snapshot_log_id, ..content.state };
+            let state = HardState { last_purged: snapshot_log_id, ..content.state.clone() };
             self.node.wal.set_state(self.replica_id, content, state);
         }
     }
@@ -119,7 +146,7 @@ impl LogStore {
     pub async fn write_vote(&self, vote: Vote) {
         {
             let content = &mut *self.content.lock();
-            let state = HardState { vote: Some(vote), ..content.state };
+            let state = HardState { vote: Some(vote), ..content.state.clone() };
             self.node.wal.set_state(self.replica_id, content, state);
         }
         self.term_changed.notify_one();
@@ -240,7 +267,7 @@ impl RaftLogStorage<RaftTypes> for Arc<LogStore> {
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         let content = &mut *self.content.lock();
-        let state = HardState { last_purged: Some(log_id), ..content.state };
+        let state = HardState { last_purged: Some(log_id), ..content.state.clone() };
         self.node.wal.set_state(self.replica_id, content, state);
         Ok(())
     }

@@ -11,6 +11,7 @@ use pagefork_types::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    generations::{CheckedResponse, Generations},
     identity::Origin,
     raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
 };
@@ -19,9 +20,10 @@ use crate::{
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AppendEntries {
     pub target: ReplicaKey,
+    pub generations: Generations,
     pub request: AppendEntriesRequest<RaftTypes>,
 }
-define_request!(500, AppendEntries => (AppendResponse, Timestamp, bool));
+define_request!(500, AppendEntries => (CheckedResponse<AppendResponse>, Timestamp, bool));
 
 /// The wire form of an `AppendResult`.
 #[derive(Serialize, Deserialize)]
@@ -58,10 +60,11 @@ impl From<AppendResponse> for AppendResult<RaftTypes> {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RequestVote {
     pub target: ReplicaKey,
+    pub generations: Generations,
     pub request: VoteRequest<RaftTypes>,
     pub is_pre_vote: bool,
 }
-define_request!(501, RequestVote => VoteResponse<RaftTypes>);
+define_request!(501, RequestVote => CheckedResponse<VoteResponse<RaftTypes>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct TransferLeadership {
@@ -78,25 +81,49 @@ pub(crate) struct SendSnapshotChunk {
     pub offset: u64,
     pub bytes: Bytes,
     /// Present in the last chunk, whose response is present too.
-    pub installation: Option<(Vote, SnapshotMeta)>,
+    pub installation: Option<(Vote, Generations, SnapshotMeta)>,
 }
-define_request!(503, SendSnapshotChunk => Option<SnapshotResponse<RaftTypes>>);
+define_request!(503, SendSnapshotChunk => Option<CheckedResponse<SnapshotResponse<RaftTypes>>>);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetReplicaStatus {
     pub group_id: u32,
+    /// The sender's address if it leads the group. An old disk may name none of the current members.
+    pub leader_address: Option<String>,
 }
 define_request!(505, GetReplicaStatus => ReplicaStatus);
 
+/// Names the membership that a leader has confirmed before it allows a replica to be erased.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct RemovalProof {
+    pub history_id: Option<u64>,
+    pub membership_log_id: Option<LogId>,
+}
+
 /// Discards the replica, and returns the ID of its empty successor.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct ResetReplica(pub ReplicaKey);
+pub(crate) struct ResetReplica {
+    pub target: ReplicaKey,
+    pub proof: RemovalProof,
+    /// From a status that predates `proof`. Another value shows that a leader has added the replica since.
+    pub expected_last_log_id: Option<LogId>,
+}
 define_request!(506, ResetReplica => ReplicaId);
 
-/// Asks the leader whether a committed membership excludes the replica.
+/// Asks the leader whether a committed membership excludes the replica. That proves a removal only for
+/// a replica that was in a membership before it asked.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CheckRemoval(pub ReplicaKey);
-define_request!(507, CheckRemoval => bool);
+define_request!(507, CheckRemoval => Option<RemovalProof>);
+
+/// Returns once `target` has synced the new generation of an unverified replica.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RecordGeneration {
+    pub target: ReplicaKey,
+    pub replica_id: ReplicaId,
+    pub generation: u64,
+}
+define_request!(508, RecordGeneration => ());
 
 /// Returns the wall clock of the replica's node.
 #[derive(Serialize, Deserialize)]
@@ -118,7 +145,10 @@ pub(crate) struct ReplicaStatus {
     pub replica_id: ReplicaId,
     pub format_version: u32,
     pub origin: Origin,
+    pub history_id: Option<u64>,
+    pub tombstone: Option<LogId>,
     pub trust: Trust,
+    pub generations: Generations,
     pub term: u64,
     pub last_log_id: Option<LogId>,
     /// The last membership in the log, committed or not.
@@ -145,6 +175,7 @@ mod tests {
         fuzz_request::<GetReplicaStatus>();
         fuzz_request::<ResetReplica>();
         fuzz_request::<CheckRemoval>();
+        fuzz_request::<RecordGeneration>();
         fuzz_request::<GetTime>();
     }
 }

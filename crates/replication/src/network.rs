@@ -89,20 +89,40 @@ impl Peer {
         &self,
         request: AppendEntriesRequest<RaftTypes>,
     ) -> BoxFuture<'_, RaftResult<AppendResult<RaftTypes>>> {
-        let request = AppendEntries { target: self.target, request };
+        let generations = match self.replica.get_entry_generations(request.vote.leader_id.term) {
+            Ok(generations) => generations,
+            Err(error) => return Box::pin(std::future::ready(Err(convert_error(error)))),
+        };
+        let request = AppendEntries { target: self.target, generations, request };
         let sent_at = Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {
             let (result, peer_time, is_space_low) = response.await.map_err(convert_error)?;
             self.replica.low_space_peers.record_report(self.target.replica_id, is_space_low);
             self.replica.peer_clocks.record_time(self.target.replica_id, peer_time, sent_at);
-            Ok(result.into())
+            Ok(self.replica.unwrap_checked_response(result).map_err(convert_error)?.into())
         })
     }
 
     async fn call_peer<R: Request>(&self, request: R) -> RaftResult<R::Response> {
         let rpc = &self.replica.node.control_rpc;
         rpc.call(&self.address, &request, ELECTION_REQUEST_TIMEOUT).await.map_err(convert_error)
+    }
+
+    async fn request_vote(
+        &self,
+        request: VoteRequest<RaftTypes>,
+        is_pre_vote: bool,
+    ) -> RaftResult<VoteResponse<RaftTypes>> {
+        let generations = match is_pre_vote {
+            true => self.replica.log.get_generations(),
+            false => self
+                .replica
+                .get_vote_generations(request.vote.leader_id.term)
+                .map_err(convert_error)?,
+        };
+        let request = RequestVote { target: self.target, generations, request, is_pre_vote };
+        self.replica.unwrap_checked_response(self.call_peer(request).await?).map_err(convert_error)
     }
 
     async fn send_snapshot(
@@ -122,14 +142,17 @@ impl Peer {
             };
             let bytes = (node.environment.run_blocking(read).await)
                 .map_err(|cause| error!(Corrupt, "cannot read the snapshot: {cause}"))?;
-            let installation =
-                (offset + length == snapshot.length).then(|| (vote, snapshot.meta.clone()));
+            let generations = self.replica.get_entry_generations(vote.leader_id.term)?;
+            let installation = (offset + length == snapshot.length)
+                .then(|| (vote, generations, snapshot.meta.clone()));
             let chunk =
                 SendSnapshotChunk { target: self.target, transfer_id, offset, bytes, installation };
             response = node.snapshot_rpc.send_request(&self.address, &chunk).await?;
         }
-        response
-            .ok_or_else(|| error!(Internal, "node {} did not install the snapshot", self.address))
+        let response = response.ok_or_else(|| {
+            error!(Internal, "node {} did not install the snapshot", self.address)
+        })?;
+        self.replica.unwrap_checked_response(response)
     }
 }
 
@@ -236,7 +259,7 @@ impl RaftNetworkV2<RaftTypes> for Peer {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> RaftResult<VoteResponse<RaftTypes>> {
-        self.call_peer(RequestVote { target: self.target, request, is_pre_vote: false }).await
+        self.request_vote(request, false).await
     }
 
     async fn pre_vote(
@@ -244,7 +267,7 @@ impl RaftNetworkV2<RaftTypes> for Peer {
         request: VoteRequest<RaftTypes>,
         _: RPCOption,
     ) -> RaftResult<VoteResponse<RaftTypes>> {
-        self.call_peer(RequestVote { target: self.target, request, is_pre_vote: true }).await
+        self.request_vote(request, true).await
     }
 
     async fn transfer_leader(

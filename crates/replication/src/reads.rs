@@ -21,6 +21,7 @@ use crate::{
     group::GroupState,
     messages::{GetTerm, ReplicaKey},
     raft_types::{ReplicaId, StoredMembership, get_address, is_quorum},
+    replica::Replica,
 };
 
 /// A round asks only the quorum that completed the previous one, and the other voters after this.
@@ -43,12 +44,14 @@ impl GroupState {
     }
 
     pub async fn confirm_with_witnesses(&self, witness_ids: &[ReplicaId]) -> Result<Confirmation> {
-        let (term, own_id, membership) = self.get_leader_state()?;
-        if is_quorum(membership.membership(), |id| id == own_id || witness_ids.contains(&id)) {
+        let (term, replica, membership) = self.get_leader_state()?;
+        let is_witness = |id| id == replica.id || witness_ids.contains(&replica.get_witness_id(id));
+        if is_quorum(membership.membership(), is_witness) {
             return Ok(Confirmation::Pending { term });
         }
         let create_witness = |&replica_id: &ReplicaId| {
             let address = get_address(membership.membership(), replica_id)?.to_owned();
+            let replica_id = replica.get_witness_id(replica_id);
             Some(Witness { address, key: ReplicaKey { group_id: self.id, replica_id } })
         };
         let witnesses = self.join_next_round().await?.iter().filter_map(create_witness).collect();
@@ -56,14 +59,14 @@ impl GroupState {
         Ok(Confirmation::Complete { term: self.get_leader_term()?, witnesses })
     }
 
-    /// Returns the term, the ID and the membership of a leader that has not voted since its election.
-    fn get_leader_state(&self) -> Result<(u64, ReplicaId, Arc<StoredMembership>)> {
+    /// Returns the term, the replica and the membership of a leader that has not voted since its election.
+    fn get_leader_state(&self) -> Result<(u64, Arc<Replica>, Arc<StoredMembership>)> {
         let term = self.get_leader_term()?;
         let replica = self.get_replica()?;
         let membership = (replica.get_active_membership())
             .filter(|_| replica.is_elected_in(term))
             .ok_or_else(|| self.create_not_leader_error())?;
-        Ok((term, replica.id, membership))
+        Ok((term, replica, membership))
     }
 
     async fn join_next_round(&self) -> RoundResult {
@@ -88,10 +91,11 @@ impl GroupState {
     }
 
     async fn run_read_round(&self, first_ids: &[ReplicaId]) -> RoundResult {
-        let (term, own_id, membership) = self.get_leader_state()?;
+        let (term, replica, membership) = self.get_leader_state()?;
         let membership = membership.membership();
         let request_term = |replica_id: ReplicaId| {
-            let request = GetTerm(ReplicaKey { group_id: self.id, replica_id });
+            let witness_id = replica.get_witness_id(replica_id);
+            let request = GetTerm(ReplicaKey { group_id: self.id, replica_id: witness_id });
             let address = get_address(membership, replica_id)?;
             let response = self.node.control_rpc.send_request(address, &request);
             Some(response.map(move |result| (replica_id, result)))
@@ -101,7 +105,7 @@ impl GroupState {
         let mut responses: FuturesUnordered<_> =
             first_ids.iter().copied().filter_map(request_term).collect();
         let (start, mut has_asked_all) = (Instant::now(), false);
-        while !is_quorum(membership, |id| id == own_id || responder_ids.contains(&id)) {
+        while !is_quorum(membership, |id| id == replica.id || responder_ids.contains(&id)) {
             let deadline = start + if has_asked_all { ROUND_TIMEOUT } else { HEDGE_DELAY };
             match time::timeout_at(deadline, responses.next()).await {
                 Ok(Some((id, Ok(peer_term)))) if peer_term <= term => responder_ids.push(id),
@@ -114,7 +118,7 @@ impl GroupState {
                 }
                 _ => {
                     has_asked_all = true;
-                    let is_unasked = |id: &ReplicaId| *id != own_id && !first_ids.contains(id);
+                    let is_unasked = |id: &ReplicaId| *id != replica.id && !first_ids.contains(id);
                     responses
                         .extend(membership.voter_ids().filter(is_unasked).filter_map(request_term));
                 }

@@ -6,15 +6,17 @@ use std::sync::{
 };
 
 use openraft::{Instant, async_runtime::WatchReceiver};
-use pagefork_types::{Error, Result, error};
+use pagefork_types::{Error, Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
+use tokio::sync::SetOnce;
 
 use crate::{
     disk_space::LowSpacePeers,
+    generations::TermGenerations,
     host::Node,
     identity::{Identity, Origin},
     log_store::LogStore,
-    messages::{ReplicaKey, Trust},
+    messages::{RemovalProof, ReplicaKey, Trust},
     network::NetworkFactory,
     quorum_time::PeerClocks,
     raft_runtime::RANDOM_SOURCE,
@@ -43,6 +45,9 @@ pub(crate) struct Replica {
     pub low_space_peers: LowSpacePeers,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
+    pub term_generations: Mutex<TermGenerations>,
+    /// Set when a peer knows a higher generation of this replica than its disk does.
+    pub superseding_generation: SetOnce<u64>,
     /// Why the replica cannot start Raft yet.
     pub wait_reason: Mutex<Option<String>>,
     /// The snapshot that is being received, and its transfer ID.
@@ -74,6 +79,8 @@ impl Replica {
             peer_clocks: PeerClocks::default(),
             low_space_peers: LowSpacePeers::default(),
             fence: Mutex::default(),
+            term_generations: Mutex::default(),
+            superseding_generation: SetOnce::new(),
             wait_reason: Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             raft: RwLock::default(),
@@ -98,6 +105,24 @@ impl Replica {
         } else {
             Trust::Unverified
         }
+    }
+
+    /// Returns whether `history_id` and this replica's are both known, and differ.
+    pub fn is_other_history(&self, history_id: Option<u64>) -> bool {
+        self.identity.lock().history_id.zip(history_id).is_some_and(|(own, other)| own != other)
+    }
+
+    /// Fails if erasing this replica would drop entries of another history than that of `proof`.
+    pub fn check_removal_proof(&self, proof: RemovalProof) -> Result<()> {
+        ensure!(
+            !self.is_other_history(proof.history_id) || self.log.get_last_log_id().is_none(),
+            InvalidArgument,
+            "node {} holds data of another founding of group {}, and keeps it; if that data is \
+             obsolete, start the node on an empty directory",
+            self.node.config.address,
+            self.group_id
+        );
+        Ok(())
     }
 
     pub fn get_raft(&self) -> Result<Raft> {

@@ -4,18 +4,19 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::Fuse};
 use openraft::async_runtime::WatchReceiver;
-use pagefork_types::{Error, Result};
+use pagefork_types::{Error, Result, ensure};
 use tokio::{sync::mpsc, time};
 
 use crate::{
     admission::{self, OVERRIDE_ADVICE, Poller},
     convergence,
     forced_recovery::{self, Decision},
+    generations::Generations,
     group::{GroupState, ResetRequest},
     host::DISK_RETRY_DELAY,
     identity::{Identity, Origin},
     log_store::LogStore,
-    messages::{CheckRemoval, Trust},
+    messages::{CheckRemoval, RemovalProof, Trust},
     raft_types::{Payload, Raft, SnapshotMeta, Vote},
     replica::{Replica, ReplicaStorage, convert_raft_error},
     snapshot_store::SnapshotStore,
@@ -34,8 +35,14 @@ const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Why a run of the replica ended.
 enum Exit {
     Reset(ResetRequest),
-    Removed,
-    ForcedRecovery { latest_term: u64 },
+    Removed(RemovalProof),
+    /// The replica has run with `generation` on another disk.
+    Superseded {
+        generation: u64,
+    },
+    ForcedRecovery {
+        latest_term: u64,
+    },
     Failed(Error),
 }
 
@@ -57,7 +64,7 @@ impl Supervisor {
         let group = &self.group;
         let mut storage = match stored_group {
             Some((identity, log)) => self.open_storage(identity, log),
-            None => self.create_storage(Origin::Unassigned).await,
+            None => self.create_storage(Origin::Unassigned, None).await,
         };
         let mut completed_reset: Option<ResetRequest> = None;
         loop {
@@ -79,12 +86,27 @@ impl Supervisor {
             match exit {
                 Exit::Reset(request) => {
                     tracing::info!(group_id = group.id, "joining as a new learner");
-                    storage = self.replace_storage(storage, Origin::Learner).await;
+                    storage = self.replace_storage(storage, Origin::Learner, request.proof).await;
                     completed_reset = Some(request);
                 }
-                Exit::Removed => {
+                Exit::Removed(proof) => {
                     tracing::info!(group_id = group.id, "dropping the data of a removed replica");
-                    storage = self.replace_storage(storage, Origin::Removed).await;
+                    storage = self.replace_storage(storage, Origin::Removed, proof).await;
+                }
+                Exit::Superseded { generation } => {
+                    tracing::error!(
+                        group_id = group.id,
+                        generation,
+                        "this directory is an old copy: the replica has since run on another disk"
+                    );
+                    // The disk must lose its trust before it gains the generation.
+                    group
+                        .update_identity(&replica, |identity| identity.verified_boot_token = 0)
+                        .await;
+                    replica
+                        .log
+                        .merge_generations(&Generations::from_iter([(replica.id, generation)]));
+                    storage.identity = replica.get_identity();
                 }
                 Exit::ForcedRecovery { latest_term } => {
                     forced_recovery::force_recovery(group, &replica, latest_term).await;
@@ -107,16 +129,25 @@ impl Supervisor {
         }
     }
 
-    async fn create_storage(&self, origin: Origin) -> ReplicaStorage {
+    async fn create_storage(&self, origin: Origin, proof: Option<RemovalProof>) -> ReplicaStorage {
         let group = &self.group;
-        let identity = Identity::new(&group.node, origin, group.format_version);
+        let identity = Identity {
+            history_id: proof.and_then(|proof| proof.history_id),
+            tombstone: proof.and_then(|proof| proof.membership_log_id),
+            ..Identity::new(&group.node, origin, group.format_version)
+        };
         group.identity_writer.write_identity(&group.node, group.id, &identity).await;
         self.open_storage(identity, LogContent::default())
     }
 
-    async fn replace_storage(&self, old_storage: ReplicaStorage, origin: Origin) -> ReplicaStorage {
+    async fn replace_storage(
+        &self,
+        old_storage: ReplicaStorage,
+        origin: Origin,
+        proof: RemovalProof,
+    ) -> ReplicaStorage {
         forced_recovery::end_override(&self.group).await;
-        let storage = self.create_storage(origin).await;
+        let storage = self.create_storage(origin, Some(proof)).await;
         old_storage.log.discard_entries();
         old_storage.snapshots.discard_snapshots().await;
         storage
@@ -170,7 +201,8 @@ impl Supervisor {
         tokio::select! {
             biased;
             request = wait_for_reset => Exit::Reset(request),
-            () = self.wait_for_removal(replica) => Exit::Removed,
+            &generation = replica.superseding_generation.wait() => Exit::Superseded { generation },
+            proof = self.wait_for_removal(replica) => Exit::Removed(proof),
             exit = run => exit,
         }
     }
@@ -210,9 +242,13 @@ impl Supervisor {
         match replica.get_identity().origin {
             Origin::Removed => std::future::pending().await,
             Origin::Unassigned => {
-                let membership = admission::choose_founding_membership(group, replica).await;
-                let origin = Origin::Founder(membership);
-                group.update_identity(replica, |identity| identity.origin = origin).await;
+                let (membership, history_id) =
+                    admission::choose_founding_membership(group, replica).await;
+                let record_founding = |identity: &mut Identity| {
+                    identity.origin = Origin::Founder(membership);
+                    identity.history_id = history_id;
+                };
+                group.update_identity(replica, record_founding).await;
             }
             Origin::Founder(_) | Origin::Learner => {}
         }
@@ -262,11 +298,24 @@ impl Supervisor {
     /// Publishes leadership and sends heartbeats, until Raft fails. Raft's metrics change with every
     /// message, so they are polled.
     async fn maintain_leadership(&self, replica: &Replica, raft: &Raft) -> Result<()> {
+        let mut outdated_since = None;
         loop {
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_raft_error)?;
             self.group.set_leader_term(replica.get_leader_term(raft));
             let mut interval = FOLLOWER_CHECK_INTERVAL;
-            if replica.is_elected_in(replica.log.get_term()) {
+            let term = replica.log.get_term();
+            if replica.is_elected_in(term) && replica.has_outdated_generations(term) {
+                // The peer normally records its generation here too within a moment.
+                let duration = outdated_since.get_or_insert_with(time::Instant::now).elapsed();
+                ensure!(
+                    duration < self.group.node.config.max_election_timeout,
+                    Unavailable,
+                    "term={term} must end, because a peer has rebooted without reaching its leader"
+                );
+            } else {
+                outdated_since = None;
+            }
+            if replica.is_elected_in(term) {
                 interval = self.group.node.config.heartbeat_interval;
                 raft.trigger().heartbeat().await.map_err(convert_raft_error)?;
             }
@@ -276,7 +325,7 @@ impl Supervisor {
     }
 
     /// Waits until this node is not a member, and a leader confirms that the group no longer counts it.
-    async fn wait_for_removal(&self, replica: &Replica) {
+    async fn wait_for_removal(&self, replica: &Replica) -> RemovalProof {
         let group = &self.group;
         let mut member_receiver = group.members.clone();
         loop {
@@ -290,12 +339,16 @@ impl Supervisor {
             else {
                 return std::future::pending().await;
             };
-            for address in members {
-                let request = CheckRemoval(replica.get_key());
-                if group.node.control_rpc.call(&address, &request, REMOVAL_TIMEOUT).await
-                    == Ok(true)
-                {
-                    return;
+            // Until its first entry arrives, a new learner may be absent only because it is being added.
+            if replica.log.get_last_log_id().is_some() || replica.get_trust() == Trust::Stale {
+                for address in members {
+                    let request = CheckRemoval(replica.get_key());
+                    let response = group.node.control_rpc.call(&address, &request, REMOVAL_TIMEOUT);
+                    let Ok(Some(proof)) = response.await else { continue };
+                    match replica.check_removal_proof(proof) {
+                        Ok(()) => return proof,
+                        Err(error) => tracing::error!(%error, address, "ignoring a removal"),
+                    }
                 }
             }
             time::sleep(REMOVAL_POLL_INTERVAL).await;

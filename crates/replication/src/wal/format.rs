@@ -18,7 +18,10 @@ use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT};
 use pagefork_types::{Result, error};
 use serde::{Deserialize, Serialize};
 
-use crate::raft_types::{Entry, LogId, ReplicaId, Vote};
+use crate::{
+    generations::Generations,
+    raft_types::{Entry, LogId, ReplicaId, Vote},
+};
 
 pub(super) const BLOCK_BYTES: usize = DIRECT_IO_ALIGNMENT;
 pub(super) const HEADER_BYTES: usize = 48;
@@ -30,6 +33,7 @@ pub(crate) struct HardState {
     pub vote: Option<Vote>,
     /// A durable snapshot covers the entries up to this one.
     pub last_purged: Option<LogId>,
+    pub generations: Generations,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -40,8 +44,18 @@ pub(super) struct Record {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum Change {
-    Append { entry: Entry, last_committed: Option<LogId> },
-    Truncate { first_removed_index: u64 },
+    Append {
+        entry: Entry,
+        last_committed: Option<LogId>,
+    },
+    Truncate {
+        first_removed_index: u64,
+    },
+    /// The state as releases without generations wrote it.
+    SetLegacyState {
+        vote: Option<Vote>,
+        last_purged: Option<LogId>,
+    },
     SetState(HardState),
 }
 

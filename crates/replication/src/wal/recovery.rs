@@ -14,7 +14,7 @@ use pagefork_platform::{AlignedBuffer, Environment, FileSystem, IoMode, Metadata
 use pagefork_types::{ErrorCode, Result, codec, ensure, error};
 
 use super::{
-    LogContent, StoredEntry,
+    HardState, LogContent, StoredEntry,
     format::{
         BLOCK_BYTES, BatchHeader, Change, HEADER_BYTES, Record, get_batch_length, split_record,
     },
@@ -134,6 +134,9 @@ impl RecoveredWal {
                     log.insert_entry(entry);
                 }
                 Change::Truncate { first_removed_index } => log.truncate(first_removed_index),
+                Change::SetLegacyState { vote, last_purged } => {
+                    log.set_state(HardState { vote, last_purged, ..HardState::default() });
+                }
                 Change::SetState(state) => log.set_state(state),
             }
         }

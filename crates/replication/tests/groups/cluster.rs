@@ -50,7 +50,9 @@ impl StateMachine for NumberList {
         (start..numbers.len()).collect()
     }
 
-    fn handle_forced_recovery(&self, _time: Timestamp) {}
+    fn handle_forced_recovery(&self, time: Timestamp) {
+        self.apply_commands(time, Vec::new());
+    }
 
     fn capture_snapshot(&self) -> Vec<u64> {
         self.numbers.lock().clone()
@@ -67,7 +69,10 @@ pub struct Node {
     pub config: ReplicationConfig,
     /// Tests use group 0. Group 1 shares the WAL, and is idle unless a test says otherwise.
     pub groups: Vec<(Group<NumberList>, Arc<NumberList>)>,
-    boot_count: u32,
+    /// Selects the high-water mark directory.
+    pub boot_count: u32,
+    /// Replaces the cluster's member list on this node.
+    own_members: Option<watch::Sender<Vec<String>>>,
 }
 
 pub struct Cluster {
@@ -100,7 +105,7 @@ pub fn run_seeds(
                 config.min_wal_retention_bytes = 4 * SEGMENT_BYTES;
                 config.entry_cache_bytes = 4096;
                 let host = simulation.add_host(&format!("host{index}"));
-                Node { host, config, groups: Vec::new(), boot_count: 0 }
+                Node { host, config, groups: Vec::new(), boot_count: 0, own_members: None }
             };
             let nodes = (0..node_count).map(create_node).collect();
             let members = watch::Sender::default();
@@ -202,6 +207,12 @@ impl Cluster {
         self.members.send_replace(self.get_addresses(node_indexes));
     }
 
+    /// Gives a node a member list of its own. The first call takes effect at the node's next start.
+    pub fn set_own_members(&mut self, index: usize, node_indexes: &[usize]) {
+        let addresses = self.get_addresses(node_indexes);
+        self.nodes[index].own_members.get_or_insert_default().send_replace(addresses);
+    }
+
     pub async fn start_node(&mut self, index: usize) {
         self.nodes[index].groups = self.start_process(index).await.unwrap();
     }
@@ -212,7 +223,8 @@ impl Cluster {
         index: usize,
     ) -> Result<Vec<(Group<S>, Arc<S>)>> {
         let (node, group_count) = (&self.nodes[index], self.group_count);
-        let (environment, members) = (node.host.start_process(), self.members.subscribe());
+        let environment = node.host.start_process();
+        let members = node.own_members.as_ref().unwrap_or(&self.members).subscribe();
         let mut config = node.config.clone();
         config.high_water_mark_directory = format!("/run/boot-{}", node.boot_count).into();
         let start = async move {

@@ -6,6 +6,8 @@ mod disks;
 mod forced_recovery;
 mod format_versions;
 mod membership;
+mod old_disks;
 mod random_faults;
 mod rejoin;
+mod removal;
 mod scrubbing;

@@ -1,0 +1,69 @@
+use Trust::{Stale, Unverified, Verified};
+
+use super::*;
+use crate::{admission::create_membership, raft_types::create_log_id};
+
+/// Returns the status of a verified replica with an empty log.
+pub(super) fn create_status(replica_id: ReplicaId) -> ReplicaStatus {
+    ReplicaStatus {
+        replica_id,
+        format_version: 1,
+        origin: Origin::Learner,
+        history_id: None,
+        tombstone: None,
+        trust: Verified,
+        generations: Generations::default(),
+        term: 0,
+        last_log_id: None,
+        membership: None,
+        is_leader: false,
+        is_healthy: true,
+        is_override_pending: false,
+    }
+}
+
+/// Voter `n` has term `n` and last index `10 * n`. `None` does not respond.
+fn compute_fence_of(trusts: &[Option<Trust>]) -> Option<(u64, u64)> {
+    let addresses: Vec<_> = (0..trusts.len()).map(|index| format!("host{index}")).collect();
+    let membership = create_membership((0..).zip(addresses.iter().map(String::as_str)));
+    let statuses = (0..).zip(addresses).zip(trusts).filter_map(|((id, address), trust)| {
+        let status = ReplicaStatus {
+            trust: (*trust)?,
+            term: id,
+            last_log_id: Some(create_log_id(0, 10 * id)),
+            membership: Some(membership.clone()),
+            ..create_status(id)
+        };
+        Some((address, status))
+    });
+    compute_fence(0, &[], &statuses.collect())
+        .ok()
+        .map(|fence| (fence.term, fence.last_log_id.unwrap().index))
+}
+
+#[test]
+fn require_all_voters_with_an_intact_majority() {
+    let (verified, unverified, stale) = (Some(Verified), Some(Unverified), Some(Stale));
+    assert_eq!(compute_fence_of(&[unverified]), Some((0, 0)));
+    assert_eq!(compute_fence_of(&[unverified, verified, None]), None);
+    assert_eq!(compute_fence_of(&[unverified, unverified, unverified]), Some((2, 20)));
+    assert_eq!(compute_fence_of(&[unverified, unverified, stale]), Some((2, 10)));
+    assert_eq!(compute_fence_of(&[unverified, stale, stale]), None);
+    assert_eq!(compute_fence_of(&[unverified, verified, verified, verified, None]), None);
+    assert_eq!(compute_fence_of(&[unverified, verified, verified, unverified, None]), None);
+}
+
+#[test]
+fn wait_exactly_while_a_voter_is_absent_or_a_majority_is_stale() {
+    let choices = [None, Some(Stale), Some(Unverified), Some(Verified)];
+    for voter_count in [1, 3, 5] {
+        for combination in 0..1 << (2 * voter_count) {
+            let trusts: Vec<_> =
+                (0..voter_count).map(|index| choices[combination >> (2 * index) & 3]).collect();
+            let [absent_count, stale_count, ..] =
+                choices.map(|choice| trusts.iter().filter(|trust| **trust == choice).count());
+            let is_expected = absent_count == 0 && stale_count <= voter_count / 2;
+            assert_eq!(compute_fence_of(&trusts).is_some(), is_expected, "{trusts:?}");
+        }
+    }
+}
