@@ -10,7 +10,7 @@ use std::{
 };
 
 use pagefork_platform::{AlignedBuffer, IoMode};
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Error, Result, ensure, error};
 
 use super::{
     Wal,
@@ -32,19 +32,44 @@ impl Wal {
         };
         self.environment.run_blocking(scrub_disk_file).await;
 
+        self.scrub_spares().await;
         // A reference to a segment would keep it from being recycled.
         let synced_lengths: Vec<_> = (self.segments.lock().active.iter())
             .map(|segment| (segment.number, segment.synced_length.load(Ordering::Relaxed)))
             .collect();
         for (number, synced_length) in synced_lengths {
-            let Err(error) = self.verify_segment(number, synced_length).await else { continue };
-            let mut segments = self.segments.lock();
-            // A segment that became obsolete during the read may have been recycled.
-            if segments.active[0].number <= number {
-                tracing::error!(%error, number, "a WAL segment is damaged; replacing it with snapshots");
-                segments.first_intact_number = segments.first_intact_number.max(number + 1);
-                self.segments_changed.notify_one();
+            if let Err(error) = self.verify_segment(number, synced_length).await {
+                self.record_damage(number, &error);
             }
+        }
+    }
+
+    /// Creates each spare again whose file is missing. The writer would fill it through its handle.
+    async fn scrub_spares(self: &Arc<Self>) {
+        let numbers: Vec<_> =
+            self.segments.lock().spares.iter().map(|spare| spare.number).collect();
+        for number in numbers {
+            let Err(error) = self.open_segment(number).await else { continue };
+            if self.segments.lock().get_current().number < number
+                && let Ok(new_spare) = self.create_segment(number).await
+                && let Some(spare) =
+                    self.segments.lock().spares.iter_mut().find(|it| it.number == number)
+            {
+                tracing::error!(%error, number, "a spare WAL segment was missing; created it again");
+                *spare = new_spare;
+            } else {
+                self.record_damage(number, &error);
+            }
+        }
+    }
+
+    fn record_damage(&self, number: u64, error: &Error) {
+        let mut segments = self.segments.lock();
+        // A segment that became obsolete during the read may have been recycled.
+        if segments.active[0].number <= number {
+            tracing::error!(%error, number, "a WAL segment is damaged; replacing it with snapshots");
+            segments.first_intact_number = segments.first_intact_number.max(number + 1);
+            self.segments_changed.notify_one();
         }
     }
 
@@ -69,6 +94,7 @@ impl Wal {
     }
 
     async fn verify_segment(self: &Arc<Self>, number: u64, synced_length: usize) -> Result<()> {
+        self.open_segment(number).await?;
         let mut offset = 0;
         while offset < synced_length {
             let (wal, path) = (self.clone(), get_segment_path(&self.directory, number));

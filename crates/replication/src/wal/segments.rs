@@ -134,7 +134,7 @@ impl Wal {
                     None => file_system.remove_file(&path),
                 };
                 match result {
-                    // `NotFound` means that an earlier attempt failed only in the sync.
+                    // `NotFound` means that an earlier attempt failed only in the sync, or the file is lost.
                     Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
                     _ => file_system.sync_directory(&wal.directory),
                 }
@@ -145,10 +145,17 @@ impl Wal {
             }
             tokio::time::sleep(DISK_RETRY_DELAY).await;
         }
-        spare_number.map(|number| Segment::new(number, segment.file.clone()))
+        // The previous handle would stay writable even if the file had been removed.
+        self.open_segment(spare_number?).await.ok()
     }
 
-    async fn create_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
+    pub(super) async fn open_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
+        let (wal, path) = (self.clone(), get_segment_path(&self.directory, number));
+        let open = move || wal.environment.file_system.open_file(&path, IoMode::Direct);
+        Ok(Segment::new(number, self.environment.run_blocking(open).await?))
+    }
+
+    pub(super) async fn create_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
         let (wal, path) = (self.clone(), get_segment_path(&self.directory, number));
         let create = move || wal.environment.file_system.create_file(&path, IoMode::Direct);
         let file = self.environment.run_blocking(create).await?;

@@ -97,3 +97,18 @@ fn found_a_group_whose_identity_was_damaged_beside_a_group_with_data() {
         cluster.start_with_commits(3).await;
     });
 }
+
+#[test]
+fn restore_a_wal_whose_spare_segments_were_removed_too() {
+    run_seeds(6, (1, 1), async |cluster, seed| {
+        start_with_snapshots(cluster).await;
+        let node = &cluster.nodes[0];
+        let paths = node.list_files("wal-");
+        let first_index = if seed % 3 == 0 { paths.len() - 1 } else { 0 };
+        paths[first_index..].iter().for_each(|path| node.damage_file(path, 1));
+        // Exactly one scrub follows, and has time to finish its repair.
+        time::sleep(SCRUB_INTERVAL).await;
+        cluster.commit_numbers(if seed % 3 == 1 { 1 } else { 20 }).await;
+        check_commits_after_power_loss(cluster).await;
+    });
+}
