@@ -10,7 +10,7 @@
 use std::{collections::BTreeSet, path::Path, sync::atomic::Ordering, time::Duration};
 
 use pagefork_platform::{FileSystem, MetadataFormat};
-use pagefork_types::Result;
+use pagefork_types::{Result, Timestamp};
 
 use crate::{
     admission::{self, Poller},
@@ -26,12 +26,15 @@ use crate::{
 const MARKER_PREFIX: &str = "override-";
 const MARKER_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFOVERRI", version: 1 };
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
+/// Correct clocks in one round of statuses differ by less than this.
+const MAX_CLOCK_DIFFERENCE: Duration = Duration::from_secs(1);
 
 pub(crate) enum Decision {
     /// The group can elect a leader by the ordinary rules, or has one.
     StartNormally,
     ForceRecovery {
         latest_term: u64,
+        time: Timestamp,
     },
 }
 
@@ -158,18 +161,36 @@ fn decide_recovery(
         Some((address, _)) if *address != group.node.config.address => {
             Err(format!("takes effect on node {address}, which has the longest log"))
         }
-        _ => Ok(Decision::ForceRecovery { latest_term }),
+        _ => Ok(Decision::ForceRecovery { latest_term, time: find_majority_time(&survivors)? }),
     }
 }
 
+/// Returns the earliest clock of a majority of `survivors` that agree. The error is the reason to wait.
+fn find_majority_time(survivors: &Statuses) -> Result<Timestamp, String> {
+    let mut times: Vec<_> = survivors.values().map(|status| status.time).collect();
+    times.sort();
+    let mut majorities = times.windows(times.len() / 2 + 1);
+    let majority = majorities.find(|it| it[it.len() - 1] <= it[0] + MAX_CLOCK_DIFFERENCE);
+    majority.map(|times| times[0]).ok_or_else(|| {
+        format!(
+            "needs a majority of the clocks of {:?} to agree to within {MAX_CLOCK_DIFFERENCE:?}; correct them",
+            survivors.keys()
+        )
+    })
+}
+
 /// Makes the stopped replica the only voter. As leader it then replaces the other members' data.
-pub(crate) async fn force_recovery(group: &GroupState, replica: &Replica, latest_term: u64) {
+pub(crate) async fn force_recovery(
+    group: &GroupState,
+    replica: &Replica,
+    latest_term: u64,
+    time: Timestamp,
+) {
     let last_log_id = replica.log.get_last_log_id();
     tracing::warn!(group_id = group.id, ?last_log_id, "forcing recovery: later commits are lost");
     let term = latest_term.max(replica.log.get_term()) + 1;
     let voter = (replica.id, group.node.config.address.as_str());
     replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
-    let time = group.node.environment.clock.get_time();
     let marker = CommandBatch { id: 0, time, commands: Default::default() };
     replica.log.write_entry(term, Payload::Normal(marker)).await;
     let membership = admission::create_membership([voter].into_iter());

@@ -202,6 +202,7 @@ impl GroupState {
                 && !self.node.is_space_low()
                 && !self.node.is_stopping.load(Ordering::Relaxed),
             is_override_pending: self.is_override_pending.load(Ordering::Relaxed),
+            time: self.node.environment.clock.get_time(),
         })
     }
 

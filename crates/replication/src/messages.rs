@@ -157,6 +157,8 @@ pub(crate) struct ReplicaStatus {
     /// Raft is running, the WAL is writable, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,
     pub is_override_pending: bool,
+    /// The node's wall clock.
+    pub time: Timestamp,
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{self, Instant};
 
 use crate::{
+    admission::create_membership,
     group::GroupState,
     messages::{GetTime, ReplicaKey},
     raft_types::{Membership, ReplicaId, get_address, is_quorum},
@@ -122,14 +123,38 @@ impl PeerClocks {
     }
 }
 
+/// The nodes among whose clocks a majority decides.
+#[derive(Default)]
+pub(crate) enum ClockSource {
+    /// The members have not been asked yet.
+    #[default]
+    Unknown,
+    Voters,
+    /// The members that have responded since the group has had too few voters.
+    Members(Membership),
+}
+
+/// Returns whether a minority of the members can be a quorum, as after a forced recovery.
+fn has_too_few_voters(membership: &Membership, member_count: usize) -> bool {
+    membership
+        .get_joint_config()
+        .iter()
+        .all(|voter_ids| 2 * (voter_ids.len() / 2 + 1) < member_count)
+}
+
 impl Replica {
     /// Asks the voters that have not reported their clocks in responses to entries. After this replica
     /// succeeds a failed leader, that leader's clock thus still outvotes a wrong one. Never returns.
-    pub async fn poll_peer_clocks(&self) {
+    pub async fn poll_peer_clocks(&self, group: &GroupState) {
+        let mut member_ids = BTreeMap::new();
         loop {
-            if let Some(membership) = self.get_active_membership() {
+            // Raft publishes its membership shortly after it starts.
+            let mut interval = self.node.config.heartbeat_interval;
+            if let Some(membership) = self.find_membership() {
+                interval = POLL_INTERVAL;
+                self.select_clock_source(group, &membership, &mut member_ids).await;
                 let poll_clock = async |replica_id| {
-                    let address = get_address(membership.membership(), replica_id)?;
+                    let address = get_address(&membership, replica_id)?;
                     let request = GetTime(ReplicaKey { group_id: self.group_id, replica_id });
                     let sent_at = Instant::now();
                     let time = self.node.control_rpc.call(address, &request, POLL_INTERVAL).await;
@@ -140,8 +165,36 @@ impl Replica {
                 let replica_ids: Vec<_> = membership.voter_ids().filter(needs_report).collect();
                 join_all(replica_ids.into_iter().map(poll_clock)).await;
             }
-            time::sleep_until(self.node.get_next_tick(POLL_INTERVAL)).await;
+            time::sleep_until(self.node.get_next_tick(interval)).await;
         }
+    }
+
+    /// `member_ids` keeps the last replica ID of each member that has responded.
+    async fn select_clock_source(
+        &self,
+        group: &GroupState,
+        membership: &Membership,
+        member_ids: &mut BTreeMap<String, ReplicaId>,
+    ) {
+        let members = group.list_members();
+        if has_too_few_voters(membership, members.len()) {
+            member_ids.retain(|address, _| members.contains(address));
+            let poll_member = async |address| {
+                let sent_at = Instant::now();
+                let (address, status) = group.collect_statuses([address]).await.pop_first()?;
+                self.peer_clocks.record_time(status.replica_id, status.time, sent_at);
+                Some((address, status.replica_id))
+            };
+            member_ids
+                .extend(join_all(members.into_iter().map(poll_member)).await.into_iter().flatten());
+        } else {
+            member_ids.clear();
+        }
+        let nodes = member_ids.iter().map(|(address, id)| (*id, address.as_str()));
+        *self.clock_source.lock() = match member_ids.len() > membership.voter_ids().count() {
+            true => ClockSource::Members(create_membership(nodes)),
+            false => ClockSource::Voters,
+        };
     }
 }
 
@@ -150,7 +203,15 @@ impl GroupState {
         let Ok(replica) = self.get_replica() else { return TimeBounds::UNKNOWN };
         let Some(membership) = replica.get_active_membership() else { return TimeBounds::UNKNOWN };
         let own_time = self.node.environment.clock.get_time();
-        replica.peer_clocks.compute_bounds(membership.membership(), replica.id, own_time)
+        let clock_source = replica.clock_source.lock();
+        let needs_members =
+            has_too_few_voters(membership.membership(), self.members.borrow().len());
+        let membership = match &*clock_source {
+            ClockSource::Members(members) if needs_members => members,
+            ClockSource::Unknown if needs_members => return TimeBounds::UNKNOWN,
+            _ => membership.membership(),
+        };
+        replica.peer_clocks.compute_bounds(membership, replica.id, own_time)
     }
 
     /// Returns a time between the call and its return. Waits only if no majority confirms this node's

@@ -51,7 +51,7 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// Applies the entry that the operator override appends. Entries may have been lost before it, and
     /// other nodes may have seen their effects, so no ID or position that they assigned may be used
-    /// again. `time` is the wall clock of the node that recovered.
+    /// again. A majority of the survivors' wall clocks confirms `time`.
     fn handle_forced_recovery(&self, time: Timestamp);
 
     /// Runs between entries, so it must be cheap. The result is serialized elsewhere.

@@ -4,7 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, future::Fuse};
 use openraft::async_runtime::WatchReceiver;
-use pagefork_types::{Error, Result, ensure};
+use pagefork_types::{Error, Result, Timestamp, ensure};
 use tokio::{sync::mpsc, time};
 
 use crate::{
@@ -42,6 +42,7 @@ enum Exit {
     },
     ForcedRecovery {
         latest_term: u64,
+        time: Timestamp,
     },
     Failed(Error),
 }
@@ -108,8 +109,8 @@ impl Supervisor {
                         .merge_generations(&Generations::from_iter([(replica.id, generation)]));
                     storage.identity = replica.get_identity();
                 }
-                Exit::ForcedRecovery { latest_term } => {
-                    forced_recovery::force_recovery(group, &replica, latest_term).await;
+                Exit::ForcedRecovery { latest_term, time } => {
+                    forced_recovery::force_recovery(group, &replica, latest_term, time).await;
                     storage.identity = replica.get_identity();
                 }
                 Exit::Failed(error) => {
@@ -189,7 +190,9 @@ impl Supervisor {
         };
         let run = async {
             match forced_recovery::wait_for_decision(&self.group, replica).await {
-                Decision::ForceRecovery { latest_term } => Exit::ForcedRecovery { latest_term },
+                Decision::ForceRecovery { latest_term, time } => {
+                    Exit::ForcedRecovery { latest_term, time }
+                }
                 Decision::StartNormally => {
                     forced_recovery::end_override(&self.group).await;
                     replica.wait_reason.lock().take();
@@ -231,7 +234,7 @@ impl Supervisor {
             };
             tokio::try_join!(biased; identity_write.map(Ok), take_part)
         };
-        let poll_clocks = replica.poll_peer_clocks().map(Ok);
+        let poll_clocks = replica.poll_peer_clocks(group).map(Ok);
         tokio::try_join!(biased; self.maintain_leadership(replica, &raft), enable_elections, poll_clocks)
             .map(drop)
     }

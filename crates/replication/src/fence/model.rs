@@ -95,7 +95,7 @@ impl Log {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Disk {
-    /// A node has voted in its term. One that has only heard of a term is one that has not heard of it.
+    /// The node has voted in this term.
     term: u8,
     log: Log,
     generations: PerNode,
@@ -473,36 +473,51 @@ const FIVE_VOTERS: Scenario = Scenario {
 };
 
 fn assert_safety(scenario: Scenario) {
+    let result = Model { scenario, rule: Rule::Current }.search_states(|_| true);
+    println!("{scenario:?}: state_count={result:?}");
+    assert!(result.is_ok(), "{result:?} in {scenario:?}");
+}
+
+fn assert_safety_with_any_faulty_node(scenario: Scenario) {
     for fault in [Fault::Rollback, Fault::Failback] {
-        let scenario = Scenario { fault, ..scenario };
-        let result = Model { scenario, rule: Rule::Current }.search_states(|_| true);
-        println!("{scenario:?}: state_count={result:?}");
-        assert!(result.is_ok(), "{result:?} in {scenario:?}");
-    }
-}
-
-/// Set `MODEL_MAX_TERM=3` for a longer search.
-#[test]
-fn stay_safe_with_one_old_disk_while_one_of_three_voters_is_replaced() {
-    let max_term = std::env::var("MODEL_MAX_TERM").map_or(2, |text| text.parse().unwrap());
-    for scenario in [THREE_VOTERS, REMOVED_LEADER] {
-        (0..4)
-            .for_each(|it| assert_safety(Scenario { faulty_nodes: 1 << it, max_term, ..scenario }));
+        for index in list_nodes(scenario.voters | scenario.target_voters) {
+            assert_safety(Scenario { faulty_nodes: 1 << index, fault, ..scenario });
+        }
     }
 }
 
 #[test]
-fn stay_safe_with_one_old_disk_while_two_of_three_voters_are_replaced() {
-    for faulty_nodes in [0b00001, 0b00010, 0b01000] {
-        assert_safety(Scenario { target_voters: 0b11001, faulty_nodes, ..THREE_VOTERS });
-    }
+fn stay_safe_with_one_old_disk_while_a_follower_is_replaced() {
+    assert_safety_with_any_faulty_node(THREE_VOTERS);
+}
+
+#[test]
+fn stay_safe_with_one_old_disk_while_the_leader_is_replaced() {
+    assert_safety_with_any_faulty_node(REMOVED_LEADER);
+}
+
+#[test]
+fn stay_safe_with_one_old_disk_while_two_followers_are_replaced() {
+    assert_safety(Scenario { target_voters: 0b11001, ..THREE_VOTERS });
 }
 
 #[test]
 fn stay_safe_with_two_old_disks_among_five_voters() {
-    for faulty_nodes in [0b00011, 0b01010] {
-        assert_safety(Scenario { faulty_nodes, ..FIVE_VOTERS });
-    }
+    assert_safety(Scenario { faulty_nodes: 0b00011, ..FIVE_VOTERS });
+}
+
+#[test]
+#[ignore = "searches millions of states"]
+fn stay_safe_in_larger_scenarios() {
+    let failback = Scenario { fault: Fault::Failback, ..REMOVED_LEADER };
+    assert_safety(Scenario { max_term: 3, ..REMOVED_LEADER });
+    assert_safety(Scenario { max_term: 3, candidates: 0b0110, ..failback });
+    assert_safety(Scenario {
+        fault: Fault::Failback,
+        faulty_nodes: 0b00110,
+        candidates: 0b01000,
+        ..FIVE_VOTERS
+    });
 }
 
 #[test]

@@ -19,6 +19,7 @@ pub(super) fn create_status(replica_id: ReplicaId) -> ReplicaStatus {
         is_leader: false,
         is_healthy: true,
         is_override_pending: false,
+        time: Default::default(),
     }
 }
 

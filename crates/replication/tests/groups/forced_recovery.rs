@@ -113,3 +113,25 @@ fn apply_an_override_that_is_left_on_only_once() {
         cluster.start_with_commits(3).await;
     });
 }
+
+#[test]
+fn date_no_entry_by_the_wrong_clock_of_the_only_voter() {
+    const OFFSET_MICROS: i64 = 10 * 24 * 3600 * 1_000_000;
+    for size in [3, 5] {
+        run_seeds(4, (size, size), async |cluster, seed| {
+            let survivor_index = seed as usize % 2;
+            for node in &cluster.nodes[survivor_index..][..size / 2] {
+                node.host.set_clock_offset(OFFSET_MICROS);
+            }
+            cluster.start_with_commits(3).await;
+            let indexes = Vec::from_iter(0..size);
+            (indexes.iter().filter(|index| **index != survivor_index))
+                .for_each(|index| cluster.nodes[*index].wipe_directory());
+            restart_with_override(cluster, &indexes, false).await;
+            cluster.commit_numbers(300).await;
+            cluster.wait_for_convergence().await;
+            let latest_time = *cluster.nodes[survivor_index].get_list().latest_time.lock();
+            assert!(latest_time <= cluster.simulation.get_time(), "latest_time={latest_time:?}");
+        });
+    }
+}
