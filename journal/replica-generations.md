@@ -22,7 +22,8 @@ that it knows of every replica. This is the crash vector of diskless recovery pr
 4. It collects the statuses again. Its *fence* is the highest term and log ID of both rounds. It adopts that term, votes for no
    candidate whose log ends before the fence, and neither campaigns nor confirms reads until its own log has reached it.
 5. Every vote request, append and snapshot carries the generations that its sender knew when its term began. The receiver stores the higher ones,
-   and refuses the request if it knows a higher one itself. A leader raises a generation within its term only in step 3, which it takes part in.
+   and refuses the request if it knows a higher one itself. A leader raises a generation within its term only in step 3, which it takes part in,
+   and only by one. A leader that cannot raise it ends its term.
 6. A replica that hears of a higher generation of itself becomes unverified. A read names the generation of each witness.
 
 ## Why it is safe
@@ -49,6 +50,24 @@ leader after that has lost its disk.
 A *learner* has counted in no quorum. It needs only a quorum of verified voters that includes the leader of the latest term. Otherwise a learner
 that reboots while it replaces a dead voter would wait for that voter.
 
+## The model
+
+`crates/replication/src/fence/model.rs` searches every state of a small Raft with one joint membership change, tombstones, and disks that are
+rolled back, emptied, or left on a first machine. It calls the real `compute_fence`. Steps 1 to 4 are one step in it, so the two rounds, and the
+lowering of a fence, rest on the argument alone.
+
+| Rule | Result with two terms |
+|---|---|
+| A verified quorum suffices (five voters) | A lost commit, and two leaders in one term |
+| No tombstones | A lost commit |
+| No generations | A lost commit after a return to the first machine, and another under a leader that has removed itself |
+| The rule as first written, in which a leader could raise a generation by any amount | A lost commit |
+| The rule above | No violation in 18 scenarios of 43,000 to 421,000 states |
+
+The fourth row was a hole in the argument. A removed leader misses generation 1, and takes an acknowledgement from the superseded disk, which has
+forgotten a vote. That disk then rejoins with generation 2, and the leader, raising its number, completes a quorum with the acknowledgement. A leader that
+has missed no generation holds no such acknowledgement.
+
 ## Options that lost
 
 | Option (reasoned) | Why it lost |
@@ -66,6 +85,6 @@ that reboots while it replaces a dead voter would wait for that voter.
 
 - With five voters, a rebooted one waits while another is absent, until that one returns or is drained. With three it already did.
 - A rebooted voter also waits while another voter cannot write its WAL.
-- A request to a follower carries one number per member that has ever rebooted.
+- A request to a follower carries one number per replica of the group that has ever rebooted, former ones too: about 11 bytes each.
 - The WAL has a new record, and the identity file has version 2. Both old forms are read.
 - A virtual machine that is reverted together with its memory continues the same generation, and looks like a paused one. No peer can tell.
