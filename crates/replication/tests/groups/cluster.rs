@@ -88,6 +88,7 @@ pub struct Cluster {
 pub type DirectoryCopy = Vec<(PathBuf, Vec<u8>)>;
 
 /// Runs `test` once per seed on `node_count` stopped nodes, of which `member_count` are members.
+/// Set `FIRST_SEED` to replay a seed of a longer run.
 pub fn run_seeds(
     seed_count: u64,
     (node_count, member_count): (usize, usize),
@@ -96,7 +97,8 @@ pub fn run_seeds(
     let filter = tracing_subscriber::EnvFilter::builder()
         .parse_lossy(std::env::var("RUST_LOG").unwrap_or("off".into()));
     let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
-    for seed in 0..seed_count {
+    let first_seed = std::env::var("FIRST_SEED").map_or(0, |text| text.parse().unwrap());
+    for seed in first_seed..first_seed + seed_count {
         println!("seed={seed}");
         run_simulation(seed, async |simulation| {
             let create_node = |index| {
