@@ -237,10 +237,20 @@ impl Client {
     }
 
     /// Assigns the request its ID and sends it. With `deferred_lock`, the leader takes that lock first.
-    pub(crate) async fn send_append(
+    pub(crate) fn send_append(
+        &self,
+        request: AppendRecord,
+        deferred_lock: Option<&BranchLock>,
+    ) -> impl Future<Output = Result<AppendResponse>> {
+        self.send_append_until(request, deferred_lock, None)
+    }
+
+    /// While the outcome is unknown, resends the request with the same ID until `resend_deadline`.
+    pub(crate) async fn send_append_until(
         &self,
         mut request: AppendRecord,
         deferred_lock: Option<&BranchLock>,
+        resend_deadline: Option<tokio::time::Instant>,
     ) -> Result<AppendResponse> {
         let partition_id = request.tenant_id.get_partition_id();
         let request_ids = self.get_request_ids(partition_id);
@@ -261,9 +271,13 @@ impl Client {
         let cluster = if is_bulk { &self.0.bulk_cluster } else { &self.0.cluster };
         let (tenant_id, is_branch_operation) =
             (request.tenant_id, request.record.is_branch_operation());
-        let response = match deferred_lock {
-            None => cluster.submit_to_partition(partition_id, &request).await,
-            Some(lock) => {
+        let response = match (deferred_lock, resend_deadline) {
+            (None, None) => cluster.submit_to_partition(partition_id, &request).await,
+            (None, Some(deadline)) => {
+                let submit = || cluster.submit_to_partition(partition_id, &request);
+                Box::pin(crate::commit::resend_until_outcome_is_known(submit, deadline)).await
+            }
+            (Some(lock), _) => {
                 let request = LockAndAppend { branch: lock.0.branch.name.clone(), append: request };
                 cluster.submit_to_partition(partition_id, &request).await
             }

@@ -33,6 +33,8 @@ const MAX_CACHED_PAGES: usize = 2048;
 /// How long a record is retried while the log refuses it because of the tenant's backlog.
 const BACKPRESSURE_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKPRESSURE_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A PostgreSQL instance cannot continue after a commit whose outcome it does not know.
+const POSTGRES_RESEND_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// One atomic change on top of a snapshot. Its memory use does not depend on the number of pages.
 ///
@@ -148,6 +150,8 @@ impl CommitBuilder {
             may_use_storage_reserve: self.may_use_storage_reserve,
         };
         let commit_time = Instant::now();
+        let resend_deadline = matches!(info.engine, Engine::Postgres { .. })
+            .then(|| commit_time + POSTGRES_RESEND_TIMEOUT);
         let response = retry_under_backpressure(|| {
             let request = AppendRecord {
                 tenant_id,
@@ -159,7 +163,8 @@ impl CommitBuilder {
                 release_lock: lock.as_ref().map(|lock| lock.0.owner),
                 known_lsn: Some(view.read().segment_lsn),
             };
-            client.send_append(request, lock.as_ref().filter(|lock| lock.0.is_deferred))
+            let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
+            client.send_append_until(request, deferred_lock, resend_deadline)
         })
         .await?;
         self.stage_id = None;
@@ -272,6 +277,30 @@ async fn append_stage_record(
         ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
         _ => error,
     })
+}
+
+/// After an unknown outcome, a refusal that precedes the log's deduplication says nothing about it.
+pub(crate) async fn resend_until_outcome_is_known<T, F: Future<Output = Result<T>>>(
+    submit: impl Fn() -> F,
+    deadline: Instant,
+) -> Result<T> {
+    use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
+    let first_error = match submit().await {
+        Err(error) if error.code == OutcomeUnknown => error,
+        result => return result,
+    };
+    while Instant::now() < deadline {
+        time::sleep(BACKPRESSURE_RETRY_DELAY).await;
+        match submit().await {
+            Err(error)
+                if matches!(
+                    error.code,
+                    OutcomeUnknown | QuotaExceeded | StorageFull | Unavailable
+                ) => {}
+            result => return result,
+        }
+    }
+    Err(first_error)
 }
 
 async fn retry_under_backpressure<T, F: Future<Output = Result<T>>>(

@@ -1,5 +1,6 @@
 -- Rebuilds each index of this database that may depend on libc or ICU, and records their versions.
 -- An expression, a predicate or a container type can compare text without an entry in indcollation.
+-- src/collations.rs replaces the placeholder in braces.
 DO $$
 DECLARE
     statement text;
@@ -21,9 +22,11 @@ BEGIN
     WHERE datcollversion IS NOT NULL AND datname = current_database();
     -- An index's functions run as the table's owner, and may name objects without their schema. The
     -- superuser resolves no further name.
-    SET LOCAL search_path = public;
+    PERFORM {set_search_path};
     FOREACH statement IN ARRAY statements LOOP
         EXECUTE statement;
+        -- The lock table cannot hold the locks of all indexes.
+        COMMIT;
     END LOOP;
 END
 $$

@@ -17,7 +17,7 @@ enum { SYNCHRONOUS_COMMIT_OFF = 0 };
 enum { WAL_PAGE_BYTES = 8192, WAL_PAGE_HEADER_BYTES = 24, WAL_SEGMENT_HEADER_BYTES = 40 };
 /* catalog/objectaccess.h, tcop/tcopprot.h and tcop/utility.h */
 enum { OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4 };
-enum { LOGSTMT_DDL = 1, PROCESS_UTILITY_SUBCOMMAND = 3 };
+enum { LOGSTMT_DDL = 1, PROCESS_UTILITY_TOPLEVEL = 0, PROCESS_UTILITY_SUBCOMMAND = 3 };
 /* catalog/pg_class.h, catalog/pg_database.h, utils/fmgroids.h and access/transam.h */
 enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };
 enum { FIRST_GENERATED_ID = 10000, FIRST_NORMAL_ID = 16384 };
@@ -88,6 +88,7 @@ extern void pfree(void *pointer);
 extern char func_volatile(uint32_t function_id);
 extern char *get_rel_name(uint32_t relation_id);
 extern bool IsCatalogRelationOid(uint32_t relation_id);
+extern bool IsTransactionBlock(void);
 extern bool superuser(void);
 extern void SetTempNamespaceState(uint32_t namespace_id, uint32_t toast_namespace_id);
 extern uint64_t GetXLogInsertRecPtr(void);

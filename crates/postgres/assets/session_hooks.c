@@ -23,6 +23,8 @@ static uint32_t changed_relation_id;
 /* Of the current transaction. */
 static enum { SCHEMA_UNCHANGED, SCHEMA_CHANGED, SCHEMA_CHANGE_REPORTED } schema_state;
 static bool has_called_nextval;
+/* A top-level definition is running. With CONCURRENTLY, it commits several transactions. */
+static bool is_definition_uncommitted;
 
 /* The file does not exist. The lookup of its name in the data directory is the message. */
 static void report_schema_change(void) {
@@ -51,12 +53,16 @@ static void handle_transaction_event(int event, void *argument) {
         if (synchronous_commit == SYNCHRONOUS_COMMIT_OFF || has_called_nextval) {
             ForceSyncCommit();
         }
-        if (schema_state == SCHEMA_CHANGED) {
+        if (schema_state == SCHEMA_CHANGED || is_definition_uncommitted) {
             report_schema_change();
+            is_definition_uncommitted = false;
         }
     } else if (is_commit && has_called_nextval) {
         /* One WAL record covers 32 values, and the transaction that wrote it may never commit. */
         flush_inserted_wal();
+    }
+    if (event == XACT_EVENT_ABORT) {
+        is_definition_uncommitted = false;
     }
     if (is_commit || event == XACT_EVENT_ABORT) {
         schema_state = SCHEMA_UNCHANGED;
@@ -120,8 +126,16 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
     if (is_definition) {
         changed_relation_id = 0;
     }
+    /* Inside a transaction block it commits nothing, and its failure may abort only a savepoint. */
+    bool may_commit = is_definition && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock();
+    is_definition_uncommitted |= may_commit;
     standard_ProcessUtility(statement, text, is_tree_read_only, context, parameters, environment,
                             receiver, completion);
+    if (may_commit) {
+        /* Only the statement's first commit is reported, so that its previous_lsn undoes all of it. */
+        is_definition = is_definition_uncommitted;
+        is_definition_uncommitted = false;
+    }
     if (is_definition && schema_state == SCHEMA_UNCHANGED) {
         count_relation(changed_relation_id);
         if (permanent_count != previous_permanent_count ||

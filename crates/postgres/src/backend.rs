@@ -65,18 +65,23 @@ impl Backend {
 
 /// Returns the sender's process ID.
 fn receive_ssl_refusal(stream: &UnixStream) -> io::Result<Pid> {
+    // The postmaster itself responds if it cannot fork, and the end of the stream has no sender.
+    let mut response = [0];
+    net::recv(stream, &mut response, RecvFlags::PEEK)?;
+    if response != *b"N" {
+        return Err(io::Error::other("the server did not start a backend"));
+    }
     let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmCredentials(1))];
-    let (mut response, mut control) = ([0], RecvAncillaryBuffer::new(&mut space));
+    let mut control = RecvAncillaryBuffer::new(&mut space);
     net::recvmsg(
         stream,
         &mut [IoSliceMut::new(&mut response)],
         &mut control,
         RecvFlags::CMSG_CLOEXEC,
     )?;
-    match (&response, control.drain().next()) {
-        (b"N", Some(RecvAncillaryMessage::ScmCredentials(sender))) => Ok(sender.pid),
-        // The postmaster itself responds with an error if it cannot fork.
-        _ => Err(io::Error::other("the server did not start a backend")),
+    match control.drain().next() {
+        Some(RecvAncillaryMessage::ScmCredentials(sender)) => Ok(sender.pid),
+        _ => Err(io::Error::other("the backend's response has no SCM_CREDENTIALS")),
     }
 }
 

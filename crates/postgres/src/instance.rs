@@ -93,7 +93,7 @@ async fn try_run_instance(
             volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
             volume.persist().await?;
         }
-        let server = Server::new(volume.clone(), socket_file);
+        let server = Server::new(volume.clone(), socket_file, major_version);
         let run_server = async {
             tokio::select! {
                 result = update_indexes(&server, &collation_versions) => result?,

@@ -57,8 +57,15 @@ pub async fn pace_processes(
         if has_debt || !share_delay.is_zero() {
             let nice_value = (!share_delay.is_zero()).then_some(HEAVY_NICE_VALUE);
             let _paused = task::spawn_blocking(move || processes.pause_processes(nice_value)).await;
-            quota.throttle_work(Rate::SqlCpuMicros, 0, priority).await;
-            time::sleep_until(now + share_delay).await;
+            let wait_for_quota = async {
+                quota.throttle_work(Rate::SqlCpuMicros, 0, priority).await;
+                time::sleep_until(now + share_delay).await;
+            };
+            // A paused server could not shut down before the node exits.
+            tokio::select! {
+                () = wait_for_quota => {}
+                () = service.registry.wait_until_stopping() => {}
+            }
         }
     }
 }

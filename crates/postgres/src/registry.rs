@@ -27,7 +27,7 @@ struct RegistryState {
     instances: FxHashMap<InstanceKey, Instance>,
     /// The tenants that have instances, with their number.
     tenants: FxHashMap<TenantId, (Arc<Tenant>, usize)>,
-    is_stopping: bool,
+    is_stopping: watch::Sender<bool>,
 }
 
 pub fn create_stopping_error() -> Error {
@@ -184,7 +184,7 @@ fn admit_session(service: &Arc<Service>, key: InstanceKey, info: &OwnerInfo) -> 
             None => Admission::Blocked(instance.clone()),
         });
     }
-    if registry.is_stopping {
+    if *registry.is_stopping.borrow() {
         return Err(create_stopping_error());
     }
     let (tenant_id, max_count) = (key.0, service.max_instance_count);
@@ -241,7 +241,7 @@ impl Registry {
 
     /// Stops every instance with a fast shutdown, and waits until each has been removed.
     pub async fn stop_instances(&self) {
-        self.0.lock().is_stopping = true;
+        self.0.lock().is_stopping.send_replace(true);
         let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
         for instance in &instances {
             instance.set_stop_reason(create_stopping_error());
@@ -249,6 +249,11 @@ impl Registry {
         for instance in instances {
             instance.wait_until(|state| state.is_removed).await;
         }
+    }
+
+    pub async fn wait_until_stopping(&self) {
+        let mut receiver = self.0.lock().is_stopping.subscribe();
+        receiver.wait_for(|&is_stopping| is_stopping).await.expect("`self` holds the sender");
     }
 
     fn remove_instance(&self, key: InstanceKey) {

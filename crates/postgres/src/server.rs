@@ -17,16 +17,21 @@ use crate::{
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.
-const ADMIN_SETTINGS: [(&str, &str); 6] = [
+const ADMIN_SETTINGS: [(&str, &str); 8] = [
     ("search_path", "pg_catalog"),
     ("role", "none"),
     ("default_transaction_read_only", "off"),
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
+    ("idle_session_timeout", "0"),
+    // No text is converted, so a result can be sent back as a query.
+    ("client_encoding", "SQL_ASCII"),
     ("client_min_messages", "error"),
 ];
 /// In a `DataRow`, the column count and the value's length come first.
 const FIRST_VALUE_OFFSET: usize = 6;
+/// A row can contain the text of a constraint.
+const MAX_ROW_BYTES: u32 = 16 << 20;
 /// Bounds the settings and notices that a login reports.
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
 
@@ -44,6 +49,7 @@ pub struct Server {
     /// The checkpoint that forks are waiting for.
     pub checkpoint: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
     socket_file: OwnedFd,
+    major_version: u8,
 }
 
 pub struct Login {
@@ -55,8 +61,8 @@ pub struct Login {
 }
 
 impl Server {
-    pub fn new(volume: Volume, socket_file: OwnedFd) -> Arc<Self> {
-        Arc::new(Self { volume, checkpoint: Mutex::default(), socket_file })
+    pub fn new(volume: Volume, socket_file: OwnedFd, major_version: u8) -> Arc<Self> {
+        Arc::new(Self { volume, checkpoint: Mutex::default(), socket_file, major_version })
     }
 
     /// `settings` must not contain `user`, `database` or `replication`.
@@ -108,17 +114,26 @@ impl Server {
         self.run_sql(Role::Admin, &ADMIN_DATABASE.into(), sql).await
     }
 
-    pub async fn run_sql(&self, role: Role, database: &Bytes, sql: &str) -> Result<Vec<Bytes>> {
-        let settings = ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())).into();
+    pub async fn run_sql(
+        &self,
+        role: Role,
+        database: &Bytes,
+        sql: impl AsRef<[u8]>,
+    ) -> Result<Vec<Bytes>> {
+        let mut settings =
+            Vec::from(ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())));
+        if self.major_version >= 17 {
+            settings.push(("transaction_timeout".into(), "0".into()));
+        }
         let Login { mut backend, response, cancel_key } =
             self.open_connection(role, database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
         let stream = backend.get_stream();
-        send_bytes(stream, &wire::encode_query(sql)).await?;
+        send_bytes(stream, &wire::encode_query(sql.as_ref())).await?;
         let mut values = Vec::new();
         loop {
-            match wire::read_message(stream).await? {
+            match wire::read_bounded_message(stream, MAX_ROW_BYTES).await? {
                 (wire::READY_FOR_QUERY, _) => return Ok(values),
                 (wire::DATA_ROW, body) => {
                     values.extend(body.get(FIRST_VALUE_OFFSET..).map(Bytes::copy_from_slice));

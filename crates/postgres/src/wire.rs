@@ -43,7 +43,7 @@ pub enum Packet {
 
 /// Reads no byte past the packet, so that plaintext cannot be injected before a TLS handshake.
 pub async fn read_packet(stream: &mut (impl AsyncRead + Unpin)) -> Result<Packet> {
-    let body = read_body(stream).await?;
+    let body = read_body(stream, MAX_BODY_BYTES).await?;
     let (code, rest) = body.split_first_chunk().ok_or_else(|| create_malformed_error("packet"))?;
     match u32::from_be_bytes(*code) {
         SSL_REQUEST_CODE => Ok(Packet::SslRequest),
@@ -77,12 +77,12 @@ fn create_malformed_error(name: &str) -> Error {
     error!(InvalidArgument, "the {name} is malformed")
 }
 
-async fn read_body(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes> {
+async fn read_body(stream: &mut (impl AsyncRead + Unpin), max_bytes: u32) -> Result<Bytes> {
     let length = stream.read_u32().await?;
     ensure!(
-        (4..=MAX_BODY_BYTES).contains(&length),
+        (4..=max_bytes).contains(&length),
         InvalidArgument,
-        "a startup message has length={length}, expected 4 to {MAX_BODY_BYTES}"
+        "a message has length={length}, expected 4 to {max_bytes}"
     );
     let mut body = vec![0; length as usize - 4];
     stream.read_exact(&mut body).await?;
@@ -91,7 +91,14 @@ async fn read_body(stream: &mut (impl AsyncRead + Unpin)) -> Result<Bytes> {
 
 /// Returns the type and body of a short message.
 pub async fn read_message(stream: &mut (impl AsyncRead + Unpin)) -> Result<(u8, Bytes)> {
-    Ok((stream.read_u8().await?, read_body(stream).await?))
+    read_bounded_message(stream, MAX_BODY_BYTES).await
+}
+
+pub async fn read_bounded_message(
+    stream: &mut (impl AsyncRead + Unpin),
+    max_bytes: u32,
+) -> Result<(u8, Bytes)> {
+    Ok((stream.read_u8().await?, read_body(stream, max_bytes).await?))
 }
 
 pub async fn send_bytes(stream: &mut (impl AsyncWrite + Unpin), bytes: &[u8]) -> Result<()> {
@@ -116,8 +123,8 @@ pub fn encode_ssl_request() -> Vec<u8> {
     encode_packet(SSL_REQUEST_CODE, &[])
 }
 
-pub fn encode_query(sql: &str) -> Vec<u8> {
-    encode_message(b'Q', &[sql.as_bytes(), b"\0"].concat())
+pub fn encode_query(sql: &[u8]) -> Vec<u8> {
+    encode_message(b'Q', &[sql, b"\0"].concat())
 }
 
 pub fn encode_password_request() -> Vec<u8> {

@@ -180,7 +180,8 @@ impl Branch {
             if changes.pages.is_empty() {
                 self.state.lock().file_system.release_changes(domain);
             } else {
-                // An attempt that was applied despite an error makes the next one fail with `HeadMoved`.
+                // An attempt resends its record while the outcome is unknown. If it was applied and still
+                // fails, the next one fails with `HeadMoved`.
                 self.retry_or_fence(|| self.commit_changes(domain, &changes)).await?;
             }
             for name in &changes.removed_wal_names {

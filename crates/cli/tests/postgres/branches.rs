@@ -63,14 +63,7 @@ pub async fn fork_at_timestamp(major_version: u8) -> TestResult {
 /// Follows the tutorial: a fork before the newest `schema_change` has what that change removed.
 pub async fn list_schema_changes(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
-    let list_previous_lsns = async || {
-        let arguments = ["branch", "history", TENANT, "main", "--json"];
-        let output = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
-        let entries: Vec<serde_json::Value> = serde_json::from_str(&output).unwrap();
-        let changes = entries.iter().filter(|entry| entry["event"] == "schema_change");
-        Vec::from_iter(changes.map(|entry| entry["previous_lsn"].as_u64().unwrap()))
-    };
-    assert_eq!(list_previous_lsns().await, [0; 0]);
+    assert_eq!(list_previous_lsns(&fixture).await, [0; 0]);
     let main = fixture.connect(0, "main").await;
     for (sql, expected_count) in [
         ("CREATE TABLE items (id serial PRIMARY KEY)", 1),
@@ -85,19 +78,51 @@ pub async fn list_schema_changes(major_version: u8) -> TestResult {
         ("CHECKPOINT", 2),
     ] {
         run_query(&main, sql).await;
-        assert_eq!(list_previous_lsns().await.len(), expected_count, "{sql}");
+        assert_eq!(list_previous_lsns(&fixture).await.len(), expected_count, "{sql}");
     }
-    fixture.fork_branch("main", "rescued", Some(list_previous_lsns().await[0])).await;
+    fixture.fork_branch("main", "rescued", Some(list_previous_lsns(&fixture).await[0])).await;
     assert_eq!(run_query(&fixture.connect(0, "rescued").await, LIST_ITEMS).await, "1,2");
 
     run_query(&main, "CREATE DATABASE reports").await;
     run_query(&main, "DROP DATABASE reports").await;
-    let previous_lsns = list_previous_lsns().await;
+    let previous_lsns = list_previous_lsns(&fixture).await;
     assert_eq!(previous_lsns.len(), 4);
     let url = fixture.fork_branch("main", "rescued-database", Some(previous_lsns[0])).await;
     let url = url.replace("/postgres", "/reports");
     connect_url(&url, &fixture.token).await.unwrap();
     assert!(fixture.admin.get_branch(TENANT, "main").await.unwrap().logical_bytes < 100 << 20);
+    Ok(())
+}
+
+/// Returns the `previous_lsn` of each schema change of `main`, newest first.
+async fn list_previous_lsns(fixture: &Fixture) -> Vec<u64> {
+    let arguments = ["branch", "history", TENANT, "main", "--json"];
+    let output = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
+    let entries: Vec<serde_json::Value> = serde_json::from_str(&output).unwrap();
+    let changes = entries.iter().filter(|entry| entry["event"] == "schema_change");
+    Vec::from_iter(changes.map(|entry| entry["previous_lsn"].as_u64().unwrap()))
+}
+
+/// Each of these statements commits several transactions.
+pub async fn undo_concurrent_schema_changes(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE TABLE items (id integer) PARTITION BY LIST (id);
+        CREATE TABLE first_items PARTITION OF items FOR VALUES IN (1); INSERT INTO items VALUES (1)";
+    const DESCRIBE_STATE: &str = "SELECT concat_ws(' ', count(*), ARRAY(
+        SELECT indisvalid FROM pg_index WHERE indrelid = 'first_items'::regclass)) FROM items";
+    let fixture = Fixture::start(major_version).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, SCHEMA).await;
+    for (branch, sql) in [
+        ("create", "CREATE UNIQUE INDEX CONCURRENTLY by_id ON first_items (id)"),
+        ("drop", "DROP INDEX CONCURRENTLY by_id"),
+        ("detach", "ALTER TABLE items DETACH PARTITION first_items CONCURRENTLY"),
+    ] {
+        let expected_state = run_query(&main, DESCRIBE_STATE).await;
+        run_query(&main, sql).await;
+        fixture.fork_branch("main", branch, Some(list_previous_lsns(&fixture).await[0])).await;
+        let state = run_query(&fixture.connect(0, branch).await, DESCRIBE_STATE).await;
+        assert_eq!(state, expected_state, "{sql}");
+    }
     Ok(())
 }
 

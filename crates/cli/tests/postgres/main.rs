@@ -8,6 +8,7 @@ mod backup;
 mod benchmarks;
 mod branches;
 mod clients;
+mod collations;
 mod commands;
 mod cut_link;
 mod directories;
@@ -68,6 +69,7 @@ fn main() -> ExitCode {
         branches::isolate_forks: [15, 18],
         branches::fork_at_timestamp: [15, 18],
         branches::list_schema_changes: [15, 18],
+        branches::undo_concurrent_schema_changes: [15, 18],
         branches::end_sessions_on_reset_and_delete: [15],
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],
@@ -76,6 +78,8 @@ fn main() -> ExitCode {
         clients::run_psycopg: [15, 18],
         clients::run_django: [15, 18],
         clients::cancel_through_any_node: [15, 18],
+        collations::check_every_kind_of_partition: [15, 18],
+        collations::accept_valid_databases: [15, 18],
         commands::import_and_export_dumps: [15, 18],
         commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],
@@ -116,6 +120,7 @@ fn main() -> ExitCode {
         unlogged::keep_rows_after_failed_start: [15, 18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
+        unlogged::keep_rows_of_a_paused_instance: [15],
         unlogged::empty_fork_after_failed_start: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

@@ -28,7 +28,7 @@ async fn wait_for_row_count(observer: &Client, source: &str, expected_count: usi
 }
 
 /// Returns the last value of a field of `/proc/PID/status`.
-fn read_status_field(pid: Pid, name: &str) -> Option<String> {
+pub fn read_status_field(pid: Pid, name: &str) -> Option<String> {
     let text = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let line = text.lines().find(|line| line.starts_with(name))?;
     line.split_whitespace().last().map(str::to_owned)
@@ -154,17 +154,18 @@ pub async fn confirm_tokens_after_a_pause_of_the_owner(major_version: u8) -> Tes
     Ok(())
 }
 
-/// One statement starts before its token's lease has ended, and one afterwards.
+/// One commit is sent to the paused log node. The other statement starts after its token's lease has ended.
 pub async fn hold_statements_during_a_log_outage(major_version: u8) -> TestResult {
     /// Exceeds the timeout of one request to the log.
     const OUTAGE_DURATION: Duration = Duration::from_secs(12);
     let fixture = Fixture::start(major_version).await?;
     let (early, late) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
+    run_query(&early, "CREATE TABLE items AS SELECT 1 AS id").await;
     let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
     fixture.cluster.pause_node(log_node_id).unwrap();
     let query_after_delay = async |session, delay| {
         time::sleep(delay).await;
-        run_query(session, "SELECT 1").await
+        run_query(session, "INSERT INTO items VALUES (1) RETURNING id").await
     };
     let end_outage = async {
         time::sleep(OUTAGE_DURATION).await;
@@ -176,6 +177,7 @@ pub async fn hold_statements_during_a_log_outage(major_version: u8) -> TestResul
         end_outage
     );
     assert_eq!([early_value, late_value], ["1", "1"]);
+    assert_eq!(run_query(&early, "SELECT count(*) FROM items").await, "3");
     Ok(())
 }
 

@@ -1,12 +1,14 @@
 //! Only a crash or a new timeline empties unlogged tables.
 
-use std::fs;
+use std::{fs, time::Duration};
 
+use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
 
 use crate::{
     fixture::*,
+    sessions::read_status_field,
     storage::{STOP_AT_ONCE, find_versions_file, get_mount_point, wait_until_stopped},
 };
 
@@ -103,5 +105,39 @@ pub async fn keep_rows_after_a_stop_during_the_start(major_version: u8) -> TestR
     cluster.add_node_option(node_id, "--postgres-memory-limit=512MiB");
     cluster.start_node(node_id).await.unwrap();
     assert_eq!(count_rows(&fixture, 0, "main").await, "1000");
+    Ok(())
+}
+
+/// At the lowest quota, the instance is paused for longer than a stopping node waits for it.
+pub async fn keep_rows_of_a_paused_instance(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &["--postgres-no-cgroups"]).await?;
+    let (cluster, node_id) = (&fixture.cluster, fixture.get_node_id(0));
+    let admin = cluster.create_client(1, &cluster.get_description().admin_token);
+    let set_cpu_quota = async |millis| {
+        let quota =
+            Some(QuotaUpdate { sql_cpu_millis_per_second: Some(millis), ..Default::default() });
+        admin
+            .update_tenant(TENANT, &UpdateTenantRequest { quota, ..Default::default() })
+            .await
+            .unwrap();
+    };
+    let sessions = futures_util::future::join_all((0..8).map(|_| fixture.connect(1, "main"))).await;
+    run_query(&sessions[0], CREATE_TABLE).await;
+    for session in sessions {
+        tokio::spawn(async move { session.simple_query("DO 'BEGIN LOOP END LOOP; END'").await });
+    }
+    set_cpu_quota(1).await;
+    let is_stopped = |pid| read_status_field(pid, "State:").as_deref() == Some("(stopped)");
+    wait_until(async || fixture.list_sandboxes().into_iter().any(is_stopped), TEST_TIMEOUT).await;
+    // The backends run on while the node takes no sample, so the next one adds minutes of debt.
+    for _ in 0..10 {
+        for pid in fixture.list_sandboxes().into_iter().flat_map(list_children) {
+            let _ = kill_process(pid, Signal::CONT);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    cluster.stop_node(node_id).await.unwrap();
+    set_cpu_quota(8000).await;
+    assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
     Ok(())
 }
