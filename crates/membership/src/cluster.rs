@@ -82,6 +82,15 @@ impl Cluster {
         self.0.map.clone()
     }
 
+    /// Returns whether most log nodes of the map have joined another founding of the cluster.
+    pub fn is_superseded(&self) -> bool {
+        let map = self.get_map();
+        let log_nodes = || map.list_nodes(NodeRole::Log);
+        let foreign_nodes =
+            log_nodes().filter(|it| self.0.rpc.has_foreign_peer(&it.descriptor.address));
+        foreign_nodes.count() * 2 > log_nodes().count()
+    }
+
     /// Makes each heartbeat carry the result of `measure_load`.
     pub fn set_load_source(&self, measure_load: impl Fn() -> NodeLoad + Send + Sync + 'static) {
         let result = self.0.load_source.set(Box::new(measure_load));

@@ -1,7 +1,7 @@
 //! Whether a load balancer should send clients to the node.
 //!
-//! Readiness reverts only when the node drains or stops: an outage of a log partition affects many
-//! query nodes alike, and must not make a load balancer remove them all.
+//! Readiness reverts only when the node drains or stops, or its cluster has been rebuilt: an outage of a log
+//! partition affects many query nodes alike, and must not make a load balancer remove them all.
 
 use std::time::Duration;
 
@@ -44,6 +44,11 @@ impl Readiness {
         ensure!(!self.stopping.is_cancelled(), Unavailable, "the node is stopping");
         let node = self.cluster.get_map().find_node(&self.address).map(|node| node.assignment);
         ensure!(!node.is_some_and(|it| it.is_draining), Unavailable, "the node is draining");
+        ensure!(
+            !self.cluster.is_superseded(),
+            Unavailable,
+            "the node belongs to a former cluster; restart it on an empty data directory"
+        );
         let mut probe_result = self.probe_result.clone();
         let _ =
             tokio::time::timeout(PROBE_WAIT_TIMEOUT, probe_result.wait_for(Result::is_ok)).await;

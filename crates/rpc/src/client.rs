@@ -38,8 +38,8 @@ const PING_REQUEST_ID: u64 = 0;
 pub struct RpcClient {
     network: Arc<dyn Network>,
     connections: Arc<RwLock<FxHashMap<String, Arc<Connection>>>>,
-    /// For each address whose last handshake reached another node, the address that this node advertises.
-    aliases: Arc<Mutex<FxHashMap<String, String>>>,
+    /// The last handshake from each address, if it did not match.
+    refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
     is_paced: bool,
 }
 
@@ -74,7 +74,12 @@ impl Drop for PendingRequest {
 
 impl RpcClient {
     pub fn new(network: Arc<dyn Network>) -> Self {
-        Self { network, connections: Arc::default(), aliases: Arc::default(), is_paced: false }
+        Self {
+            network,
+            connections: Arc::default(),
+            refused_peers: Arc::default(),
+            is_paced: false,
+        }
     }
 
     /// Returns a client of the same network that opens connections of its own.
@@ -99,7 +104,13 @@ impl RpcClient {
 
     /// Returns the advertised address of the node that last answered at `address`, if the two differ.
     pub fn resolve_alias(&self, address: &str) -> Option<String> {
-        self.aliases.lock().get(address).cloned()
+        let advertised_address = self.refused_peers.lock().get(address)?.server_address.clone();
+        (advertised_address != address).then_some(advertised_address)
+    }
+
+    /// Returns whether the node that advertises `address` last answered with another cluster's founding ID.
+    pub fn has_foreign_peer(&self, address: &str) -> bool {
+        self.refused_peers.lock().get(address).is_some_and(|peer| peer.server_address == address)
     }
 
     /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
@@ -179,11 +190,12 @@ impl RpcClient {
         let connect = async {
             let mut stream = self.network.connect(&address).await?;
             let peer = handshake.exchange_with_peer(&mut stream).await?;
-            match peer.server_address == handshake.server_address {
-                true => self.aliases.lock().remove(&address),
-                false => self.aliases.lock().insert(address.clone(), peer.server_address.clone()),
-            };
-            check_handshakes(&handshake, &peer).map(|()| (peer, split_stream(stream)))
+            if let Err(error) = check_handshakes(&handshake, &peer) {
+                self.refused_peers.lock().insert(address.clone(), peer);
+                return Err(error);
+            }
+            self.refused_peers.lock().remove(&address);
+            Ok((peer, split_stream(stream)))
         };
         let error = match time::timeout(CONNECT_TIMEOUT, connect).await {
             Err(_) => {

@@ -53,4 +53,5 @@ async fn serve_nothing_through_a_query_node_of_a_former_cluster() {
     create_tenant(&create_admin(1), "bob", "row of bob").await;
     let result = read_marker(&create_admin(0), "alice", "main").await;
     assert_contains(&result.unwrap_err().to_string(), "unavailable");
+    wait_until(async || create_admin(0).check_health().await.is_err(), TEST_TIMEOUT).await;
 }
