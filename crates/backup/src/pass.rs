@@ -18,7 +18,7 @@ pub(crate) struct Pass {
 }
 
 impl BackupJob {
-    /// Leaves out a tenant that is being restored, unless `selection` names it.
+    /// Leaves out a tenant that is being restored or that its partition lacks, unless `selection` names it.
     pub async fn begin_pass(&self, selection: &[String], is_first: bool) -> Result<Pass> {
         let backup_number = self.repository.get_next_number().await?;
         let start_time = Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?);
@@ -62,8 +62,8 @@ impl BackupJob {
             if let Some(tenant) = root.tenants.iter().find(|tenant| names.contains(&tenant.name)) {
                 bail!(
                     "no backup was created, because it would replace backup {id} without tenant {:?}, \
-                     whose restore is incomplete; finish the restore, delete that tenant, or name the \
-                     others with --tenant",
+                     which cannot be read: its restore is incomplete, or its log partition has lost it; \
+                     finish the restore, purge the tenant and restore it, or name the others with --tenant",
                     tenant.name
                 );
             }

@@ -257,18 +257,13 @@ impl Tenant {
         name: &str,
         timeline_id: Option<TimelineId>,
     ) -> Option<(TimelineId, bool)> {
-        let (first_id, last_id) =
-            timeline_id.map_or((TimelineId(0), TimelineId(u64::MAX)), |id| (id, id));
-        let (_, timeline_id, was_replaced) = (self.restorable_branches)
-            .range((ArcStr::from(name), first_id)..=(ArcStr::from(name), last_id))
-            .filter_map(|&(_, timeline_id)| match self.get_named_timeline(timeline_id).1.state {
-                BranchState::Restorable { was_replaced, deleted_at, .. } => {
-                    Some((deleted_at, timeline_id, was_replaced))
-                }
-                _ => None,
-            })
-            .max()?;
-        Some((timeline_id, was_replaced))
+        let name = ArcStr::from(name);
+        let timeline_id = timeline_id.or_else(|| {
+            let last_key = (name.clone(), Timestamp(u64::MAX), TimelineId(u64::MAX));
+            self.deletion_order.get_prev(&last_key).map(|&(_, _, timeline_id)| timeline_id)
+        })?;
+        (self.restorable_branches.contains(&(name, timeline_id)))
+            .then(|| (timeline_id, self.get_named_timeline(timeline_id).1.state.is_replaced()))
     }
 
     /// Frees the branch's name, and keeps the branch restorable until `until`.

@@ -31,6 +31,7 @@ mod stages;
 mod tenant;
 mod time_index;
 mod timelines;
+mod token_rotation;
 mod versions;
 mod written_pages;
 

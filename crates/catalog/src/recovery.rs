@@ -19,6 +19,7 @@ impl Tenant {
     pub(crate) fn start_new_history(&mut self, time: Timestamp, context: &mut ApplyContext) {
         self.last_lsn = self.last_lsn.max(Lsn(time.0));
         self.retention.skip_versions(time.0);
+        self.is_token_generation_latest = false;
         self.mark_all_segments_changed();
         for &stage_id in self.stages.clone().keys() {
             self.abort_stage(stage_id, context);

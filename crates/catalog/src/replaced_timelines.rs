@@ -51,15 +51,6 @@ impl Tenant {
         successor.state.get_purge_time().filter(|_| successor.id == replaced.id)
     }
 
-    /// Builds the index that a snapshot of format version 1 lacks.
-    pub(crate) fn index_replaced_timelines(&mut self) {
-        let keys = self.restorable_branches.iter().filter_map(|&(_, timeline_id)| {
-            let branch = self.timelines.get(&timeline_id)?.branch.as_ref()?;
-            branch.state.is_replaced().then_some((branch.id, timeline_id))
-        });
-        self.replaced_timelines = keys.collect();
-    }
-
     /// Gives the full retention period to the timelines that `RulesVersion::V1` limited to the TTL which
     /// their branch had at the reset.
     pub(crate) fn extend_replaced_timelines(&mut self) {

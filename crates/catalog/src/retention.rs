@@ -200,7 +200,13 @@ impl Tenant {
         let lsn = match position {
             Position::Head => timeline.get_head_lsn(),
             Position::Lsn(lsn) => lsn,
-            Position::Timestamp(time) => self.resolve_timestamp(timeline, time, now)?,
+            Position::Timestamp(time) => match self.resolve_timestamp(timeline, time, now)? {
+                // Of the LSNs before the timeline's creation, only the fork point can be requested again.
+                lsn if lsn.0 < timeline_id.0 && rules_version >= RulesVersion::V2 => {
+                    lsn.min(fork_lsn)
+                }
+                lsn => lsn,
+            },
         };
         let last_lsn = self.last_lsn;
         ensure!(

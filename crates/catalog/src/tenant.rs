@@ -81,6 +81,12 @@ pub struct Tenant {
     /// Distinguishes a repeated `CreateTenant` from one that reuses the ID.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) creation_nonce: Option<u64>,
+    /// `restorable_branches`, with each name's timelines in the order in which they lost it.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) deletion_order: OrdSet<(ArcStr, Timestamp, TimelineId)>,
+    /// Whether it is certain that no forced recovery has lost a rotation since `token_generation` began.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) is_token_generation_latest: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +152,8 @@ impl Tenant {
             last_restore: None,
             replaced_timelines: OrdSet::new(),
             creation_nonce: None,
+            deletion_order: OrdSet::new(),
+            is_token_generation_latest: context.rules_version >= RulesVersion::V2,
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
         if !tenant.settings.is_restoring {
@@ -317,10 +325,7 @@ impl Tenant {
             }
             Record::RevokeAllTokens => {
                 require_admin(principal)?;
-                self.token_generation = self.token_generation.checked_add(1).ok_or_else(|| {
-                    error!(TooLarge, "the tenant's tokens have been rotated {} times", u16::MAX)
-                })?;
-                self.revoked_tokens.clear();
+                self.rotate_tokens(context)?;
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
             }
             Record::RevokeToken { token_id } => {
@@ -353,7 +358,8 @@ impl Tenant {
         );
         let Some((id, _)) = principal.get_token() else { return Ok(()) };
         let is_revoked = id.get_generation() < self.token_generation
-            || (id.get_generation() > self.token_generation && self.last_restore.is_some())
+            || (id.get_generation() > self.token_generation
+                && (self.is_token_generation_latest || self.last_restore.is_some()))
             || self.revoked_tokens.contains(&id);
         ensure!(!is_revoked, Unauthenticated, "the token has been revoked");
         ensure!(

@@ -279,9 +279,7 @@ impl Tenant {
     /// Gives a timeline its branch, and enters the branch in every index.
     pub(crate) fn attach_branch(&mut self, timeline_id: TimelineId, branch: Branch) {
         let (name, state) = (branch.name.clone(), branch.state);
-        if state.is_replaced() {
-            self.replaced_timelines.insert((branch.id, timeline_id));
-        }
+        self.index_restorable_timeline(timeline_id, &branch);
         let timeline = self.get_timeline_mut(timeline_id);
         timeline.branch = Some(branch);
         let attributes = timeline.get_head_attributes();
@@ -297,6 +295,22 @@ impl Tenant {
         }
     }
 
+    fn index_restorable_timeline(&mut self, timeline_id: TimelineId, branch: &Branch) {
+        if let BranchState::Restorable { was_replaced, deleted_at, .. } = branch.state {
+            self.deletion_order.insert((branch.name.clone(), deleted_at, timeline_id));
+            self.replaced_timelines.extend(was_replaced.then_some((branch.id, timeline_id)));
+        }
+    }
+
+    /// Builds the indexes that a snapshot of format version 1 lacks.
+    pub(crate) fn index_restorable_timelines(&mut self) {
+        for (&timeline_id, timeline) in &self.timelines.clone() {
+            if let Some(branch) = &timeline.branch {
+                self.index_restorable_timeline(timeline_id, branch);
+            }
+        }
+    }
+
     /// The inverse of [`Self::attach_branch`].
     pub(crate) fn detach_branch(&mut self, timeline_id: TimelineId) -> Branch {
         let timeline = self.get_timeline_mut(timeline_id);
@@ -307,13 +321,14 @@ impl Tenant {
         if let Some(time) = branch.state.get_purge_time() {
             self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
         }
-        if branch.state.is_live() {
+        if let BranchState::Restorable { deleted_at, .. } = branch.state {
+            self.restorable_branches.remove(&(branch.name.clone(), timeline_id));
+            self.deletion_order.remove(&(branch.name.clone(), deleted_at, timeline_id));
+            self.replaced_timelines.remove(&(branch.id, timeline_id));
+        } else {
             self.live_branches.remove(&branch.name);
             self.usage.branch_count -= 1;
             self.usage.logical_bytes -= self.get_logical_bytes(attributes);
-        } else {
-            self.restorable_branches.remove(&(branch.name.clone(), timeline_id));
-            self.replaced_timelines.remove(&(branch.id, timeline_id));
         }
         branch
     }
@@ -360,6 +375,7 @@ impl Tenant {
             timeline_id.and_then(|timeline_id| self.timelines.remove(&timeline_id));
             self.restorable_branches.remove_min();
             self.replaced_timelines.remove_min();
+            self.deletion_order.remove_min();
             self.deadlines.remove_min().is_none() && timeline_id.is_none()
         })
     }

@@ -27,6 +27,7 @@ pub enum RulesVersion {
     /// - An undelete fences the timeline's earlier writers and its owner.
     /// - A replaced timeline is purged with its branch, whatever name and TTL that has by then.
     /// - No position from before a fork's creation resolves, except its fork point.
+    /// - A rotation of the tokens skips the generations that lost entries may have used.
     /// - A repeated `PinAction::Create` keeps the pin's position.
     V2,
 }
@@ -42,7 +43,7 @@ impl Catalog {
         let mut catalog: Self = codec::decode_version(bytes, format_version)?;
         if format_version < 2 {
             catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
-                tenant.index_replaced_timelines();
+                tenant.index_restorable_timelines();
             });
         }
         Ok(catalog)

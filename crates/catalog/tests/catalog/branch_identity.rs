@@ -149,3 +149,16 @@ fn refuse_positions_of_a_former_branch_with_the_same_name() {
         assert_eq!(fixture.open_snapshot("a", position).unwrap().lsn, fork_lsn);
     }
 }
+
+#[test]
+fn resolve_a_timestamp_to_an_lsn_that_can_be_requested() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    fixture.write_branch("a", 1).unwrap();
+    reset_branch(&mut fixture);
+    let time = fixture.catalog.get_time();
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.write_branch("a", 2).unwrap();
+    let snapshot = fixture.open_snapshot("a", Position::Timestamp(time)).unwrap();
+    assert_eq!(fixture.open_snapshot("a", Position::Lsn(snapshot.lsn)), Ok(snapshot));
+}

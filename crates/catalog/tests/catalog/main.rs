@@ -8,4 +8,5 @@ mod ownership;
 mod placement;
 mod quotas;
 mod retention;
+mod token_rotation;
 mod versions;

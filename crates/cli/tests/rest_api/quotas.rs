@@ -2,10 +2,18 @@
 
 use std::time::Duration;
 
-use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use futures_util::{
+    StreamExt,
+    future::join_all,
+    stream::{self, FuturesUnordered},
+};
 use pagefork_sdk::{ApiError, CreateBranchRequest, Method};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpSocket,
+};
 
 use crate::fixture::{
     BRANCHES_PATH, Fixture, TENANT, TENANT_PATH, assert_rejected, assert_sql_rejected,
@@ -207,4 +215,36 @@ async fn bound_the_lists_in_progress() {
         log_ids.iter().for_each(|&id| fixture.cluster.resume_node(id).unwrap());
         statuses.count().await;
     }
+}
+
+#[tokio::test]
+async fn count_a_list_until_its_response_is_read() {
+    let fixture = Fixture::start().await;
+    let parent = "p".repeat(250);
+    fixture.fork_branch(&parent, "main").await;
+    let fork_branch =
+        async |index| drop(fixture.fork_branch(&format!("{index:x>250}"), &parent).await);
+    stream::iter(0..5000).for_each_concurrent(32, &fork_branch).await;
+
+    let address =
+        fixture.cluster.get_description().url.trim_start_matches("http://").parse().unwrap();
+    let request = format!(
+        "GET {BRANCHES_PATH}?limit=5000 HTTP/1.1\r\nHost: {address}\r\nAuthorization: Bearer {}\r\n\r\n",
+        fixture.tenant.token
+    );
+    let (mut streams, mut status_line) = (Vec::new(), *b"HTTP/1.1 200");
+    while status_line != *b"HTTP/1.1 429" {
+        assert!(streams.len() < 10, "{} unread responses were admitted", streams.len());
+        // A small window keeps the kernel from buffering the response.
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.set_recv_buffer_size(4096).unwrap();
+        let mut stream = socket.connect(address).await.unwrap();
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_exact(&mut status_line).await.unwrap();
+        streams.push(stream);
+    }
+    drop(streams);
+    let is_admitted =
+        async || send_request(&fixture.cluster.client, "GET", BRANCHES_PATH, "").await.0 == 200;
+    wait_until(is_admitted, TEST_TIMEOUT).await;
 }

@@ -7,14 +7,22 @@ use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig,
 };
 use pagefork_types::{Result, error};
-use tokio::time;
+use parking_lot::Mutex;
+use tokio::time::{self, Instant};
 
 use super::TenantQuota;
 
 /// An entry takes up to about 2 KiB.
 const MAX_ENTRY_COUNT: u64 = 16_000;
 const MAX_WAITER_COUNT: usize = 256;
+/// Counts from the last grant before the wait, so that no list waits behind stalled responses.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub(super) struct ListPermits {
+    /// One permit per requested entry.
+    semaphore: FairSemaphore,
+    granted_at: Mutex<Instant>,
+}
 
 #[must_use]
 pub struct ListPermit {
@@ -28,12 +36,19 @@ impl TenantQuota {
     /// client has received them.
     pub async fn acquire_list_permit(self, entry_count: u32) -> Result<ListPermit> {
         let config = SemaphoreConfig::new(Isolation::Enabled, MAX_ENTRY_COUNT, MAX_WAITER_COUNT);
-        let permits = self.0.list_permits.get_or_init(|| FairSemaphore::new(config));
+        let permits = self.0.list_permits.get_or_init(|| ListPermits {
+            semaphore: FairSemaphore::new(config),
+            granted_at: Instant::now().into(),
+        });
         let (tenant_id, cost) = (self.0.tenant_id, entry_count.into());
         let request =
             PermitRequest { tenant_id, priority: Priority::Low, cost, permit_count: cost };
-        match time::timeout(WAIT_TIMEOUT, permits.acquire_permit(request)).await {
-            Ok(Ok(permit)) => Ok(ListPermit { _permit: permit, _quota: self }),
+        let deadline = *permits.granted_at.lock() + WAIT_TIMEOUT;
+        match time::timeout_at(deadline, permits.semaphore.acquire_permit(request)).await {
+            Ok(Ok(permit)) => {
+                *permits.granted_at.lock() = Instant::now();
+                Ok(ListPermit { _permit: permit, _quota: self })
+            }
             _ => Err(error!(
                 QuotaExceeded,
                 "the tenant's lists in progress request {MAX_ENTRY_COUNT} entries, the most that one query \

@@ -52,8 +52,7 @@ struct SharedState {
     state_changed: Notify,
     /// One permit per byte of the chunks in flight, of all of the tenant's commits.
     staging_permits: OnceLock<FairSemaphore>,
-    /// One permit per requested entry of the lists in progress.
-    list_permits: OnceLock<FairSemaphore>,
+    list_permits: OnceLock<lists::ListPermits>,
 }
 
 struct QuotaState {

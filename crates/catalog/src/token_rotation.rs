@@ -1,0 +1,32 @@
+//! Starts a new generation of a tenant's tokens.
+//!
+//! A forced recovery can lose rotations whose tokens are in use. Those stay valid until the next rotation,
+//! which must not issue one of them again, and after which only its own generation is accepted.
+
+use pagefork_types::{Result, ensure, mix_bits};
+
+use crate::{RulesVersion, Tenant, tenant::ApplyContext};
+
+/// Up to as many more are skipped at random, so that two recoveries from one copy diverge.
+const MIN_SKIPPED_GENERATION_COUNT: u16 = 4096;
+
+impl Tenant {
+    pub(crate) fn rotate_tokens(&mut self, context: &ApplyContext) -> Result<()> {
+        let remaining_count = u16::MAX - self.token_generation;
+        ensure!(
+            remaining_count > 0,
+            TooLarge,
+            "the tenant's tokens have been rotated {} times",
+            u16::MAX
+        );
+        if !self.is_token_generation_latest && context.rules_version >= RulesVersion::V2 {
+            let random_count = mix_bits(context.now.0) as u16 % MIN_SKIPPED_GENERATION_COUNT;
+            self.token_generation +=
+                (MIN_SKIPPED_GENERATION_COUNT + random_count).min(remaining_count / 2);
+            self.is_token_generation_latest = true;
+        }
+        self.token_generation += 1;
+        self.revoked_tokens.clear();
+        Ok(())
+    }
+}

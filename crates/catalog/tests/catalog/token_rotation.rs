@@ -1,0 +1,29 @@
+use pagefork_protocol::{
+    record::Record,
+    tenant::{Principal, TokenScope},
+};
+use pagefork_types::TokenId;
+
+use crate::fixture::{Fixture, TENANT_ID};
+
+fn rotate_tokens(fixture: &mut Fixture) -> Principal {
+    fixture.append_record(Record::RevokeAllTokens).unwrap();
+    let id = TokenId::new(fixture.get_tenant().get_info().token_generation, u64::MAX);
+    Principal::Token { id, scope: TokenScope::Tenant }
+}
+
+#[test]
+fn revoke_the_tokens_of_rotations_that_a_recovery_lost() {
+    let mut fixture = Fixture::new();
+    let surviving_catalog = fixture.catalog.clone();
+    let lost_tokens = [(); 3].map(|()| rotate_tokens(&mut fixture));
+    fixture.catalog = surviving_catalog;
+    fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+    assert!(fixture.catalog.find_tenant(TENANT_ID, lost_tokens[2]).is_ok());
+    for _ in 0..3 {
+        let new_token = rotate_tokens(&mut fixture);
+        let is_admitted = |token| fixture.catalog.find_tenant(TENANT_ID, token).is_ok();
+        assert!(is_admitted(new_token));
+        assert_eq!(lost_tokens.map(is_admitted), [false; 3]);
+    }
+}
