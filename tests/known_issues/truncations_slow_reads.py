@@ -1,13 +1,14 @@
 """A tenant's history of truncations slows neither its own page reads nor another tenant's.
 
 Each `PRAGMA incremental_vacuum(1)` commits one truncation, as each shrinking commit does with `auto_vacuum = FULL`.
-The control makes as many commits without truncations. The commits take most of the run time: put TMPDIR on a tmpfs.
+The control makes as many commits without truncations. The data is on a tmpfs, because the commits take most of the run time.
 
 Usage: truncations_slow_reads.py [COMMIT_COUNT] [--control]
 """
 
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from harness import ARGUMENTS, IS_CONTROL, Cluster, check_promise, run_script, start_cluster
 
@@ -31,7 +32,7 @@ def measure_export(cluster: Cluster) -> tuple[float, float]:
 
 
 def main() -> None:
-    with start_cluster() as cluster:
+    with start_cluster("--log-nodes", "1", "--storage-nodes", "1", data_directory=Path("/dev/shm/data")) as cluster:
         for tenant in ("acme", "quiet"):
             cluster.call_api("POST", "/v1/tenants", {"name": tenant})
             cluster.execute_sql(tenant, "main", "PRAGMA auto_vacuum = INCREMENTAL", "CREATE TABLE t (v)", "CREATE TABLE queue (v)")
