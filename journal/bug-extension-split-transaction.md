@@ -23,3 +23,6 @@ in `crates/cli/tests/extension`. Both failed without the fix.
 
 **Cost.** A documented use is withdrawn: a move takes two transactions. SQLite does not tell a VFS whether a locked database has
 changed, so `BEGIN IMMEDIATE` needs `mode=ro` on a file that is only read.
+
+A temporary database with `journal_mode = OFF` still keeps its changes after a failed commit. SQLite has then already overwritten its
+pages, so no VFS can restore them.

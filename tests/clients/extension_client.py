@@ -370,6 +370,55 @@ def refuse_two_persistent_databases() -> None:
         assert open_databases(*paths).execute(counts).fetchall() == [(3, 0)], name
 
 
+def retry_refused_commit_of_empty_branch() -> None:
+    """SQLite's change counter keeps its value when a rollback empties the file."""
+    directory = tempfile.TemporaryDirectory()
+    connection = open_databases(format_branch_uri("main"), f"{directory.name}/local.db")
+    connection.executescript(
+        "PRAGMA second.journal_mode = wal; CREATE TABLE second.t AS VALUES (1)"
+    )
+    move = "BEGIN; CREATE TABLE orders AS SELECT * FROM t; DELETE FROM t; COMMIT"
+    for _ in range(3):
+        assert get_error_name(lambda: connection.executescript(move)) == "SQLITE_IOERR"
+        assert connection.execute("SELECT count(*) FROM t").fetchall() == [(1,)]
+    connection.execute("CREATE TABLE orders AS SELECT * FROM t")
+    assert query_hrana("SELECT count(*) FROM orders") == [["1"]]
+
+
+def report_refused_combinations() -> None:
+    query_hrana("CREATE TABLE orders(id)")
+    uri, directory = format_branch_uri("main"), tempfile.TemporaryDirectory()
+    spill = "PRAGMA second.cache_size = 5; INSERT INTO orders VALUES (zeroblob(200000))"
+    for paths, script, expected_name in [
+        ([f"{directory.name}/a.db", uri], "BEGIN EXCLUSIVE", "SQLITE_IOERR_LOCK"),
+        (
+            [f"{directory.name}/a.db", uri],
+            f"BEGIN; {spill}; CREATE TABLE t(a)",
+            "SQLITE_CONSTRAINT_COMMITHOOK",
+        ),
+        (
+            [uri, f"{directory.name}/a.db", f"{directory.name}/b.db"],
+            "BEGIN; CREATE TABLE second.t(a); CREATE TABLE third.t(a)",
+            "SQLITE_CANTOPEN",
+        ),
+    ]:
+        connection = open_databases(*paths)
+        assert (
+            get_error_name(partial(connection.executescript, f"{script}; COMMIT")) == expected_name
+        )
+        assert run_statement(connection, "SELECT * FROM t") == "no such table: t"
+    assert query_hrana("SELECT count(*) FROM orders") == [["0"]]
+
+
+def refuse_shared_cache() -> None:
+    connection = connect(parameters="&cache=shared")
+    connection.executescript("CREATE TABLE t(a); BEGIN; INSERT INTO t VALUES (1)")
+    connect(parameters="&cache=shared").close()
+    assert get_error_name(connection.commit) == "SQLITE_IOERR"
+    assert "cache=private" in get_error_text(connection)
+    assert connection.execute("SELECT count(*) FROM t").fetchall() == [(0,)]
+
+
 def attach_in_exclusive_mode() -> None:
     query_hrana("CREATE TABLE t(a)")
     attach = f"ATTACH 'file:{os.environ['DATABASE_URL']}?vfs=pagefork' AS branch"

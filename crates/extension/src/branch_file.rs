@@ -185,8 +185,12 @@ impl BranchFile {
         self.writer.as_ref().is_some_and(|writer| writer.has_incremented_change_counter)
     }
 
+    pub fn has_changes(&self) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.has_changes)
+    }
+
     pub fn commit(&mut self) -> Result<()> {
-        if self.writer.as_ref().is_some_and(|writer| writer.has_changes) {
+        if self.has_changes() {
             self.truncate_to_header_size()?;
             let Some(FileResponse::Committed { lsn }) = self.send_request(FileOperation::Commit)?
             else {
@@ -245,8 +249,11 @@ impl BranchFile {
         if let Some(counter) = bytes.get(CHANGE_COUNTER).filter(|_| offset == 0) {
             let mut old_counter = [0; 4];
             self.read_at(&mut old_counter, CHANGE_COUNTER.start as u64)?;
-            self.get_writer()?.has_incremented_change_counter =
-                counter == u32::from_be_bytes(old_counter).wrapping_add(1).to_be_bytes();
+            let counter = u32::from_be_bytes(counter.try_into().expect("it has four bytes"));
+            let writer = self.get_writer()?;
+            // SQLite has read no counter from an empty file, and a rollback only truncates that file.
+            writer.has_incremented_change_counter = writer.base_size_bytes == 0
+                || counter == u32::from_be_bytes(old_counter).wrapping_add(1);
         }
         let mut bytes = bytes.to_vec();
         self.cookie.convert_to_stored(&mut bytes, offset);
@@ -279,7 +286,9 @@ impl BranchFile {
 
     pub fn truncate(&mut self, size_bytes: u64) -> Result<()> {
         if size_bytes < self.size_bytes {
-            self.get_writer()?.has_changes = true;
+            let writer = self.get_writer()?;
+            writer.has_changes = true;
+            writer.has_incremented_change_counter &= size_bytes > 0;
             self.cache.remove_range(size_bytes..self.size_bytes);
             self.size_bytes = size_bytes;
             self.send_request(FileOperation::Truncate { size_bytes })?;

@@ -33,6 +33,8 @@ pub struct OpenFile {
     /// The connection. Null for a journal.
     database: *mut sqlite3,
     is_attached: bool,
+    /// Whether a second connection has opened the file through SQLite's shared cache.
+    is_shared: bool,
 }
 
 impl OpenFile {
@@ -44,6 +46,17 @@ impl OpenFile {
             has_new_error: false,
             database: ptr::null_mut(),
             is_attached: false,
+            is_shared: false,
+        }
+    }
+
+    /// Returns the calling connection. SQLite does not say which one calls a shared file.
+    fn get_database(&self) -> Result<*mut sqlite3> {
+        let message = "connections that share a cache can neither write to a branch nor attach it; \
+                       open it with cache=private";
+        match self.is_shared {
+            true => Err(FileError::new("invalid_argument", message)),
+            false => Ok(self.database),
         }
     }
 }
@@ -192,19 +205,21 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
-    let &OpenFile { database, is_attached, .. } = unsafe { &*file.cast() };
+    let open_file: &OpenFile = unsafe { &*file.cast() };
+    let (database, is_attached) = (open_file.get_database(), open_file.is_attached);
     // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
     let attachment_result = unsafe {
-        match level {
+        match database {
             _ if !is_attached => Ok(()),
-            ffi::SQLITE_LOCK_SHARED => {
+            Err(error) => Err(error),
+            Ok(database) if level == ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database, file);
                 watch_statements(database, false);
                 restore_normal_locking(database)
             }
             // SQLite takes every exclusive lock before it commits any database. A main branch is
             // the first to commit, so its commit is early enough for this check.
-            _ => select_commit_phase(database, file, false).map(drop),
+            Ok(database) => select_commit_phase(database, file, false).map(drop),
         }
     };
     let lock = |content: &mut FileContent| match content {
@@ -249,15 +264,18 @@ unsafe fn finish_commit_phase(
 ) -> c_int {
     // SAFETY: by this function's contract.
     let commit_phase = unsafe {
-        select_commit_phase((*file.cast::<OpenFile>()).database, file, has_super_journal)
+        let database = (*file.cast::<OpenFile>()).get_database();
+        database.and_then(|database| select_commit_phase(database, file, has_super_journal))
     };
     let commit = |content: &mut FileContent| match content {
         // A rollback syncs too.
         FileContent::Branch(branch)
-            if phase == CommitPhase::Second
-                || (branch.is_committing() && commit_phase? == CommitPhase::First) =>
+            if branch.is_committing() || (phase == CommitPhase::Second && branch.has_changes()) =>
         {
-            branch.commit().map(|()| ffi::SQLITE_OK)
+            if commit_phase? == CommitPhase::First || phase == CommitPhase::Second {
+                branch.commit()?;
+            }
+            Ok(ffi::SQLITE_OK)
         }
         _ => Ok(ffi::SQLITE_NOTFOUND),
     };
@@ -281,7 +299,9 @@ unsafe extern "C" fn control_file(
             }
             ffi::SQLITE_FCNTL_PDB => {
                 let database = *argument.cast::<*mut sqlite3>();
-                (*file.cast::<OpenFile>()).database = database;
+                let open_file = &mut *file.cast::<OpenFile>();
+                open_file.is_shared =
+                    !std::mem::replace(&mut open_file.database, database).is_null();
                 // No statement exists yet while a connection opens its main database.
                 if !(get_host().next_statement)(database, ptr::null_mut()).is_null() {
                     (*file.cast::<OpenFile>()).is_attached = true;

@@ -94,6 +94,21 @@ async fn refuse_to_write_a_branch_and_another_persistent_database() {
 }
 
 #[tokio::test]
+async fn refuse_a_retry_on_an_empty_branch_again() {
+    run_python_scenario("retry_refused_commit_of_empty_branch").await;
+}
+
+#[tokio::test]
+async fn report_refused_combinations_of_databases() {
+    run_python_scenario("report_refused_combinations").await;
+}
+
+#[tokio::test]
+async fn refuse_a_write_through_a_shared_cache() {
+    run_python_scenario("refuse_shared_cache").await;
+}
+
+#[tokio::test]
 async fn read_an_attached_branch_in_exclusive_locking_mode() {
     run_python_scenario("attach_in_exclusive_mode").await;
 }
