@@ -21,7 +21,9 @@ Ending the pause at every stop. A tenant could then run unthrottled by disconnec
 
 ## Test
 
-`unlogged::keep_rows_of_a_paused_instance` in `crates/cli/tests/postgres`.
+`unlogged::keep_rows_of_a_paused_instance` in `crates/cli/tests/postgres` stops a node whose instance is paused. It also passed
+without the fix, in 33 and 66 s, probably because its first pause ends within the 30 s that the node waits. It needs a larger CPU debt
+to detect a regression. The case that first showed the bug passes with the fix.
 
 ## Cost and limits
 
