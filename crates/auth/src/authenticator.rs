@@ -2,6 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    convert::Infallible,
     path::Path,
     sync::Arc,
     time::Duration,
@@ -22,21 +23,25 @@ use pagefork_types::{
 use quick_cache::sync::Cache;
 
 use crate::{
-    TokenSigner,
+    TokenLease, TokenSigner,
     directory_mirror::DirectoryMirror,
     key_mirror::KeyMirror,
+    revocations::RevocationStatus,
     token::{Grant, VerifiedToken, parse_key_id},
+    token_lease::RENEWAL_AGE,
 };
 
 /// About 400 bytes each. Only tokens with a valid signature are cached.
 const MAX_CACHED_TOKENS: usize = 65_536;
+/// After this wait for a revocation check, a request proceeds to its own request to the catalog.
+const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// An authenticated caller within one tenant.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Access {
     pub tenant_id: TenantId,
     pub principal: Principal,
-    /// The token's own expiry time. A connection uses [`Authenticator::wait_until_invalid`] instead.
+    /// The token's own expiry time. A connection uses a [`TokenLease`] instead.
     pub expires_at: Option<Timestamp>,
 }
 
@@ -63,6 +68,7 @@ struct AuthenticatorState {
     cluster: Cluster,
     directory: Arc<DirectoryMirror>,
     verified_tokens: Cache<String, Arc<VerifiedToken>>,
+    revocation_statuses: Cache<(TenantId, Principal), Arc<RevocationStatus>>,
 }
 
 impl Authenticator {
@@ -79,6 +85,7 @@ impl Authenticator {
             directory: DirectoryMirror::start(environment, cluster.clone(), data_directory).await,
             cluster,
             verified_tokens: Cache::new(MAX_CACHED_TOKENS),
+            revocation_statuses: Cache::new(MAX_CACHED_TOKENS),
         }))
     }
 
@@ -86,8 +93,19 @@ impl Authenticator {
         self.0.keys.get_signer()
     }
 
-    /// A tenant token needs no I/O. The admin token costs one catalog lookup, which confirms that
-    /// the ID is that of the tenant now called `tenant_name`.
+    /// Performs no I/O. `token` has been authenticated as `principal`, possibly by another node.
+    pub fn create_lease(
+        &self,
+        token: &str,
+        tenant_id: TenantId,
+        principal: Principal,
+    ) -> TokenLease {
+        let status = self.get_revocation_status(tenant_id, principal);
+        TokenLease { authenticator: self.clone(), token: token.into(), status }
+    }
+
+    /// A tenant token costs one catalog lookup every two seconds. The admin token costs one for each call,
+    /// which confirms that the ID is that of the tenant now called `tenant_name`.
     pub async fn authenticate(&self, token: Option<&str>, tenant_name: &str) -> Result<Access> {
         self.run_with_access(token, tenant_name, |access| async move {
             if access.principal == Principal::Admin {
@@ -126,7 +144,11 @@ impl Authenticator {
                 Some(tenant_id) => tenant_id,
                 None => Box::pin(self.resolve_tenant(tenant_name)).await?,
             };
-            match operation(Access { tenant_id, principal, expires_at }).await {
+            let result = match self.refuse_revoked_token(tenant_id, principal).await {
+                Ok(()) => operation(Access { tenant_id, principal, expires_at }).await,
+                Err(error) => Err(error),
+            };
+            match result {
                 Err(error) if error.code == ErrorCode::TenantNotFound => {
                     if !may_be_stale {
                         return Err(create_missing_tenant_error(tenant_name));
@@ -170,9 +192,8 @@ impl Authenticator {
         if needs_refresh { Box::pin(keys.wait_for_refresh()).await } else { Ok(()) }
     }
 
-    /// Returns the reason when `token` expires or its key is retired. Every connection that outlives
-    /// its first request must close then. Revocation is not covered: the catalog checks it.
-    pub async fn wait_until_invalid(&self, token: &str) -> Error {
+    /// Returns the reason when `token` expires or its key is retired.
+    pub(crate) async fn wait_until_invalid(&self, token: &str) -> Error {
         let mut signers = self.0.keys.subscribe_to_signer();
         loop {
             let lifetime = match self.verify_token(Some(token)).map(|token| token.get_end_time()) {
@@ -210,6 +231,33 @@ impl Authenticator {
     /// seconds.
     pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(TokenKeys, bool)> {
         self.0.keys.change_keys(change).await
+    }
+
+    fn get_revocation_status(
+        &self,
+        tenant_id: TenantId,
+        principal: Principal,
+    ) -> Arc<RevocationStatus> {
+        let Ok(status) =
+            self.0.revocation_statuses.get_or_insert_with(&(tenant_id, principal), || {
+                let status = RevocationStatus::new(self.0.cluster.clone(), tenant_id, principal);
+                Ok::<_, Infallible>(Arc::new(status))
+            });
+        status
+    }
+
+    /// Keeps a revoked token from spending its tenant's quotas before the catalog refuses it.
+    async fn refuse_revoked_token(&self, tenant_id: TenantId, principal: Principal) -> Result<()> {
+        if principal == Principal::Admin {
+            return Ok(());
+        }
+        let status = self.get_revocation_status(tenant_id, principal);
+        if status.is_confirmed(RENEWAL_AGE) {
+            return Ok(());
+        }
+        let answer =
+            Box::pin(tokio::time::timeout(ADMISSION_TIMEOUT, status.wait_for_answer(RENEWAL_AGE)));
+        answer.await.unwrap_or_else(|_| status.get_refusal().map_or(Ok(()), Err))
     }
 
     fn verify_token(&self, token: Option<&str>) -> Result<Arc<VerifiedToken>> {

@@ -4,6 +4,7 @@
 //! - The tenant ID of a request with a tenant token comes from the token, never from its URL.
 //! - A token of another tenant gets the same error as a tenant that does not exist.
 //! - This crate checks signature, key, expiry and tenant. The catalog checks scope and revocation.
+//!   Work that outlasts its request to the catalog holds a [`TokenLease`].
 
 mod authenticator;
 mod certificate;
@@ -11,10 +12,13 @@ mod directory_mirror;
 mod key_mirror;
 mod public_error;
 mod redaction;
+mod revocations;
 mod token;
+mod token_lease;
 
 pub use authenticator::{Access, Actor, Authenticator, parse_bearer_token};
 pub use certificate::PublicCertificate;
 pub use public_error::{get_http_status, get_public_code};
 pub use redaction::redact_tokens;
 pub use token::{TenantGrant, TokenSigner};
+pub use token_lease::TokenLease;

@@ -5,7 +5,7 @@
 //! - A reader gets the rows of a write only after the write has succeeded, its commit included.
 
 use bytes::Bytes;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, yield_after_slice};
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, yield_after_slice};
 use pagefork_types::{Result, error};
 use tokio::{
     sync::mpsc,
@@ -17,7 +17,7 @@ use crate::{
     held_chunks::HeldChunks,
     limits::{LOCK_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::Output,
-    request::{Batch, StepOutcome},
+    request::{Batch, BatchStep, StepOutcome},
     sql_store::SqlStore,
     stream::{Checkpoint, Stream},
 };
@@ -119,6 +119,15 @@ impl EntryWriter<'_, '_> {
         let mut outcomes = Vec::with_capacity(batch.steps.len());
         for (step_index, step) in batch.steps.iter().enumerate() {
             if self.sender.is_closed() {
+                let is_query = |step: &BatchStep<'_>| {
+                    store.resolve_sql(&step.statement.source).is_ok_and(is_query)
+                };
+                if !stream.session.is_autocommit()
+                    && !batch.steps[step_index..].iter().all(is_query)
+                {
+                    let reason = format!("its cursor was closed before step {step_index}");
+                    Box::pin(stream.abort_transaction(reason)).await;
+                }
                 return;
             }
             if !step.is_enabled(&outcomes, stream.is_autocommit()) {
@@ -135,7 +144,7 @@ impl EntryWriter<'_, '_> {
             self.step_start_length = self.output.get_length();
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
-                Err(error) => Err(error.into()),
+                Err(error) => Err(stream.refuse_statement(statement, store, error).await),
             };
             outcomes.push(if result.is_ok() {
                 StepOutcome::Succeeded

@@ -1,7 +1,7 @@
 //! Forwards an HTTP request to the query node that holds its stream.
 //!
-//! The forwarding node polls for the parts of the reply. The other node abandons a reply that is no
-//! longer polled, so a query stops when its client or the forwarding node leaves.
+//! The forwarding node polls for the parts of the reply, and cancels it when its client leaves. The other
+//! node also abandons a reply that is no longer polled, so a query stops when the forwarding node fails.
 
 use std::{panic::resume_unwind, sync::Arc};
 
@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Duration, Instant};
-use tokio_util::task::AbortOnDropHandle;
+use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Service,
@@ -57,6 +57,12 @@ struct PollReply {
 }
 define_request!(401, PollReply => Part);
 
+#[derive(Serialize, Deserialize)]
+struct CancelReply {
+    reply_id: u64,
+}
+define_request!(402, CancelReply => ());
+
 /// `Head` comes first. Unless it is complete, chunks and `End` follow.
 #[derive(Serialize, Deserialize)]
 enum Part {
@@ -68,31 +74,72 @@ enum Part {
 
 type Parts = BoxStream<'static, Result<Part>>;
 
-/// The unfinished replies that wait for a poll, with their deadlines.
+struct UnfinishedReply {
+    /// Absent during a poll, and after a cancellation.
+    parts: Option<Parts>,
+    deadline: Instant,
+    cancellation: CancellationToken,
+}
+
+impl Default for UnfinishedReply {
+    fn default() -> Self {
+        let deadline = Instant::now() + POLL_DURATION + POLL_TIMEOUT;
+        Self { parts: None, deadline, cancellation: CancellationToken::new() }
+    }
+}
+
 #[derive(Default)]
-pub struct ForwardedReplies(Mutex<FxHashMap<u64, (Parts, Instant)>>);
+pub struct ForwardedReplies(Mutex<FxHashMap<u64, UnfinishedReply>>);
 
 impl ForwardedReplies {
     pub fn remove_abandoned_replies(&self) {
         let now = Instant::now();
         // Collected, so that they are dropped outside the lock.
-        let replies: Vec<_> = self.0.lock().extract_if(|_, reply| reply.1 <= now).collect();
+        let replies: Vec<_> = self.0.lock().extract_if(|_, reply| reply.deadline <= now).collect();
         drop(replies);
     }
 
+    /// The entry remains, because the handler of the cancelled request may start later.
+    fn cancel_reply(&self, reply_id: u64) {
+        let mut replies = self.0.lock();
+        let reply = replies.entry(reply_id).or_default();
+        reply.cancellation.cancel();
+        reply.deadline = Instant::now() + POLL_TIMEOUT;
+        let parts = reply.parts.take();
+        drop(replies);
+        drop(parts);
+    }
+
+    fn take_parts(&self, reply_id: u64) -> Option<Parts> {
+        let mut replies = self.0.lock();
+        let reply = replies.get_mut(&reply_id)?;
+        reply.deadline = Instant::now() + POLL_DURATION + POLL_TIMEOUT;
+        reply.parts.take()
+    }
+
     async fn produce_part(&self, reply_id: u64, mut parts: Parts) -> Result<Part> {
-        let part = match time::timeout(POLL_DURATION, parts.next()).await {
-            Ok(part) => part.unwrap_or(Ok(Part::End))?,
-            Err(_) => Part::Pending,
+        let cancellation = self.0.lock().entry(reply_id).or_default().cancellation.clone();
+        let next_part = time::timeout(POLL_DURATION, parts.next());
+        let part = match cancellation.run_until_cancelled(next_part).await {
+            Some(Ok(part)) => part.unwrap_or(Ok(Part::End)),
+            Some(Err(_)) => Ok(Part::Pending),
+            None => Err(error!(OutcomeUnknown, "the reply was cancelled")),
         };
         let timeout = match part {
-            Part::End | Part::Head { is_complete: true, .. } => return Ok(part),
-            Part::Pending => POLL_TIMEOUT,
+            Err(_) | Ok(Part::End | Part::Head { is_complete: true, .. }) => None,
+            Ok(Part::Pending) => Some(POLL_TIMEOUT),
             // The next poll waits for the client to read this part.
-            Part::Head { .. } | Part::Chunk(_) => TRANSACTION_IDLE_TIMEOUT,
+            Ok(Part::Head { .. } | Part::Chunk(_)) => Some(TRANSACTION_IDLE_TIMEOUT),
         };
-        self.0.lock().insert(reply_id, (parts, Instant::now() + timeout));
-        Ok(part)
+        let mut replies = self.0.lock();
+        match timeout.filter(|_| !cancellation.is_cancelled()) {
+            Some(timeout) => {
+                let (parts, deadline) = (Some(parts), Instant::now() + timeout);
+                replies.insert(reply_id, UnfinishedReply { parts, deadline, cancellation })
+            }
+            None => replies.remove(&reply_id),
+        };
+        part
     }
 }
 
@@ -108,9 +155,14 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     });
     router.add_route(service.clone(), |service, PollReply { reply_id }| async move {
         tokio::task::yield_now().await;
-        let reply = service.forwarded_replies.0.lock().remove(&reply_id);
-        let (parts, _) = reply.ok_or_else(|| error!(OutcomeUnknown, "the reply has expired"))?;
+        let parts = (service.forwarded_replies.take_parts(reply_id))
+            .ok_or_else(|| error!(OutcomeUnknown, "the reply has expired"))?;
         service.forwarded_replies.produce_part(reply_id, parts).await
+    });
+    router.add_route(service.clone(), |service, CancelReply { reply_id }| async move {
+        tokio::task::yield_now().await;
+        service.forwarded_replies.cancel_reply(reply_id);
+        Ok(())
     });
 }
 
@@ -137,15 +189,19 @@ pub async fn forward_request(
     request: &HttpRequest,
 ) -> Result<Reply> {
     let BranchAddress { tenant_id, principal, name } = request.target.branch.clone();
-    let remote_reply =
-        RemoteReply { cluster: service.cluster.clone(), node_address, reply_id: rand::random() };
+    let mut remote_reply = RemoteReply {
+        cluster: service.cluster.clone(),
+        node_address,
+        reply_id: rand::random(),
+        is_complete: false,
+    };
     let start_request = StartRequest {
         reply_id: remote_reply.reply_id,
         tenant_id,
         principal,
         branch_name: name,
         position: request.target.position,
-        token: request.target.token.to_string(),
+        token: request.target.token.get_token().to_owned(),
         endpoint: request.endpoint,
         body: request.body.clone(),
     };
@@ -161,6 +217,7 @@ pub async fn forward_request(
     let Part::Head { status, lsn, body, is_complete } = part else {
         return Err(error!(OutcomeUnknown, "the reply to a forwarded request has no head"));
     };
+    remote_reply.is_complete = is_complete;
     let fetch_chunk = |remote_reply: RemoteReply| async {
         match remote_reply.fetch_part().await? {
             Part::Chunk(bytes) => Ok(Some((bytes, remote_reply))),
@@ -175,6 +232,18 @@ struct RemoteReply {
     cluster: Cluster,
     node_address: String,
     reply_id: u64,
+    /// Whether the head was the whole reply.
+    is_complete: bool,
+}
+
+impl Drop for RemoteReply {
+    fn drop(&mut self) {
+        if !self.is_complete {
+            // The request is queued at once. If it is lost, the reply expires.
+            let request = CancelReply { reply_id: self.reply_id };
+            drop(self.cluster.get_rpc_client().send_request(&self.node_address, &request));
+        }
+    }
 }
 
 impl RemoteReply {
@@ -204,9 +273,29 @@ mod tests {
 
     use super::*;
 
+    #[tokio::test(start_paused = true)]
+    async fn drop_a_reply_that_is_cancelled_before_during_or_after_a_poll() {
+        for cancellation_delay in [Duration::ZERO, POLL_DURATION * 3 / 2, POLL_DURATION * 5 / 2] {
+            let (replies, request) = (ForwardedReplies::default(), Arc::new(()));
+            let weak_request = Arc::downgrade(&request);
+            let parts = stream::pending().inspect(move |_| drop(request.clone())).boxed();
+            let poll_reply = async {
+                time::sleep(POLL_DURATION).await;
+                replies.produce_part(1, parts).await
+            };
+            let cancel_reply = async {
+                time::sleep(cancellation_delay).await;
+                replies.cancel_reply(1);
+            };
+            let _ = tokio::join!(poll_reply, cancel_reply);
+            assert_eq!(weak_request.strong_count(), 0, "cancellation_delay={cancellation_delay:?}");
+        }
+    }
+
     #[test]
     fn fuzz_requests_and_responses() {
         fuzz_request::<StartRequest>();
         fuzz_request::<PollReply>();
+        fuzz_request::<CancelReply>();
     }
 }

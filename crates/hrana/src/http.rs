@@ -74,7 +74,11 @@ async fn serve_endpoint(
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let target = service.create_target(branch, position, token.unwrap_or_default());
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);
-    let body = read_body(body, &mut permit).await?;
+    let body = tokio::select! {
+        biased;
+        body = read_body(body, &mut permit) => body?,
+        error = target.token.renew_until_invalid() => return Err(error.into()),
+    };
     let request = HttpRequest { target, endpoint, body, _permit: permit };
     Ok(serve_request(service, request).await?.into_response())
 }

@@ -1,7 +1,7 @@
 //! Streams over HTTP: resumes one from its baton, runs a pipeline or a cursor, and issues the next
 //! baton.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{
@@ -10,6 +10,7 @@ use futures_util::{
 };
 use pagefork_auth::get_http_status;
 use pagefork_client::ConnectionPermit;
+use pagefork_protocol::cluster::NodeState;
 use pagefork_sqlite::{SqlError, SqlResult, reach_sql_thread};
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;
@@ -29,6 +30,9 @@ use crate::{
     stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
 
+/// Applies to a stream that is idle on this node.
+const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+
 pub struct HttpStream {
     stream: Stream,
     store: SqlStore,
@@ -38,6 +42,11 @@ pub struct HttpStream {
 impl HttpStream {
     pub fn release_lock(&mut self) {
         self.stream.release_lock();
+    }
+
+    /// No other token can continue the stream.
+    pub fn has_invalid_token(&self) -> bool {
+        self.stream.get_target().token.poll_invalidity(TOKEN_CHECK_INTERVAL)
     }
 }
 
@@ -95,6 +104,8 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     let (target, task_service) = (request.target.clone(), service.clone());
     let request_bytes = request.body.len();
     target.admit_request().await?;
+    // The body, the forwarding and the quota may have delayed the request since its authentication.
+    target.token.check_key_and_expiry().await?;
     let task = async move {
         match request.endpoint {
             Endpoint::Pipeline => serve_pipeline(&task_service, &request).await,
@@ -115,6 +126,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     };
     let mut output = create_output(service, target);
     let mut is_closed = false;
+    let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
         output.json.write_separator();
@@ -140,8 +152,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
-                is_closed = true;
-                Ok(())
+                is_closed = close_result.is_ok();
+                close_result.clone()
             }
             _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
         };
@@ -151,6 +163,9 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             output.json.write_error(&error);
         }
         output.json.write_raw("}");
+        if index == 0 && reads_state_and_closes(&requests[1..]) {
+            close_result = active.stream.prepare_close(was_autocommit).await;
+        }
     }
     active.stream.check_admission()?;
     let lsn = active.stream.session.take_lsn();
@@ -158,6 +173,16 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     output.json.write_raw("],");
     write_baton_fields(&mut output.json, baton.as_deref());
     Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
+}
+
+fn reads_state_and_closes(requests: &[Request<'_>]) -> bool {
+    matches!(
+        requests,
+        [
+            Request { operation: Operation::Sql(SqlOperation::GetAutocommit), .. },
+            Request { operation: Operation::Close, .. }
+        ]
+    )
 }
 
 fn closes_before_statement(requests: &[Request<'_>]) -> bool {
@@ -262,10 +287,14 @@ async fn resume_stream(
             // The stream may have a connection and long SQL texts.
             reach_sql_thread().await;
             if node_address != service.address {
-                match Box::pin(forwarding::forward_request(service, node_address, request)).await {
+                match Box::pin(forwarding::forward_request(service, node_address.clone(), request))
+                    .await
+                {
                     // The request was not sent, and the client will never commit the transaction.
                     Err(error)
-                        if error.code == ErrorCode::Unavailable && recovery_state.is_some() =>
+                        if error.code == ErrorCode::Unavailable
+                            && (recovery_state.is_some()
+                                || is_node_lost(service, &node_address)) =>
                     {
                         is_outcome_known = false
                     }
@@ -306,6 +335,12 @@ async fn resume_stream(
         stream.require_admission();
     }
     Ok(Ok(ActiveStream { stream, store, connection_permit, lease: None }))
+}
+
+/// Returns whether the node at `address` was removed, or is no longer expected to return.
+fn is_node_lost(service: &Service, address: &str) -> bool {
+    (service.cluster.get_map().nodes.iter())
+        .all(|node| node.descriptor.address != address || node.state == NodeState::Lost)
 }
 
 fn recover_lost_stream(recovery_state: Option<StreamState>) -> SqlResult<StreamState> {
@@ -363,6 +398,7 @@ impl ActiveStream {
         if let Some(lease) = lease {
             stream.skip_admission();
             stream.may_repeat_commit = false;
+            stream.prerequisite_error = None;
             let is_in_transaction = !stream.session.is_autocommit();
             lease.return_stream(HttpStream { stream, store, connection_permit }, is_in_transaction);
         }

@@ -9,6 +9,7 @@
 
 mod baton;
 mod connection_table;
+mod control_statements;
 mod cursor;
 mod forwarding;
 mod held_chunks;
@@ -27,7 +28,7 @@ mod websocket;
 use std::sync::Arc;
 
 pub use connection_table::{ConnectionOwner, ConnectionSlot, ConnectionTable};
-use pagefork_auth::Authenticator;
+use pagefork_auth::{Authenticator, TokenLease};
 use pagefork_client::{BranchAddress, TenantQuota};
 use pagefork_membership::Cluster;
 use pagefork_protocol::tenant::Position;
@@ -40,7 +41,7 @@ use tokio_util::task::TaskTracker;
 
 use crate::{
     baton::BatonCipher, forwarding::ForwardedReplies, http_stream::HttpStream, limits::Limiter,
-    pinned_streams::PinnedStreams, supervision::RevocationChecks,
+    pinned_streams::PinnedStreams,
 };
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
@@ -68,7 +69,6 @@ struct Service {
     memory_limiter: Arc<Limiter>,
     pinned_streams: Arc<PinnedStreams<HttpStream>>,
     forwarded_replies: ForwardedReplies,
-    revocation_checks: RevocationChecks,
     work_tracker: TaskTracker,
 }
 
@@ -76,14 +76,15 @@ struct Service {
 struct Target {
     branch: BranchAddress,
     position: Position,
-    token: Box<str>,
+    token: TokenLease,
     quota: TenantQuota,
 }
 
 impl Service {
     fn create_target(&self, branch: BranchAddress, position: Position, token: &str) -> Arc<Target> {
         let quota = self.engine.get_tenant_quota(branch.tenant_id);
-        Arc::new(Target { branch, position, token: token.into(), quota })
+        let token = self.authenticator.create_lease(token, branch.tenant_id, branch.principal);
+        Arc::new(Target { branch, position, token, quota })
     }
 }
 
@@ -126,7 +127,6 @@ pub fn create_hrana_service(config: HranaConfig, rpc_router: &mut Router) -> Hra
         memory_limiter: Limiter::new(limits::create_memory_limit(memory_budget_bytes)),
         pinned_streams: Arc::default(),
         forwarded_replies: ForwardedReplies::default(),
-        revocation_checks: RevocationChecks::default(),
         work_tracker,
     });
     forwarding::add_routes(&service, rpc_router);
@@ -139,6 +139,6 @@ async fn run_sweeps(service: Arc<Service>) {
         time::sleep(SWEEP_INTERVAL).await;
         service.pinned_streams.remove_expired_streams(HttpStream::release_lock);
         service.forwarded_replies.remove_abandoned_replies();
-        service.revocation_checks.discard_results();
+        service.pinned_streams.remove_idle_streams(HttpStream::has_invalid_token);
     }
 }

@@ -8,7 +8,7 @@ use std::{cmp::Reverse, sync::Arc};
 use hashlink::LruCache;
 use pagefork_sqlite::{SqlError, SqlResult};
 use pagefork_types::TenantId;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -158,6 +158,17 @@ impl<T> PinnedStreams<T> {
         }
     }
 
+    pub fn remove_idle_streams(&self, should_remove: impl Fn(&T) -> bool) {
+        let entries = self.entries.lock();
+        let stream_ids: Vec<_> = (entries.iter())
+            .filter(|(_, entry)| {
+                matches!(&entry.state, EntryState::Idle { stream, .. } if should_remove(stream))
+            })
+            .map(|(&stream_id, _)| stream_id)
+            .collect();
+        self.remove_streams(entries, &stream_ids);
+    }
+
     /// Drops the streams that have timed out, and each tenant's least recently used streams outside
     /// a transaction beyond [`MAX_IDLE_PINNED_STREAMS`]. Passes each transaction that has been idle
     /// for [`LOCK_IDLE_TIMEOUT`] to `release_lock`.
@@ -187,8 +198,16 @@ impl<T> PinnedStreams<T> {
             expired_ids
                 .extend(tenant_streams.iter().skip(MAX_IDLE_PINNED_STREAMS).map(|key| key.2));
         }
+        self.remove_streams(entries, &expired_ids);
+    }
+
+    fn remove_streams(
+        &self,
+        mut entries: MutexGuard<'_, FxHashMap<u64, Entry<T>>>,
+        stream_ids: &[u64],
+    ) {
         let removed_entries: Vec<_> =
-            expired_ids.iter().map(|&id| self.remove_entry(&mut entries, id)).collect();
+            stream_ids.iter().map(|&id| self.remove_entry(&mut entries, id)).collect();
         // Dropping a stream rolls back its transaction, which must not happen under the lock.
         drop(entries);
         drop(removed_entries);

@@ -11,7 +11,9 @@ use pagefork_sqlite::Value;
 use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
 
-use crate::{limits::MAX_OPERATION_COUNT, sql_store::SqlStore};
+use crate::{
+    control_statements::is_prerequisite, limits::MAX_OPERATION_COUNT, sql_store::SqlStore,
+};
 
 pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
     let text = str::from_utf8(bytes)
@@ -59,7 +61,32 @@ pub enum SqlOperation<'a> {
     GetAutocommit,
 }
 
-impl Batch<'_> {
+impl<'a> Operation<'a> {
+    /// Returns the SQL that the operation executes.
+    pub fn list_sources(&self) -> Vec<&SqlSource<'a>> {
+        match self {
+            Self::Sql(operation) => operation.list_sources(),
+            Self::OpenCursor { batch, .. } => batch.list_sources(),
+            _ => Vec::new(),
+        }
+    }
+}
+
+impl<'a> SqlOperation<'a> {
+    pub fn list_sources(&self) -> Vec<&SqlSource<'a>> {
+        match self {
+            Self::Execute(Statement { source, .. }) | Self::Sequence(source) => vec![source],
+            Self::Batch(batch) => batch.list_sources(),
+            Self::Describe(_) | Self::GetAutocommit => Vec::new(),
+        }
+    }
+}
+
+impl<'a> Batch<'a> {
+    fn list_sources(&self) -> Vec<&SqlSource<'a>> {
+        self.steps.iter().map(|step| &step.statement.source).collect()
+    }
+
     pub fn may_commit(&self, store: &SqlStore) -> bool {
         self.steps.iter().any(|step| store.may_commit(&step.statement.source))
     }
@@ -173,6 +200,10 @@ pub enum SqlSource<'a> {
 }
 
 impl<'a> SqlSource<'a> {
+    pub fn is_prerequisite(&self, store: &SqlStore) -> bool {
+        store.resolve_sql(self).is_ok_and(is_prerequisite)
+    }
+
     fn new(sql: Option<Text<'a>>, sql_id: Option<i32>) -> Result<Self, &'static str> {
         match (sql, sql_id) {
             (Some(sql), None) => Ok(Self::Text(sql.0)),

@@ -1,11 +1,17 @@
 //! One SQL connection, and the operations that are the same over HTTP and WebSocket.
 //!
-//! Invariant: after the system ends a transaction, the stream is *aborted*. It still appears to be
-//! in the transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
+//! Invariants:
+//! - After the system ends a transaction, the stream is *aborted*. It still appears to be in the
+//!   transaction, and refuses every statement until the client sends ROLLBACK or COMMIT.
+//! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
+//!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
+//!   client has already sent.
+
+use std::sync::Arc;
 
 use pagefork_sqlite::{
-    Arguments, Column, ExecutionSummary, Row, RowVisitor, Session, SessionState, SqlError,
-    SqlResult, may_commit, split_first_statement, yield_after_slice,
+    Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
+    SqlError, SqlResult, split_first_statement, yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -13,19 +19,28 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     Service, Target,
+    control_statements::{
+        classify_single_statement, is_expected_end, is_prerequisite, is_system_error,
+    },
     limits::{LOCK_IDLE_TIMEOUT, Permit},
-    output::{JsonBuffer, Output, get_primary_code},
+    output::{JsonBuffer, Output},
     request::{Batch, SqlOperation, Statement, StepOutcome},
     sql_store::SqlStore,
+    supervision::AuthorizedVisitor,
 };
 
 pub struct Stream {
     pub session: Session,
+    target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
     pub may_repeat_commit: bool,
     admission: Admission,
+    /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
+    pub prerequisite_error: Option<SqlError>,
+    /// The first statement that failed in the last operation.
+    first_failure: Option<StatementFailure>,
     has_released_lock: bool,
     work_tracker: TaskTracker,
     /// Present during a statement or a transaction, so that a stopping node waits for it.
@@ -41,6 +56,11 @@ enum Admission {
     Refused(Error),
 }
 
+struct StatementFailure {
+    error: SqlError,
+    is_commit: bool,
+}
+
 /// What a baton needs to know about a stream.
 #[derive(Default)]
 pub struct Checkpoint {
@@ -54,21 +74,38 @@ pub struct Checkpoint {
 impl Stream {
     pub fn open(
         service: &Service,
-        target: &Target,
+        target: &Arc<Target>,
         state: SessionState,
         abort_reason: Option<String>,
     ) -> Result<Self> {
         Ok(Self {
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
             session: service.engine.restore_session(target.branch.clone(), target.position, state),
+            target: target.clone(),
             state_before_transaction: None,
             abort_reason,
             may_repeat_commit: false,
             admission: Admission::Admitted,
+            prerequisite_error: None,
+            first_failure: None,
             has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
             work_token: None,
         })
+    }
+
+    pub fn get_target(&self) -> &Target {
+        &self.target
+    }
+
+    /// Continues the stream, and its open transaction, under the token of `target`.
+    pub async fn set_target(&mut self, target: &Arc<Target>) {
+        if !Arc::ptr_eq(&self.target, target) {
+            self.target = target.clone();
+            if !Box::pin(self.session.set_principal(target.branch.principal)).await {
+                self.release_lock();
+            }
+        }
     }
 
     /// Makes the next statement decide the result of [`Self::check_admission`]. If it is refused,
@@ -108,10 +145,8 @@ impl Stream {
     }
 
     /// Aborts the transaction if another writer has committed since [`Self::release_lock`].
-    async fn restore_lock(&mut self, next_sql: &str) -> SqlResult<()> {
-        if parse_transaction_end(next_sql) != Some(TransactionEnd::Rollback)
-            && !self.session.restore_lock().await?
-        {
+    async fn restore_lock(&mut self) -> SqlResult<()> {
+        if !self.session.restore_lock().await? {
             let reason = format!(
                 "another transaction committed after it was idle for {LOCK_IDLE_TIMEOUT:?}"
             );
@@ -128,6 +163,63 @@ impl Stream {
         self.abort_reason = Some(reason);
     }
 
+    /// Called when the system has failed or refused a prerequisite.
+    pub async fn fail_prerequisite(&mut self, error: &SqlError) {
+        if !self.session.is_autocommit() {
+            Box::pin(self.abort_transaction(format!("an earlier statement failed: {error}"))).await;
+        } else if self.abort_reason.is_none() {
+            self.prerequisite_error.get_or_insert_with(|| error.clone());
+        }
+    }
+
+    async fn record_failure(&mut self, sql: &str, error: &SqlError) {
+        self.first_failure.get_or_insert_with(|| StatementFailure {
+            error: error.clone(),
+            is_commit: classify_single_statement(sql) == Some(ControlStatement::Commit),
+        });
+        if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
+            self.fail_prerequisite(error).await;
+        }
+    }
+
+    /// Fails `statement` with `error` without running it.
+    pub async fn refuse_statement(
+        &mut self,
+        statement: &Statement<'_>,
+        store: &SqlStore,
+        error: Error,
+    ) -> SqlError {
+        let error = error.into();
+        self.record_failure(store.resolve_sql(&statement.source).unwrap_or_default(), &error).await;
+        error
+    }
+
+    /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should end
+    /// their transaction, and then continue on a new stream as if it had the old one's state. If that
+    /// operation has failed, this either ends the transaction, or returns the error with which `close`
+    /// must fail so that they keep the stream. `was_autocommit` is the state before the operation.
+    pub async fn prepare_close(&mut self, was_autocommit: bool) -> SqlResult<()> {
+        let Some(StatementFailure { error, is_commit }) = self.first_failure.take() else {
+            return Ok(());
+        };
+        if was_autocommit {
+            if !self.session.is_autocommit() {
+                Box::pin(self.abort_transaction(String::new())).await;
+            }
+            self.abort_reason = None;
+            return Ok(());
+        }
+        let invites_retry = match &error {
+            SqlError::Store(error) => error.code != ErrorCode::OutcomeUnknown,
+            SqlError::Sql { code, .. } => *code != "TRANSACTION_ABORTED",
+        };
+        if is_commit && invites_retry && self.is_autocommit() {
+            // In autocommit, a repeated `commit()` would succeed without a request.
+            self.abort_reason = Some(format!("its commit failed: {error}"));
+        }
+        if self.is_autocommit() { Ok(()) } else { Err(error) }
+    }
+
     /// Writes the response object. After an error the output ends in a partial one.
     ///
     /// `is_closing` resolves to whether the client closes the stream before another statement. It is
@@ -139,7 +231,13 @@ impl Stream {
         output: &mut Output,
         is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
-        output.reserve_bytes(0)?;
+        self.first_failure = None;
+        if let Err(error) = output.reserve_bytes(0).map_err(SqlError::from) {
+            if operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
+                self.fail_prerequisite(&error).await;
+            }
+            return Err(error);
+        }
         match operation {
             SqlOperation::Execute(statement) => {
                 output.json.write_raw(r#"{"type":"execute","result":"#);
@@ -180,6 +278,19 @@ impl Stream {
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<ExecutionSummary> {
         let sql = store.resolve_sql(&statement.source)?;
+        let result = self.run_statement(sql, statement, visitor).await;
+        if let Err(error) = &result {
+            self.record_failure(sql, error).await;
+        }
+        result
+    }
+
+    async fn run_statement(
+        &mut self,
+        sql: &str,
+        statement: &Statement<'_>,
+        visitor: &mut impl RowVisitor,
+    ) -> SqlResult<ExecutionSummary> {
         if !self.begin_statement(sql).await? {
             visitor.visit_columns(&[]);
             return Ok(ExecutionSummary::default());
@@ -189,24 +300,34 @@ impl Stream {
             named: &statement.named_arguments,
         };
         let call = self.begin_call();
-        let result = self.session.execute(sql, arguments, visitor).await;
+        let mut visitor = AuthorizedVisitor::new(&self.target.token, visitor);
+        let result = self.session.execute(sql, arguments, &mut visitor).await;
         self.finish_call(call, sql, result.as_ref().err());
         result
     }
 
-    async fn execute_sequence(&mut self, sql: &str) -> SqlResult<()> {
+    async fn execute_sequence(&mut self, mut sql: &str) -> SqlResult<()> {
+        let result = self.run_sequence(&mut sql).await;
+        if let Err(error) = &result {
+            self.record_failure(sql, error).await;
+        }
+        result
+    }
+
+    /// After an error, `remaining_sql` starts with the statement that failed.
+    async fn run_sequence(&mut self, remaining_sql: &mut &str) -> SqlResult<()> {
+        let sql = *remaining_sql;
         if !self.begin_statement(sql).await? {
             return Ok(());
         }
         // Earlier statements of a sequence that fails may have committed.
         self.skip_admission();
-        let mut remaining_sql = sql;
         while let Some((statement, remainder)) = split_first_statement(remaining_sql) {
             let call = self.begin_call();
             let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
             self.finish_call(call, sql, result.as_ref().err());
             result?;
-            remaining_sql = remainder;
+            *remaining_sql = remainder;
         }
         Ok(())
     }
@@ -260,18 +381,26 @@ impl Stream {
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
         self.check_admission()?;
         yield_after_slice().await;
-        if self.has_released_lock {
-            Box::pin(self.restore_lock(sql)).await?;
+        self.prerequisite_error.clone().map_or(Ok(()), Err)?;
+        let control_statement = classify_single_statement(sql);
+        // As in SQLite, a rollback needs no lock. It needs no token either, because it only discards.
+        if !matches!(
+            control_statement,
+            Some(ControlStatement::Rollback | ControlStatement::RollbackToSavepoint)
+        ) {
+            if self.has_released_lock {
+                Box::pin(self.restore_lock()).await?;
+            }
+            self.target.token.check_key_and_expiry().await?;
         }
         if let Some(reason) = &self.abort_reason {
             let message = format!("the transaction was aborted and must be rolled back: {reason}");
-            let transaction_end = parse_transaction_end(sql);
             let is_rolled_back = self.session.is_autocommit();
-            if transaction_end == Some(TransactionEnd::Rollback) {
+            if control_statement == Some(ControlStatement::Rollback) {
                 self.abort_reason = None;
                 return Ok(!is_rolled_back);
             }
-            if transaction_end.is_some() && is_rolled_back {
+            if control_statement == Some(ControlStatement::Commit) && is_rolled_back {
                 self.abort_reason = None;
             }
             return Err(match self.may_repeat_commit {
@@ -354,7 +483,7 @@ impl Stream {
             let start_length = output.get_length();
             let mut result = match output.reserve_bytes(errors.0.len()) {
                 Ok(()) => self.write_statement_result(&step.statement, store, output).await,
-                Err(error) => Err(error.into()),
+                Err(error) => Err(self.refuse_statement(&step.statement, store, error).await),
             };
             let is_last_step = outcomes.len() + 1 == batch.steps.len();
             if let Some(is_closing) = is_closing.take_if(|_| is_last_step && result.is_ok()) {
@@ -386,18 +515,6 @@ struct SessionCall {
     was_autocommit: bool,
 }
 
-/// Returns whether the client knows that `error` can end its transaction: `request_sql` asks for the
-/// rollback, as `INSERT OR ROLLBACK` does, or is a commit that has failed.
-fn is_expected_end(request_sql: &str, error: &SqlError) -> bool {
-    parse_transaction_end(request_sql).is_some()
-        || match error {
-            SqlError::Store(error) => {
-                error.code == ErrorCode::OutcomeUnknown && may_commit(request_sql)
-            }
-            SqlError::Sql { code, .. } => get_primary_code(code) == "SQLITE_CONSTRAINT",
-        }
-}
-
 struct ResultWriter<'a> {
     output: &'a mut Output,
     returns_rows: bool,
@@ -418,37 +535,5 @@ impl RowVisitor for ResultWriter<'_> {
             self.output.write_row(&mut row)?;
         }
         Ok(())
-    }
-}
-
-#[derive(Debug, PartialEq, Eq)]
-enum TransactionEnd {
-    Commit,
-    Rollback,
-}
-
-/// Recognizes `COMMIT`, `END` and `ROLLBACK`, optionally followed by `TRANSACTION`. A form that it
-/// misses, such as one with a comment, leaves the stream aborted, which is safe.
-fn parse_transaction_end(sql: &str) -> Option<TransactionEnd> {
-    let mut words = sql.trim_end().trim_end_matches(';').split_ascii_whitespace();
-    let transaction_end = match words.next()?.to_ascii_uppercase().as_str() {
-        "COMMIT" | "END" => TransactionEnd::Commit,
-        "ROLLBACK" => TransactionEnd::Rollback,
-        _ => return None,
-    };
-    words.all(|word| word.eq_ignore_ascii_case("TRANSACTION")).then_some(transaction_end)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn recognize_only_statements_that_end_a_transaction() {
-        assert_eq!(parse_transaction_end(" rollback ;\n"), Some(TransactionEnd::Rollback));
-        assert_eq!(parse_transaction_end("END Transaction;"), Some(TransactionEnd::Commit));
-        for sql in ["", "ROLLBACK TO a", "ROLLBACK; DELETE FROM t", "SELECT 'COMMIT'"] {
-            assert_eq!(parse_transaction_end(sql), None, "{sql}");
-        }
     }
 }

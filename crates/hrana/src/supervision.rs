@@ -1,37 +1,33 @@
 //! Runs a request within its tenant's share of the CPU, and stops it when its token becomes invalid.
 
-use std::sync::Arc;
-
-use pagefork_protocol::{lookup::GetBranch, quota::Rate, tenant::Principal};
+use pagefork_auth::TokenLease;
+use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Priority;
-use pagefork_types::{Error, ErrorCode, Result, TenantId, error};
-use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
-use tokio::{
-    sync::OnceCell,
-    time::{self, Duration},
-};
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult};
+use pagefork_types::{Result, error};
+use tokio::time::{Duration, Instant};
 
 use crate::{Service, Target};
 
-const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The catalog's recent answers, which all requests and WebSockets with one token share.
-#[derive(Default)]
-pub struct RevocationChecks(Mutex<FxHashMap<(TenantId, Principal), SharedCheck>>);
-
-type SharedCheck = Arc<OnceCell<Result<()>>>;
-
-impl RevocationChecks {
-    pub fn discard_results(&self) {
-        self.0.lock().clear();
-    }
-}
+const ROW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 impl Target {
     /// Waits for the tenant's CPU quota, or fails with its name.
     pub async fn admit_request(&self) -> Result<()> {
         self.quota.admit_work(Rate::SqlCpuMicros, 0, Priority::High).await
+    }
+
+    /// Fails if `task` was stopped because of its token.
+    pub async fn run_while_authorized<T>(&self, task: impl Future<Output = T>) -> Result<T> {
+        tokio::select! {
+            biased;
+            output = task => Ok(output),
+            cause = self.token.renew_until_invalid() => Err(error!(
+                OutcomeUnknown,
+                "the request was stopped, and its earlier statements may have committed: {}",
+                cause.message
+            )),
+        }
     }
 }
 
@@ -46,56 +42,34 @@ impl Service {
         // Boxes `task` now, so that the futures around it do not copy it.
         let task =
             self.engine.run_request(target.branch.tenant_id, &target.quota, request_bytes, task);
-        async move {
-            tokio::select! {
-                biased;
-                output = task => Ok(output),
-                cause = self.wait_until_unauthorized(target) => Err(error!(
-                    OutcomeUnknown,
-                    "the request was stopped, and its earlier statements may have committed: {}",
-                    cause.message
-                )),
-            }
+        target.run_while_authorized(task)
+    }
+}
+
+/// Passes a statement's rows on only while its token is confirmed.
+pub struct AuthorizedVisitor<'a, V> {
+    token: &'a TokenLease,
+    visitor: &'a mut V,
+    /// Initially the start of the statement, whose session validates the token.
+    checked_time: Instant,
+}
+
+impl<'a, V> AuthorizedVisitor<'a, V> {
+    pub fn new(token: &'a TokenLease, visitor: &'a mut V) -> Self {
+        Self { token, visitor, checked_time: Instant::now() }
+    }
+}
+
+impl<V: RowVisitor> RowVisitor for AuthorizedVisitor<'_, V> {
+    fn visit_columns(&mut self, columns: &[Column]) {
+        self.visitor.visit_columns(columns);
+    }
+
+    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+        if self.checked_time.elapsed() >= ROW_CHECK_INTERVAL {
+            Box::pin(self.token.confirm_token()).await?;
+            self.checked_time = Instant::now();
         }
-    }
-
-    /// Returns the reason once the token has expired or is revoked, or the tenant is deleted. Costs
-    /// only a timer in the first second.
-    pub async fn wait_until_unauthorized(&self, target: &Target) -> Error {
-        time::sleep(TOKEN_CHECK_INTERVAL).await;
-        let poll_catalog = async {
-            loop {
-                match self.check_revocation(target).await {
-                    Ok(()) => time::sleep(TOKEN_CHECK_INTERVAL).await,
-                    Err(error) => return error,
-                }
-            }
-        };
-        Box::pin(async {
-            tokio::select! {
-                biased;
-                error = self.authenticator.wait_until_invalid(&target.token) => error,
-                error = poll_catalog => error,
-            }
-        })
-        .await
-    }
-
-    async fn check_revocation(&self, target: &Target) -> Result<()> {
-        let (tenant_id, principal) = (target.branch.tenant_id, target.branch.principal);
-        let ask_catalog = || {
-            Box::pin(async {
-                let request = GetBranch { tenant_id, principal, name: target.branch.name.clone() };
-                let result =
-                    self.cluster.query_partition(tenant_id.get_partition_id(), &request).await;
-                let is_refusal = |error: &Error| {
-                    matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::TenantNotFound)
-                };
-                result.err().filter(is_refusal).map_or(Ok(()), Err)
-            })
-        };
-        let check =
-            self.revocation_checks.0.lock().entry((tenant_id, principal)).or_default().clone();
-        check.get_or_init(ask_catalog).await.clone()
+        self.visitor.visit_row(row).await
     }
 }

@@ -1,84 +1,68 @@
-//! Confirms a session's token from its authentication to its end.
+//! Confirms a session's token and branch from its authentication to its end.
 //!
-//! Invariant: the owner relays no request and no response unless the token has not expired, the node's
-//! keys are current and accept it, and a revocation check that began within [`LEASE_DURATION`] has
-//! passed. While the log is unreachable, the session waits.
+//! Invariant: the owner relays no request and no response unless [`pagefork_auth::TokenLease`] confirms
+//! the token. While the log is unreachable, the session waits.
 
 use std::time::Duration;
 
 use pagefork_types::{Error, ErrorCode, Result};
-use tokio::{
-    sync::watch,
-    time::{self, Instant},
-};
+use tokio::time;
 
 use crate::{Service, session::SessionRequest};
 
-/// A revoked token must stop working within 5 s.
-const LEASE_DURATION: Duration = Duration::from_millis(4500);
-const RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_millis(100);
+const BRANCH_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 
 pub struct TokenLease<'a> {
     service: &'a Service,
     request: &'a SessionRequest,
-    /// The token was not revoked at some later time.
-    confirmed_time: watch::Sender<Instant>,
+    lease: Option<pagefork_auth::TokenLease>,
 }
 
 impl<'a> TokenLease<'a> {
-    /// Must precede the session's routing, which is the first revocation check.
     pub fn new(service: &'a Service, request: &'a SessionRequest) -> Self {
-        Self { service, request, confirmed_time: watch::Sender::new(Instant::now()) }
+        let SessionRequest { token, branch, .. } = request;
+        let create_lease =
+            |token| service.authenticator.create_lease(token, branch.tenant_id, branch.principal);
+        Self { service, request, lease: token.as_deref().map(create_lease) }
     }
 
     /// Returns why the session must end.
     pub async fn renew_until_invalid(&self) -> Error {
-        let wait_for_expiry = async {
-            let token = self.request.token.as_deref()?;
+        let renew_token = async {
+            let lease = self.lease.as_ref()?;
             // The node that forwarded the session may have a newer key.
-            self.wait_for_keys(token).await;
-            Some(self.service.authenticator.wait_until_invalid(token).await)
+            Some(match self.confirm_token().await {
+                Ok(()) => lease.renew_until_invalid().await,
+                Err(error) => error,
+            })
         };
         tokio::select! {
-            Some(error) = wait_for_expiry => error,
-            error = self.wait_for_revocation() => error,
+            Some(error) = renew_token => error,
+            error = self.wait_until_branch_is_inaccessible() => error,
         }
     }
 
-    /// Requires a concurrent [`Self::renew_until_invalid`].
     pub async fn confirm_token(&self) -> Result<()> {
-        let Some(token) = self.request.token.as_deref() else { return Ok(()) };
-        let is_current = |time: &Instant| time.elapsed() < LEASE_DURATION;
+        let Some(lease) = &self.lease else { return Ok(()) };
         loop {
-            self.wait_for_keys(token).await;
-            if is_current(&self.confirmed_time.borrow()) {
-                return self.service.authenticator.check_token(Some(token));
+            match lease.confirm_token().await {
+                Err(error) if error.code == ErrorCode::Unavailable => {}
+                result => return result,
             }
-            self.confirmed_time.subscribe().wait_for(is_current).await.expect("`self` is a sender");
         }
     }
 
-    async fn wait_for_keys(&self, token: &str) {
-        while self.service.authenticator.wait_for_keys(Some(token)).await.is_err() {
-            time::sleep(RETRY_DELAY).await;
-        }
-    }
-
-    async fn wait_for_revocation(&self) -> Error {
+    async fn wait_until_branch_is_inaccessible(&self) -> Error {
         use ErrorCode::{BranchNotFound, PermissionDenied, TenantNotFound, Unauthenticated};
         loop {
-            let renewal_time = *self.confirmed_time.borrow() + RENEWAL_INTERVAL;
-            time::sleep_until(renewal_time).await;
-            let start_time = Instant::now();
-            match Box::pin(self.service.client.find_owner(&self.request.branch)).await {
-                Ok(_) => self.confirmed_time.send_modify(|time| *time = start_time),
-                Err(error) => match error.code {
-                    Unauthenticated | PermissionDenied | TenantNotFound | BranchNotFound => {
-                        return error;
-                    }
-                    _ => time::sleep(RETRY_DELAY).await,
-                },
+            time::sleep(BRANCH_CHECK_INTERVAL).await;
+            if let Err(error) = Box::pin(self.service.client.find_owner(&self.request.branch)).await
+                && matches!(
+                    error.code,
+                    Unauthenticated | PermissionDenied | TenantNotFound | BranchNotFound
+                )
+            {
+                return error;
             }
         }
     }

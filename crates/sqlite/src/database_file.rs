@@ -247,7 +247,7 @@ impl Transaction {
         let regrown_pages =
             self.visible_page_count..base_attributes.page_count.min(attributes.page_count);
         let discards = Vec::from_iter((!regrown_pages.is_empty()).then_some(regrown_pages));
-        let Some(WriteAccess { branch, lock, .. }) = self.write_access.take() else {
+        let Some(WriteAccess { client, branch, lock, .. }) = self.write_access.take() else {
             return Err(error!(Internal, "SQLite committed a read-only transaction").into());
         };
 
@@ -267,6 +267,8 @@ impl Transaction {
         self.read_ahead.clear();
         self.discard_writes();
         self.is_committed = true;
+        // A function such as FTS4's `optimize()` can commit several times in one statement.
+        self.write_access = Some(WriteAccess { client, branch, lock: None, guess_deadline: None });
         Ok(())
     }
 

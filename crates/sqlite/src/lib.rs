@@ -51,7 +51,9 @@ pub use overflow_scan::{LongRow, OverflowScan, erase_tails};
 pub use scheduler::{reach_sql_thread, yield_after_slice};
 pub use session::{Session, SessionState};
 pub use spill_file::SpillFile;
-pub use sql_text::{may_commit, split_first_statement};
+pub use sql_text::{
+    ControlStatement, classify_control_statement, is_query, may_commit, split_first_statement,
+};
 pub use statement::{Row, RowVisitor};
 pub use transfer::DatabaseImport;
 pub use value::{Arguments, Column, ExecutionSummary, StatementDescription, Value};

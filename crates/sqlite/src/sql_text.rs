@@ -4,6 +4,8 @@
 //! lock, so whether a statement writes is decided from its keywords. A wrong decision costs a second
 //! lookup or a needless lock, and never a wrong result.
 
+use crate::pragma::{PragmaPolicy, get_pragma_policy};
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum StatementKind {
     Query,
@@ -20,6 +22,7 @@ pub(crate) enum StatementKind {
     BeginImmediate,
     /// Exactly one well-formed COMMIT, END or ROLLBACK, without a savepoint.
     EndTransaction,
+    RollbackToSavepoint,
     Other {
         is_write: bool,
     },
@@ -38,7 +41,7 @@ impl StatementKind {
 
     /// A pragma acts while it is prepared, and EXPLAIN does not notice a schema change.
     pub fn is_cacheable(self) -> bool {
-        !matches!(self, Self::SchemaChange { .. } | Self::Other { .. })
+        !matches!(self, Self::SchemaChange { .. } | Self::RollbackToSavepoint | Self::Other { .. })
     }
 }
 
@@ -84,7 +87,7 @@ impl<'a> Iterator for Tokens<'a> {
     }
 }
 
-impl Tokens<'_> {
+impl<'a> Tokens<'a> {
     /// Consumes the next token if it is one of `keywords`.
     fn accept(&mut self, keywords: &[&str]) -> bool {
         let mut tokens = self.clone();
@@ -93,6 +96,29 @@ impl Tokens<'_> {
             *self = tokens;
         }
         is_match
+    }
+
+    /// Consumes the next token if it is a name, and returns it without its quotes.
+    fn accept_name(&mut self) -> Option<&'a str> {
+        let token = self.clone().next()?;
+        let name = match token.as_bytes() {
+            [b'\'', .., b'\''] | [b'"', .., b'"'] | [b'`', .., b'`'] | [b'[', .., b']'] => {
+                &token[1..token.len() - 1]
+            }
+            [b'a'..=b'z' | b'A'..=b'Z' | b'_' | 128.., ..] => token,
+            _ => return None,
+        };
+        self.next();
+        Some(name)
+    }
+
+    /// Returns an empty name for a pragma of another schema than `main`.
+    fn accept_pragma_name(&mut self) -> &'a str {
+        let name = self.accept_name().unwrap_or_default();
+        match self.accept(&["."]) {
+            true => self.accept_name().filter(|_| is_any(name, &["main"])).unwrap_or_default(),
+            false => name,
+        }
     }
 
     fn skip_semicolons(&mut self) {
@@ -150,7 +176,8 @@ pub(crate) fn may_add_data(sql: &str, kind: StatementKind) -> bool {
     kind.is_write() && {
         let (keyword, mut tokens) = find_main_keyword(sql);
         !(is_any(keyword, &["BEGIN", "DELETE", "DROP", "VACUUM"])
-            || is_any(keyword, &["PRAGMA"]) && tokens.accept(&["incremental_vacuum"]))
+            || is_any(keyword, &["PRAGMA"])
+                && is_any(tokens.accept_pragma_name(), &["incremental_vacuum"]))
     }
 }
 
@@ -171,11 +198,52 @@ pub fn may_commit(mut sql: &str) -> bool {
     false
 }
 
+pub fn is_query(sql: &str) -> bool {
+    classify_statement(sql) == StatementKind::Query
+}
+
 pub(crate) fn is_pragma_assignment(sql: &str) -> bool {
     let (keyword, mut tokens) = find_main_keyword(sql);
     is_any(keyword, &["PRAGMA"])
         && !classify_statement(sql).is_write()
         && tokens.any(|token| token == "=")
+}
+
+/// A statement whose purpose is to change what the statements around it do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ControlStatement {
+    /// BEGIN or SAVEPOINT.
+    Begin,
+    Commit,
+    Rollback,
+    RollbackToSavepoint,
+    /// A pragma that sets a value of the session.
+    Setting,
+}
+
+/// Classifies the first statement of `sql`.
+pub fn classify_control_statement(sql: &str) -> Option<ControlStatement> {
+    let mut tokens = Tokens(sql);
+    let keyword = tokens.find(|token| *token != ";")?;
+    if is_any(keyword, &["BEGIN", "SAVEPOINT"]) {
+        Some(ControlStatement::Begin)
+    } else if is_any(keyword, &["COMMIT", "END", "ROLLBACK"]) {
+        match classify_statement(split_first_statement(sql)?.0) {
+            StatementKind::RollbackToSavepoint => Some(ControlStatement::RollbackToSavepoint),
+            StatementKind::EndTransaction if is_any(keyword, &["ROLLBACK"]) => {
+                Some(ControlStatement::Rollback)
+            }
+            StatementKind::EndTransaction => Some(ControlStatement::Commit),
+            _ => None,
+        }
+    } else if is_any(keyword, &["PRAGMA"]) {
+        let name = tokens.accept_pragma_name().to_ascii_lowercase();
+        let is_setting = name == "defer_foreign_keys"
+            || matches!(get_pragma_policy(&name), PragmaPolicy::Flag | PragmaPolicy::Setting);
+        (is_setting && tokens.accept(&["=", "("])).then_some(ControlStatement::Setting)
+    } else {
+        None
+    }
 }
 
 pub(crate) fn classify_statement(sql: &str) -> StatementKind {
@@ -195,13 +263,20 @@ pub(crate) fn classify_statement(sql: &str) -> StatementKind {
         let is_read_only = has_keyword_first || tokens.accept(&["READONLY"]);
         require_end(tokens, StatementKind::BeginDeferred { is_read_only })
     } else if is_any(keyword, &["COMMIT", "END", "ROLLBACK"]) {
-        tokens.accept(&["TRANSACTION"]);
+        // SQLite ignores a name after `TRANSACTION`.
+        if tokens.accept(&["TRANSACTION"]) && !tokens.clone().accept(&["TO", ";"]) {
+            tokens.accept_name();
+        }
+        if is_any(keyword, &["ROLLBACK"]) && tokens.accept(&["TO"]) {
+            return StatementKind::RollbackToSavepoint;
+        }
         require_end(tokens, StatementKind::EndTransaction)
     } else if is_any(keyword, &["CREATE", "DROP", "ALTER"]) {
         StatementKind::SchemaChange { is_temporary: tokens.accept(&["TEMP", "TEMPORARY"]) }
     } else if is_any(keyword, &["PRAGMA"]) {
-        let is_write = tokens.accept(&["incremental_vacuum"])
-            || tokens.accept(&["user_version", "application_id"]) && tokens.accept(&["=", "("]);
+        let name = tokens.accept_pragma_name();
+        let is_write = is_any(name, &["incremental_vacuum"])
+            || is_any(name, &["user_version", "application_id"]) && tokens.accept(&["=", "("]);
         StatementKind::Other { is_write }
     } else {
         StatementKind::Other { is_write: is_any(keyword, &["VACUUM", "ANALYZE", "REINDEX"]) }
@@ -231,7 +306,11 @@ mod tests {
             ("BEGIN; SELECT 1", Other { is_write: false }),
             ("BEGIN EXCLUSIVE", BeginImmediate),
             ("END TRANSACTION", EndTransaction),
-            ("ROLLBACK TO a", Other { is_write: false }),
+            ("ROLLBACK TRANSACTION a /* b */", EndTransaction),
+            ("ROLLBACK TO a", RollbackToSavepoint),
+            ("ROLLBACK TRANSACTION TO a", RollbackToSavepoint),
+            ("PRAGMA main.[user_version] = 3", Other { is_write: true }),
+            ("PRAGMA temp.user_version = 3", Other { is_write: false }),
             ("PRAGMA user_version", Other { is_write: false }),
             ("PRAGMA user_version = 3", Other { is_write: true }),
             ("'unterminated é", Other { is_write: false }),

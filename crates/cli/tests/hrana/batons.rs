@@ -198,3 +198,26 @@ async fn refuse_forged_and_foreign_batons() {
         assert_eq!(stream.query_rows(second, COUNT_ITEMS).await, json!([["0"]]));
     }
 }
+
+#[tokio::test]
+async fn expire_a_stream_whose_node_was_removed() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.query_rows(second, "CREATE TEMP TABLE scratch (id)").await;
+    let node_id = fixture.get_query_node_id(1);
+    fixture.cluster.kill_node(node_id).await;
+    let (admin, path) = (&fixture.cluster.client, format!("/v1/cluster/nodes/{node_id}"));
+    post_json(admin, &format!("{path}/drain"), json!({})).await;
+    let remove_node = async || {
+        admin
+            .send_raw(pagefork_sdk::Method::DELETE, &path, &[], "")
+            .await
+            .unwrap()
+            .status
+            .is_success()
+    };
+    wait_until(remove_node, TEST_TIMEOUT).await;
+    wait_until(async || stream.post_pipeline(first, &[]).await.status != 503, TEST_TIMEOUT).await;
+    assert_error(&stream.post_pipeline(first, &[]).await, 400, "STREAM_EXPIRED", "temporary");
+}

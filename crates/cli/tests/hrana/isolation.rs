@@ -214,3 +214,26 @@ async fn let_writers_pass_an_idle_transaction() {
         json!([["1"], ["3"]])
     );
 }
+
+#[tokio::test]
+async fn charge_a_websocket_frame_from_its_header() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let announce_frame = async |mut socket: Socket| {
+        // A masked text frame. Its header arrives in parts.
+        for part in [&[0x81, 0xff][..], &(15_u64 << 20).to_be_bytes(), &[0; 4]] {
+            socket.web_socket.get_mut().write_all(part).await.unwrap();
+        }
+        let mut close_frame = [0; 4];
+        socket.web_socket.get_mut().read_exact(&mut close_frame).await.unwrap();
+        u16::from_be_bytes([close_frame[2], close_frame[3]])
+    };
+    let socket = Socket::connect(client, MAIN_PATH, &["hrana3"]).await.unwrap();
+    assert_eq!(announce_frame(socket).await, 1009);
+    // Five exceed the tenant's 64 MiB.
+    let mut sockets = JoinSet::new();
+    for _ in 0..5 {
+        sockets.spawn(announce_frame(Socket::open(client, &fixture.token).await));
+    }
+    assert_eq!(sockets.join_next().await.unwrap().unwrap(), 1013);
+}

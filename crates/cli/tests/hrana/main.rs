@@ -5,6 +5,7 @@ mod bad_input;
 mod batons;
 mod branch_changes;
 mod consecutive_writes;
+mod control_statements;
 mod cursors;
 mod equivalence;
 mod fixture;
@@ -14,4 +15,5 @@ mod socket;
 #[path = "../shared/sql_generator.rs"]
 mod sql_generator;
 mod stock_clients;
+mod tokens;
 mod websockets;

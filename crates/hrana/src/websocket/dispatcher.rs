@@ -10,6 +10,7 @@ use pagefork_sqlite::{SessionState, SqlError, SqlResult};
 use pagefork_types::{Result, ensure, error};
 use rustc_hash::FxHashMap;
 use tokio::{sync::mpsc, task::JoinSet};
+use tokio_util::sync::CancellationToken;
 
 use super::{
     message::{Command, Route},
@@ -30,6 +31,7 @@ pub struct Dispatcher {
     service: Arc<Service>,
     /// Replaced when the client authenticates again.
     pub target: Arc<Target>,
+    token_replacement: CancellationToken,
     /// Copied on write, so that a queued request sees the texts as of its arrival.
     store: Arc<SqlStore>,
     streams: FxHashMap<i32, StreamHandle>,
@@ -60,11 +62,17 @@ impl Dispatcher {
             _connection_permit: target.quota.acquire_connection().await?,
             service,
             target,
+            token_replacement: CancellationToken::new(),
             store: Arc::default(),
             streams: FxHashMap::default(),
             tasks: JoinSet::new(),
             round_trips,
         })
+    }
+
+    pub fn replace_target(&mut self, target: Arc<Target>) {
+        self.target = target;
+        std::mem::take(&mut self.token_replacement).cancel();
     }
 
     pub fn dispatch_request(
@@ -74,6 +82,7 @@ impl Dispatcher {
         mut responder: Responder,
     ) {
         while self.tasks.try_join_next().is_some() {}
+        let may_have_prerequisite = route.as_ref().is_ok_and(|route| route.may_have_prerequisite);
         let undelivered_responder = match self.accept_request(request.len(), route, &mut responder)
         {
             Err(error) => return responder.send_error(error),
@@ -82,7 +91,18 @@ impl Dispatcher {
             }
             Ok(Delivery::ToStream(jobs, action)) => {
                 let (target, store) = (self.target.clone(), self.store.clone());
-                let job = StreamJob { action, request, target, store, responder };
+                // No permit covers a refused request.
+                let request =
+                    if matches!(action, StreamAction::Refuse(_)) { Bytes::new() } else { request };
+                let job = StreamJob {
+                    action,
+                    request,
+                    may_have_prerequisite,
+                    target,
+                    token_replacement: self.token_replacement.clone(),
+                    store,
+                    responder,
+                };
                 jobs.send(job).err().map(|error| error.0.responder)
             }
             Ok(Delivery::ToCursor(jobs, max_count)) => {
@@ -100,13 +120,21 @@ impl Dispatcher {
         route: Result<Route>,
         responder: &mut Responder,
     ) -> SqlResult<Delivery> {
-        let Route { stream_id, command } = route?;
+        let Route { stream_id, command, may_have_prerequisite } = route?;
         let tenant_id = self.target.branch.tenant_id;
         let stream_id =
             stream_id.ok_or_else(|| error!(InvalidArgument, "missing field `stream_id`"));
         let memory_limiter = &self.service.memory_limiter;
-        let charge_request =
-            || memory_limiter.acquire_permit(tenant_id, REQUEST_OVERHEAD_BYTES + length);
+        if matches!(command, Command::RunSql | Command::OpenCursor { .. }) {
+            match memory_limiter.acquire_permit(tenant_id, REQUEST_OVERHEAD_BYTES + length) {
+                Ok(permit) => responder.memory_permit = Some(permit),
+                Err(error) if may_have_prerequisite => {
+                    let jobs = self.get_stream_without_cursor(stream_id?)?.jobs.clone();
+                    return Ok(Delivery::ToStream(jobs, StreamAction::Refuse(error)));
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
         Ok(match command {
             Command::OpenStream => {
                 self.open_stream(stream_id?)?;
@@ -117,7 +145,6 @@ impl Dispatcher {
                 None => Delivery::Acknowledge("close_stream"),
             },
             Command::RunSql => {
-                responder.memory_permit = Some(charge_request()?);
                 let jobs = self.get_stream_without_cursor(stream_id?)?.jobs.clone();
                 Delivery::ToStream(jobs, StreamAction::RunOperation)
             }
@@ -130,10 +157,7 @@ impl Dispatcher {
                 Arc::make_mut(&mut self.store).remove_sql(sql_id);
                 Delivery::Acknowledge("close_sql")
             }
-            Command::OpenCursor { cursor_id } => {
-                responder.memory_permit = Some(charge_request()?);
-                self.open_cursor(stream_id?, cursor_id)?
-            }
+            Command::OpenCursor { cursor_id } => self.open_cursor(stream_id?, cursor_id)?,
             Command::FetchCursor { cursor_id, max_count } => {
                 let cursor = self.find_cursor(cursor_id).and_then(|cursor| cursor.clone());
                 let (_, jobs) = cursor
@@ -178,7 +202,7 @@ impl Dispatcher {
         let stream = self.get_stream_without_cursor(stream_id)?;
         stream.cursor = Some((cursor_id, cursor_jobs));
         let delivery = Delivery::ToStream(stream.jobs.clone(), StreamAction::RunCursor(cursor));
-        self.tasks.spawn(run_cursor_jobs(reader, receiver));
+        self.tasks.spawn(run_cursor_jobs(self.target.clone(), reader, receiver));
         Ok(delivery)
     }
 

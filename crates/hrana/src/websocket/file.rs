@@ -56,8 +56,7 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
         let input_account = Arc::<InputAccount>::default();
         input_account.set_permit(service.memory_limiter.create_empty_permit(tenant_id));
         let socket = FileSocket {
-            web_socket: open_web_socket(connection, input_account.clone()).await,
-            input_account,
+            web_socket: open_web_socket(connection, input_account).await,
             output_permit: service.memory_limiter.create_empty_permit(tenant_id),
         };
         slot.run_until_evicted(socket.serve_socket(&service, &target)).await;
@@ -67,7 +66,6 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
 
 struct FileSocket {
     web_socket: WebSocket,
-    input_account: Arc<InputAccount>,
     /// It never shrinks, because the socket's write buffer keeps the size of the longest message.
     output_permit: Permit,
 }
@@ -77,7 +75,7 @@ impl FileSocket {
         let mut is_committing = false;
         let error = tokio::select! {
             result = self.serve_requests(service, target, &mut is_committing) => result.err(),
-            error = service.wait_until_unauthorized(target) => Some(error),
+            error = target.token.renew_until_invalid() => Some(error),
         };
         // The client reads this as the response to its current or next request.
         if let Some(mut error) = error {
@@ -105,6 +103,13 @@ impl FileSocket {
                     .grow_to(REQUEST_OVERHEAD_BYTES + 2 * length.min(MAX_READ_BYTES) as usize),
                 _ => Ok(()),
             }?;
+            match operation {
+                FileOperation::Read { .. } => target.token.confirm_token().await?,
+                FileOperation::Begin | FileOperation::Lock | FileOperation::Commit => {
+                    target.token.check_key_and_expiry().await?
+                }
+                _ => {}
+            }
             *is_committing = matches!(operation, FileOperation::Commit);
             let task = async move { (session.handle_request(request).await, session) };
             let response;
@@ -150,7 +155,6 @@ impl FileSocket {
                     continue;
                 }
             };
-            self.input_account.finish_message();
             match message.map_err(|cause| error!(Unavailable, "cannot read a request: {cause}"))? {
                 Message::Binary(bytes) => {
                     let limit = MAX_REQUEST_BYTES;

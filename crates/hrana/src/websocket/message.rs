@@ -6,7 +6,10 @@ use pagefork_types::{Result, error};
 use serde::Deserialize;
 use serde_json::value::RawValue;
 
-use crate::request::{Operation, Request, Text, check_operation_count, parse_json};
+use crate::{
+    control_statements::is_prerequisite,
+    request::{Operation, Request, SqlSource, Text, check_operation_count, parse_json},
+};
 
 pub enum ClientMessage {
     Hello {
@@ -24,6 +27,8 @@ pub enum ClientMessage {
 pub struct Route {
     pub stream_id: Option<i32>,
     pub command: Command,
+    /// Stored SQL counts as one, because its text is not known here.
+    pub may_have_prerequisite: bool,
 }
 
 pub enum Command {
@@ -69,6 +74,11 @@ pub fn parse_message(bytes: &Bytes) -> Result<ClientMessage> {
 fn parse_route(json: &[u8]) -> Result<Route> {
     let request: Request<'_> = parse_json(json)?;
     check_operation_count(request.count_operations())?;
+    let may_have_prerequisite =
+        request.operation.list_sources().iter().any(|source| match source {
+            SqlSource::Text(sql) => is_prerequisite(sql),
+            SqlSource::Stored(_) => true,
+        });
     let command = match request.operation {
         Operation::Sql(_) => Command::RunSql,
         Operation::StoreSql { sql_id, sql } => Command::StoreSql { sql_id, sql: sql.into() },
@@ -82,5 +92,5 @@ fn parse_route(json: &[u8]) -> Result<Route> {
         Operation::CloseCursor { cursor_id } => Command::CloseCursor { cursor_id },
         Operation::Close => return Err(error!(InvalidArgument, "use close_stream over WebSocket")),
     };
-    Ok(Route { stream_id: request.stream_id, command })
+    Ok(Route { stream_id: request.stream_id, command, may_have_prerequisite })
 }

@@ -1,7 +1,8 @@
 //! Hrana over WebSocket: the handshake, authentication, and the lifetime of a socket.
 //!
 //! Invariant: every stream of a socket is dropped, and its query stopped, when the socket closes or
-//! its token expires, is retired or is revoked.
+//! its token expires, is retired or is revoked. A `hello` passes open transactions to its token, while
+//! earlier requests and cursors end with their own.
 
 mod dispatcher;
 mod file;
@@ -180,7 +181,6 @@ impl Socket {
                     return Some(create_close_frame(code, &cause.to_string()));
                 }
             };
-            self.input_account.finish_message();
             let responder = Responder::new(sender.clone(), permit);
             match (self.parse_message(bytes, dispatcher.as_ref()).await, &mut dispatcher) {
                 (Err(error), _) => {
@@ -191,10 +191,9 @@ impl Socket {
                     responder.send_hello_result(result.as_ref().err());
                     match result {
                         Ok(target) => {
-                            expiry = async move {
-                                self.service.wait_until_unauthorized(&target).await.message
-                            }
-                            .boxed();
+                            expiry =
+                                async move { target.token.renew_until_invalid().await.message }
+                                    .boxed();
                         }
                         Err(error) => {
                             return Some(create_close_frame(CloseCode::Policy, &error.message));
@@ -250,7 +249,7 @@ impl Socket {
                     TenantNotFound,
                     "the tenant of this WebSocket was deleted"
                 );
-                dispatcher.target = target.clone();
+                dispatcher.replace_target(target.clone());
             }
         }
         Ok(target)

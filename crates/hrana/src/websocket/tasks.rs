@@ -1,8 +1,9 @@
 //! The tasks that run the requests of one stream, or of one cursor, in order.
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use bytes::{Buf, Bytes};
+use pagefork_types::{Error, Result, error};
 use tokio::{sync::mpsc, time};
 use tokio_util::sync::CancellationToken;
 
@@ -21,7 +22,10 @@ pub struct StreamJob {
     pub action: StreamAction,
     /// Parsed a second time by the task, because the parsed form borrows from it.
     pub request: Bytes,
+    pub may_have_prerequisite: bool,
     pub target: Arc<Target>,
+    /// Cancelled by the next `hello`.
+    pub token_replacement: CancellationToken,
     pub store: Arc<SqlStore>,
     pub responder: Responder,
 }
@@ -29,6 +33,7 @@ pub struct StreamJob {
 pub enum StreamAction {
     RunOperation,
     RunCursor(Cursor),
+    Refuse(Error),
     Close,
 }
 
@@ -43,23 +48,39 @@ pub struct JobQueue {
     jobs: mpsc::UnboundedReceiver<StreamJob>,
     /// Precedes `jobs`.
     next_job: Option<Box<StreamJob>>,
-    /// Present until the stream's first response. A client that opens a stream for one request sends
-    /// `close_stream` without waiting for that response.
-    round_trips: Option<Arc<RoundTrips>>,
+    round_trips: Arc<RoundTrips>,
+    /// A client that opens a stream for one request sends `close_stream` without waiting for the response.
+    is_first_job: bool,
+    /// How many queued requests the client sent before it could know of a failed prerequisite.
+    dependent_job_count: usize,
 }
 
 impl JobQueue {
     pub fn new(jobs: mpsc::UnboundedReceiver<StreamJob>, round_trips: Arc<RoundTrips>) -> Self {
-        Self { jobs, next_job: None, round_trips: Some(round_trips) }
+        Self { jobs, next_job: None, round_trips, is_first_job: true, dependent_job_count: 0 }
     }
 
     /// Returns whether the client's next request closes the stream.
     async fn is_closing(&mut self) -> bool {
-        if let Some(round_trips) = self.round_trips.as_ref().filter(|_| self.jobs.is_empty()) {
-            Box::pin(round_trips.wait_for_pong()).await;
+        if self.is_first_job && self.jobs.is_empty() {
+            Box::pin(self.round_trips.wait_for_pong()).await;
         }
         self.next_job = self.jobs.try_recv().ok().map(Box::new);
         self.next_job.as_ref().is_some_and(|job| matches!(job.action, StreamAction::Close))
+    }
+
+    /// Precedes the response to each request.
+    async fn finish_job(&mut self, stream: &mut Stream) {
+        self.is_first_job = false;
+        if self.dependent_job_count > 0 {
+            self.dependent_job_count -= 1;
+        } else if stream.prerequisite_error.is_some() {
+            Box::pin(self.round_trips.wait_for_pong()).await;
+            self.dependent_job_count = self.jobs.len() + usize::from(self.next_job.is_some());
+        }
+        if self.dependent_job_count == 0 {
+            stream.prerequisite_error = None;
+        }
     }
 }
 
@@ -70,10 +91,16 @@ pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queu
             return job.responder.send_acknowledgement("close_stream");
         }
         let target = job.target.clone();
-        // An open transaction is only slowed, so that it can end.
-        if let Err(error) = target.admit_request().await
-            && stream.is_autocommit()
-        {
+        let refusal = match &job.action {
+            StreamAction::Refuse(error) => Some(error.clone()),
+            // An open transaction is only slowed, so that it can end.
+            _ => target.admit_request().await.err().filter(|_| stream.is_autocommit()),
+        };
+        if let Some(error) = refusal {
+            if job.may_have_prerequisite {
+                stream.fail_prerequisite(&error.clone().into()).await;
+            }
+            queue.finish_job(&mut stream).await;
             job.responder.send_error(error);
             continue;
         }
@@ -89,15 +116,19 @@ async fn run_job(
     mut queue: JobQueue,
     job: StreamJob,
 ) -> (Stream, JobQueue) {
-    let StreamJob { action, request, target, store, mut responder } = job;
-    stream.session.set_principal(target.branch.principal);
+    let StreamJob { action, request, target, token_replacement, store, mut responder, .. } = job;
+    stream.set_target(&target).await;
     let Request { operation, .. } = parse_json(&request).expect("the request was parsed before");
     match (action, operation) {
         (StreamAction::RunOperation, Operation::Sql(operation)) => {
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
             let mut output = Output::new(permit);
             responder.write_response_prefix(&mut output.json);
-            match stream.run_operation(&operation, &store, &mut output, queue.is_closing()).await {
+            let task = stream.run_operation(&operation, &store, &mut output, queue.is_closing());
+            let result = supervise_job(&target, &token_replacement, pin!(task)).await;
+            abort_stopped_transaction(&mut stream, &result).await;
+            queue.finish_job(&mut stream).await;
+            match result.unwrap_or_else(|error| Err(error.into())) {
                 Ok(()) => {
                     output.json.write_raw("}");
                     responder.send_message(output.take_bytes());
@@ -109,14 +140,39 @@ async fn run_job(
             let _request_permit = responder.memory_permit.take();
             responder.send_acknowledgement("open_cursor");
             let mut begin_streaming = |_| CancellationToken::new();
-            if cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming).await {
+            let task = cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming);
+            let result = supervise_job(&target, &token_replacement, pin!(task)).await;
+            abort_stopped_transaction(&mut stream, &result).await;
+            queue.finish_job(&mut stream).await;
+            if result == Ok(true) {
                 cursor.send_last_chunk();
             }
         }
         _ => unreachable!("the dispatcher chose the action from the operation"),
     }
-    queue.round_trips = None;
     (stream, queue)
+}
+
+/// The socket watches only its latest token.
+async fn supervise_job<T>(
+    target: &Target,
+    token_replacement: &CancellationToken,
+    mut task: impl Future<Output = T> + Unpin,
+) -> Result<T> {
+    tokio::select! {
+        biased;
+        output = &mut task => Ok(output),
+        () = token_replacement.cancelled() => target.run_while_authorized(task).await,
+    }
+}
+
+/// A request that was stopped between two statements has left a part of its work in the transaction.
+async fn abort_stopped_transaction<T>(stream: &mut Stream, result: &Result<T>) {
+    if let Err(error) = result
+        && !stream.session.is_autocommit()
+    {
+        Box::pin(stream.abort_transaction(error.message.to_string())).await;
+    }
 }
 
 /// Releases the lock of an idle transaction, and later aborts it.
@@ -143,6 +199,7 @@ async fn receive_job(
 }
 
 pub async fn run_cursor_jobs(
+    target: Arc<Target>,
     mut reader: ChunkReader,
     mut jobs: mpsc::UnboundedReceiver<CursorJob>,
 ) {
@@ -159,6 +216,13 @@ pub async fn run_cursor_jobs(
                     continue;
                 }
             }
+        }
+        if let Err(error) = target.token.confirm_token().await {
+            responder.send_error(error!(
+                OutcomeUnknown,
+                "the cursor's entries are withheld, and its statements may have committed: {error}"
+            ));
+            continue;
         }
         let mut json = JsonBuffer::default();
         responder.write_response_prefix(&mut json);

@@ -72,6 +72,9 @@ fn create_route<M: Message, F: Future<Output = Result<M::Response>> + Send>(
         context.require_admin(None)?;
         let body = (to_bytes(body, MAX_BODY_BYTES).await)
             .map_err(|cause| error!(InvalidArgument, "cannot read the request body: {cause}"))?;
+        // The client decides how long its body takes.
+        context.wait_for_keys().await?;
+        context.require_admin(None)?;
         let message = codec::decode(&body).map_err(|cause| error!(InvalidArgument, "{cause}"))?;
         // The audit log gets one event for each backup and two for each restored tenant.
         if ![SummarizeTenants::METHOD, BeginRestore::METHOD, SubmitRecord::METHOD]

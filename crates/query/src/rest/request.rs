@@ -9,7 +9,7 @@ use axum::{
 };
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use pagefork_api::{PRECONDITION_HEADER, Precondition};
-use pagefork_auth::{Access, parse_bearer_token};
+use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
     directory::check_tenant_id,
@@ -50,17 +50,22 @@ where
         let (mut parts, body) = request.into_parts();
         let context = RequestContext::new(state.clone(), &mut parts);
         let is_diagnostic = DIAGNOSTIC_PATHS.contains(&parts.uri.path());
-        if !is_diagnostic || state.authenticator.check_token(context.get_token()).is_err() {
-            context.wait_for_keys().await?;
-        }
-        state.authenticator.check_token(context.get_token())?;
+        let check_token = async || {
+            if !is_diagnostic || state.authenticator.check_token(context.get_token()).is_err() {
+                context.wait_for_keys().await?;
+            }
+            state.authenticator.check_token(context.get_token())
+        };
+        check_token().await?;
         context.get_host()?;
         let Path(path) = Path::from_request_parts(&mut parts, state)
             .await
             .map_err(|rejection| error!(InvalidArgument, "{}", rejection.body_text()))?;
         let query = parse_fields(parts.uri.query().unwrap_or_default().as_bytes(), "query string")?;
-        let body = parse_body(&read_body(body).await?)?;
-        Ok(Self { context, path, body, query })
+        let body = read_body(body).await?;
+        // The client decides how long its body takes.
+        check_token().await?;
+        Ok(Self { context, path, body: parse_body(&body)?, query })
     }
 }
 
@@ -116,6 +121,14 @@ impl RequestContext {
 
     pub async fn wait_for_keys(&self) -> Result<()> {
         self.state.authenticator.wait_for_keys(self.get_token()).await
+    }
+
+    pub fn create_token_lease(&self, Access { tenant_id, principal, .. }: Access) -> TokenLease {
+        self.state.authenticator.create_lease(
+            self.get_token().unwrap_or_default(),
+            tenant_id,
+            principal,
+        )
     }
 
     fn get_token(&self) -> Option<&str> {

@@ -1,9 +1,6 @@
 //! A SQLite branch as one file.
 
-use std::{
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::sync::Arc;
 
 use axum::{
     Json,
@@ -17,18 +14,16 @@ use pagefork_api::{
     DATABASE_CONTENT_TYPE, DatabaseChecksum, ExportOptions, ImportOptions, ImportedDatabase,
     LSN_HEADER,
 };
-use pagefork_auth::Access;
+use pagefork_auth::{Access, TokenLease};
 use pagefork_client::BranchAddress;
-use pagefork_types::{ErrorCode, Result, ensure, error, validate_branch_name};
+use pagefork_types::{Result, ensure, error, validate_branch_name};
 
 use super::{
     RestState,
     branches::parse_position,
     error::RestResult,
-    request::{NoFields, RequestContext, RestRequest, get_bearer_token},
+    request::{NoFields, RestRequest},
 };
-
-const TOKEN_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Import a SQLite database file into an empty branch
 ///
@@ -61,7 +56,12 @@ async fn run_import(
     };
     let (access, import) = context.run_with_access(&tenant, begin_import).await?;
     let file_bytes = body.size_hint().exact();
-    let chunks = supervise_stream(read_chunks(body, query.checksum), context, access, name);
+    let chunks =
+        supervise_stream(read_chunks(body, query.checksum), context.create_token_lease(access));
+    // The end of the body, which starts the commit, can arrive long after its last chunk.
+    let token = context.create_token_lease(access);
+    let last_check = async move { stream::iter(token.confirm_token().await.err().map(Err)) };
+    let chunks = chunks.chain(stream::once(last_check).flatten());
     let (lsn, size_bytes) =
         import.import_file(Box::pin(chunks), file_bytes, query.inspected).await?;
     Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
@@ -88,7 +88,7 @@ pub(super) async fn export_database(
     let (access, snapshot) = context.run_with_access(&tenant, open_snapshot).await?;
     let lsn = snapshot.get_info().lsn.0;
     let (size_bytes, chunks) = context.state.engine.export_database(snapshot).await?;
-    let chunks = supervise_stream(chunks, context, access, name)
+    let chunks = supervise_stream(chunks, context.create_token_lease(access))
         .inspect_err(move |error| tracing::warn!(tenant, lsn, %error, "an export failed"));
     Ok((
         [(header::CONTENT_TYPE, DATABASE_CONTENT_TYPE)],
@@ -124,29 +124,14 @@ fn read_chunks(body: Body, expected_checksum: Option<String>) -> impl Stream<Ite
     })
 }
 
-/// Replaces a chunk by an error once the request's token has expired or is revoked.
+/// Replaces a chunk by an error unless the request's token is confirmed.
 fn supervise_stream(
     chunks: impl Stream<Item = Result<Bytes>> + Send,
-    context: RequestContext,
-    access: Access,
-    branch: String,
+    token: TokenLease,
 ) -> impl Stream<Item = Result<Bytes>> + Send {
-    let (target, mut checked_at) = (Arc::new((context, branch)), Instant::now());
-    chunks.then(move |chunk| {
-        let due_target = (checked_at.elapsed() >= TOKEN_CHECK_INTERVAL).then(|| {
-            checked_at = Instant::now();
-            target.clone()
-        });
-        async move {
-            if let Some((context, branch)) = due_target.as_deref() {
-                context.state.authenticator.check_token(get_bearer_token(&context.headers))?;
-                if let Err(error) = context.fetch_branch(access, branch).await
-                    && matches!(error.code, ErrorCode::Unauthenticated | ErrorCode::TenantNotFound)
-                {
-                    return Err(error);
-                }
-            }
-            chunk
-        }
+    let token = Arc::new(token);
+    chunks.and_then(move |chunk| {
+        let token = token.clone();
+        async move { token.confirm_token().await.map(|()| chunk) }
     })
 }

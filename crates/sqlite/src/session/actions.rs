@@ -1,6 +1,7 @@
 //! Takes one statement through scheduling, retries, compilation and execution.
 
 use pagefork_scheduler::Priority;
+use pagefork_types::error;
 use rusqlite::ffi;
 
 use super::{Session, TransactionState};
@@ -159,7 +160,13 @@ impl Session {
             self.unused_state.has_new_temporary_object = temporary_schema_version
                 != Box::pin(connection.read_temporary_schema_version(runner)).await?;
         }
-        result
+        result.map_err(|cause| match is_committed && kind == StatementKind::Query {
+            true => {
+                error!(OutcomeUnknown, "the statement failed after a function committed: {cause}")
+                    .into()
+            }
+            false => cause,
+        })
     }
 
     async fn assign_pragma(

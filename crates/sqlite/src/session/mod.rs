@@ -167,11 +167,25 @@ impl Session {
         self.commit_lsn.take().or(self.read_lsn.take())
     }
 
-    /// Later transactions run as `principal`.
-    pub fn set_principal(&mut self, principal: Principal) {
-        if self.branch.principal != principal {
-            Arc::make_mut(&mut self.branch).principal = principal;
+    /// Later statements and commits run as `principal`, those of the open transaction too. Returns `false`
+    /// if that transaction has the branch lock, and `principal` is not known to be allowed to write.
+    pub async fn set_principal(&mut self, principal: Principal) -> bool {
+        if self.branch.principal == principal {
+            return true;
         }
+        Arc::make_mut(&mut self.branch).principal = principal;
+        self.transaction.validated_at = None;
+        let mut has_lock = false;
+        if let Some(connection) = &self.connection
+            && let Some(mut transaction) = connection.get_transaction()
+            && let Some(access) = &mut transaction.write_access
+        {
+            access.branch = self.branch.clone();
+            has_lock = access.lock.is_some();
+        }
+        !has_lock
+            || (self.engine.0.client.open_snapshot(&self.branch, Position::Head).await)
+                .is_ok_and(|head| head.get_info().is_writable)
     }
 
     /// Returns `None` if the session cannot leave this node: it is in a transaction, has temporary

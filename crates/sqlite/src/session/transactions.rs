@@ -51,7 +51,12 @@ impl Session {
                 .transaction
                 .validated_at
                 .is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
-            if is_due && kind != StatementKind::EndTransaction {
+            if is_due
+                && !matches!(
+                    kind,
+                    StatementKind::EndTransaction | StatementKind::RollbackToSavepoint
+                )
+            {
                 engine.client.open_same_branch(branch, &info).await?;
                 self.transaction.validated_at = Some(Instant::now());
             }
@@ -159,6 +164,10 @@ impl Session {
             let lsn =
                 if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };
             *lsn = Some(transaction.get_info().lsn);
+            if transaction.is_committed {
+                // No error may follow a commit.
+                self.unused_state.setting_names.clear();
+            }
             if let Some(access) = transaction.write_access.as_mut().filter(|_| !is_writing) {
                 access.lock = None;
             }

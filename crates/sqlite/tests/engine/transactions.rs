@@ -139,7 +139,9 @@ async fn refuse_writes_in_read_only_sessions() {
         .engine
         .open_session(create_address("main"), Position::Lsn(writer.take_lsn().unwrap()));
     let mut token_session = store.open_session("main");
-    token_session.set_principal(Principal::Token { id: TokenId(1), scope: TokenScope::Read(None) });
+    token_session
+        .set_principal(Principal::Token { id: TokenId(1), scope: TokenScope::Read(None) })
+        .await;
     let mut transaction = store.open_session("main");
     run_script(&mut transaction, "BEGIN TRANSACTION READONLY").await;
     run_script(&mut writer, "UPDATE t SET a = 1").await;

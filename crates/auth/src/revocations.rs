@@ -1,0 +1,96 @@
+//! The catalog's latest answers about tokens, which all requests of one node share.
+//!
+//! Invariants:
+//! - An answer's age counts from the start of its lookup.
+//! - An unreachable catalog gives no answer, so it neither confirms nor refuses a token.
+//! - A token has at most one lookup in flight, which completes even if every caller leaves.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_membership::Cluster;
+use pagefork_protocol::{lookup::GetBranch, tenant::Principal};
+use pagefork_types::{Error, ErrorCode, MAIN_BRANCH, Result, TenantId};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
+
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct RevocationStatus {
+    cluster: Cluster,
+    tenant_id: TenantId,
+    principal: Principal,
+    state: watch::Sender<LookupState>,
+}
+
+#[derive(Default)]
+struct LookupState {
+    answer: Option<(Instant, Result<()>)>,
+    is_running: bool,
+}
+
+impl RevocationStatus {
+    pub fn new(cluster: Cluster, tenant_id: TenantId, principal: Principal) -> Self {
+        Self { cluster, tenant_id, principal, state: watch::Sender::default() }
+    }
+
+    pub fn is_confirmed(&self, max_age: Duration) -> bool {
+        matches!(self.state.borrow().answer, Some((time, Ok(()))) if time.elapsed() < max_age)
+    }
+
+    /// Returns the last answer if it is a refusal. An undelete or a restore can outdate it.
+    pub fn get_refusal(&self) -> Option<Error> {
+        self.state.borrow().answer.as_ref()?.1.clone().err()
+    }
+
+    /// Waits for a confirmation within `max_age`, or for a refusal that follows this call.
+    pub async fn wait_for_answer(self: &Arc<Self>, max_age: Duration) -> Result<()> {
+        let (call_time, mut states) = (Instant::now(), self.state.subscribe());
+        loop {
+            match &states.borrow_and_update().answer {
+                Some((time, Ok(()))) if time.elapsed() < max_age => return Ok(()),
+                Some((time, Err(error))) if *time >= call_time => return Err(error.clone()),
+                _ => {}
+            }
+            self.start_lookup();
+            states.changed().await.expect("`self` has the sender");
+        }
+    }
+
+    pub fn start_lookup(self: &Arc<Self>) {
+        self.state.send_if_modified(|state| {
+            if !std::mem::replace(&mut state.is_running, true) {
+                tokio::spawn(self.clone().run_lookup());
+            }
+            false
+        });
+    }
+
+    async fn run_lookup(self: Arc<Self>) {
+        use ErrorCode::{BranchNotFound, PermissionDenied, TenantNotFound, Unauthenticated};
+        let Self { tenant_id, principal, .. } = *self;
+        let request = GetBranch { tenant_id, principal, name: MAIN_BRANCH.into() };
+        let start_time = Instant::now();
+        let answer =
+            match self.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
+                Ok(_) => Some(Ok(())),
+                Err(error) => match error.code {
+                    // The catalog checks the token before the branch.
+                    BranchNotFound | PermissionDenied => Some(Ok(())),
+                    // `InvalidArgument` is the answer for a tenant whose restore is incomplete.
+                    Unauthenticated | TenantNotFound | ErrorCode::InvalidArgument => {
+                        Some(Err(error))
+                    }
+                    _ => None,
+                },
+            };
+        if answer.is_none() {
+            time::sleep(RETRY_DELAY).await;
+        }
+        self.state.send_modify(|state| {
+            state.is_running = false;
+            state.answer = answer.map(|answer| (start_time, answer)).or(state.answer.take());
+        });
+    }
+}

@@ -1,0 +1,82 @@
+//! Confirms a token for as long as a request, a stream or a session uses it.
+//!
+//! Invariant: [`TokenLease::confirm_token`] succeeds only if the token has not expired, the node's keys
+//! are current and accept it, and a revocation check that began within [`LEASE_DURATION`] has passed.
+
+use std::{sync::Arc, time::Duration};
+
+use pagefork_types::{Error, ErrorCode, Result, error};
+use tokio::time;
+
+use crate::{Authenticator, revocations::RevocationStatus};
+
+/// A revoked token must stop working within 5 s.
+const LEASE_DURATION: Duration = Duration::from_millis(4500);
+/// A token in use is checked again once its confirmation has this age.
+pub(crate) const RENEWAL_AGE: Duration = Duration::from_secs(2);
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub struct TokenLease {
+    pub(crate) authenticator: Authenticator,
+    pub(crate) token: Box<str>,
+    pub(crate) status: Arc<RevocationStatus>,
+}
+
+impl TokenLease {
+    pub fn get_token(&self) -> &str {
+        &self.token
+    }
+
+    /// Suffices before work that begins with a request to the catalog, which checks revocation.
+    pub async fn check_key_and_expiry(&self) -> Result<()> {
+        self.authenticator.wait_for_keys(Some(&self.token)).await?;
+        self.authenticator.check_token(Some(&self.token))
+    }
+
+    /// Fails with `Unavailable` if the token can be neither confirmed nor refused.
+    pub async fn confirm_token(&self) -> Result<()> {
+        loop {
+            self.check_key_and_expiry().await?;
+            if self.status.is_confirmed(LEASE_DURATION) {
+                return Ok(());
+            }
+            let answer = self.status.wait_for_answer(LEASE_DURATION);
+            Box::pin(time::timeout(CONFIRMATION_TIMEOUT, answer)).await.map_err(|_| {
+                error!(Unavailable, "cannot check the token: its log partition is unavailable")
+            })??;
+        }
+    }
+
+    /// Returns whether the token is known to be invalid, without waiting. Starts a revocation check
+    /// for a later call unless one has passed within `max_age`.
+    pub fn poll_invalidity(&self, max_age: Duration) -> bool {
+        if !self.status.is_confirmed(max_age) {
+            self.status.start_lookup();
+        }
+        self.status.get_refusal().is_some_and(|error| error.code == ErrorCode::Unauthenticated)
+            || self.authenticator.check_token(Some(&self.token)).is_err()
+    }
+
+    /// Returns the reason once the token has expired or is revoked, its key is retired, or its tenant
+    /// is deleted. The caller has just checked the token, so the first second costs only a timer.
+    pub async fn renew_until_invalid(&self) -> Error {
+        time::sleep(POLL_INTERVAL).await;
+        let wait_for_refusal = async {
+            loop {
+                match self.status.wait_for_answer(RENEWAL_AGE).await {
+                    Ok(()) => time::sleep(POLL_INTERVAL).await,
+                    Err(error) => return error,
+                }
+            }
+        };
+        Box::pin(async {
+            tokio::select! {
+                biased;
+                error = self.authenticator.wait_until_invalid(&self.token) => error,
+                error = wait_for_refusal => error,
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,168 @@
+//! A failed pragma, savepoint or commit never lets later statements run as if it had succeeded.
+
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
+use serde_json::{Value, json};
+
+use crate::{fixture::*, socket::Socket};
+
+const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
+const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
+
+/// Returns the pipeline with which the Rust and Python clients end a transaction.
+fn create_final_requests(statements: &[&str]) -> [Value; 3] {
+    let batch = json!({"type": "batch", "batch": create_batch(statements)});
+    [batch, json!({"type": "get_autocommit"}), json!({"type": "close"})]
+}
+
+/// Returns a transaction with one row before and one after the savepoint `s`, and a second transaction
+/// that has taken the lock from it.
+async fn create_displaced_transaction(fixture: &Fixture) -> [HttpStream; 2] {
+    let mut streams = [HttpStream::new(MAIN_PATH), HttpStream::new(MAIN_PATH)];
+    for sql in ["PRAGMA busy_timeout = 2000", "BEGIN", INSERT_ITEM, "SAVEPOINT s", INSERT_ITEM] {
+        streams[0].query_rows(&fixture.clients[0], sql).await;
+    }
+    for sql in ["PRAGMA busy_timeout = 60000", "BEGIN IMMEDIATE"] {
+        streams[1].query_rows(&fixture.clients[0], sql).await;
+    }
+    streams
+}
+
+#[tokio::test]
+async fn roll_back_to_a_savepoint_without_the_lock() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let [mut stream, mut writer] = create_displaced_transaction(&fixture).await;
+    stream.query_rows(client, "ROLLBACK TO s").await;
+    writer.query_rows(client, "ROLLBACK").await;
+    wait_until(async || stream.execute_sql(client, "COMMIT").await["type"] == "ok", TEST_TIMEOUT)
+        .await;
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["1"]]));
+}
+
+#[tokio::test]
+async fn abort_a_transaction_whose_savepoint_fails() {
+    let fixture = Fixture::start().await;
+    let [mut stream, _] = create_displaced_transaction(&fixture).await;
+    let requests = ["SAVEPOINT s", INSERT_ITEM].map(create_execute);
+    let results = stream.run_pipeline(&fixture.clients[0], &requests).await;
+    assert_eq!(results[0]["error"]["code"], "SQLITE_BUSY");
+    assert_eq!(results[1]["error"]["code"], "TRANSACTION_ABORTED");
+}
+
+#[tokio::test]
+async fn end_an_abort_with_any_form_of_rollback() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.query_rows(first, "BEGIN").await;
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    for sql in ["ROLLBACK /* comment */", "-- comment\nrollback transaction name;"] {
+        let mut stream = stream.clone();
+        stream.query_rows(second, sql).await;
+        stream.query_rows(second, COUNT_ITEMS).await;
+    }
+}
+
+#[tokio::test]
+async fn keep_the_stream_of_a_commit_that_can_be_repeated() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    fixture
+        .query_rows("CREATE TABLE notes (id REFERENCES items DEFERRABLE INITIALLY DEFERRED)")
+        .await;
+    let statements = ["BEGIN", "INSERT INTO notes VALUES (1)"];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(client, &statements.map(create_execute)).await;
+    let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
+    assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
+    stream.query_rows(client, INSERT_ITEM).await;
+    stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
+    assert_eq!(stream.baton, Value::Null);
+    assert_eq!(fixture.query_rows("SELECT id FROM notes").await, json!([["1"]]));
+
+    // The client does not know of a transaction that begins in the same request.
+    let requests = create_final_requests(&["BEGIN", "INSERT INTO notes VALUES (2)", "COMMIT"]);
+    let results = stream.run_pipeline(client, &requests).await;
+    assert_eq!(
+        (&results[1]["response"]["is_autocommit"], stream.baton),
+        (&json!(true), Value::Null)
+    );
+}
+
+#[tokio::test]
+async fn fail_the_repetition_of_a_commit_that_rolled_back() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(&fixture.create_branch("work").await);
+    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    post_json(client, "/v1/tenants/acme/branches/work/reset", json!({"source": "main"})).await;
+    let requests = create_final_requests(&["COMMIT"]);
+    let results = stream.run_pipeline(client, &requests).await;
+    assert_eq!(results[2]["error"]["code"], "timeline_replaced", "{results:?}");
+    let results = stream.run_pipeline(client, &requests).await;
+    assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], "TRANSACTION_ABORTED");
+    assert_eq!(stream.baton, Value::Null);
+}
+
+#[tokio::test]
+async fn fail_the_statements_that_were_sent_behind_a_failed_pragma() {
+    const PRAGMA: &str = "PRAGMA foreign_keys = off";
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(NodeRole::Log)).await;
+    // A deferred BEGIN and its ROLLBACK need no log.
+    let batch = create_batch(&[PRAGMA, "BEGIN"]);
+    socket.send_request(1, 1, json!({"type": "batch", "batch": batch})).await;
+    socket.send_request(2, 1, create_execute("BEGIN")).await;
+    let response = socket.receive_json().await;
+    assert_eq!(
+        response["response"]["result"]["step_errors"][1]["code"], "unavailable",
+        "{response}"
+    );
+    assert_eq!(socket.receive_json().await["error"]["code"], "unavailable");
+    socket.query_rows(1, "BEGIN").await;
+}
+
+#[tokio::test]
+async fn abort_a_transaction_with_a_part_of_a_cursor_batch() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    let query = create_series_query(u32::MAX.into());
+    let batch = create_batch(&["BEGIN", INSERT_ITEM, &query, INSERT_ITEM]);
+    socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
+    socket.call_stream(1, json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 1})).await;
+    socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
+    assert_eq!(socket.call_stream(1, create_execute("COMMIT")).await["type"], "response_error");
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn report_no_error_for_a_statement_that_committed() {
+    let fixture = Fixture::start().await;
+    for table in ["a", "b"] {
+        fixture.query_rows(&format!("CREATE VIRTUAL TABLE {table} USING fts4(word)")).await;
+        for _ in 0..2 {
+            fixture.query_rows(&format!("INSERT INTO {table} VALUES ('word')")).await;
+        }
+    }
+    let mut errors = Vec::new();
+    for sql in [
+        "PRAGMA main.user_version = 5",
+        "PRAGMA \"application_id\" = 5",
+        "SELECT (SELECT optimize(a) FROM a LIMIT 1), (SELECT optimize(b) FROM b LIMIT 1)",
+    ] {
+        let requests = [
+            create_execute("PRAGMA foreign_keys = OFF"),
+            create_execute(sql),
+            json!({"type": "close"}),
+        ];
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
+        errors.extend(results[1].get("error").cloned());
+    }
+    assert!(errors.is_empty(), "{errors:?}");
+    let mut stream = HttpStream::new(MAIN_PATH);
+    assert_eq!(
+        stream.query_rows(&fixture.clients[1], "PRAGMA integrity_check").await,
+        json!([["ok"]])
+    );
+}

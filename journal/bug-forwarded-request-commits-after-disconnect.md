@@ -1,0 +1,12 @@
+# A forwarded request committed after its client had left
+
+**Found by** a model tester of the clients. A request waited for the lock on another query node, and committed 2 s after the disconnect.
+
+**Cause.** The stream's node noticed only that the polls had stopped, after 3 to 4 s.
+
+**Fix.** The forwarding node sends `CancelReply` when it drops an unfinished reply. The timeout remains for a node that fails. A shorter
+one would have cancelled requests in short pauses.
+
+**Test.** `drop_a_reply_that_is_cancelled_before_during_or_after_a_poll` in `crates/hrana/src/forwarding.rs`.
+
+**Cost.** A new message between query nodes, which also follows each forwarded cursor.
