@@ -29,6 +29,8 @@ pub enum Baton {
         /// The state before the open transaction, from which the stream continues if it is lost.
         recovery_state: Option<StreamState>,
     },
+    /// Like `Portable`. The transaction was lost, and a request may have committed it before that.
+    OutcomeUnknown(StreamState),
 }
 
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -117,6 +117,8 @@ struct EntryWriter<'a, 'b> {
 impl EntryWriter<'_, '_> {
     async fn run_steps(&mut self, stream: &mut Stream, store: &SqlStore, batch: &Batch<'_>) {
         let mut outcomes = Vec::with_capacity(batch.steps.len());
+        let last_commit_index =
+            batch.steps.iter().rposition(|step| store.may_commit(&step.statement.source));
         for (step_index, step) in batch.steps.iter().enumerate() {
             if self.sender.is_closed() {
                 let is_query = |step: &BatchStep<'_>| {
@@ -137,10 +139,11 @@ impl EntryWriter<'_, '_> {
             let statement = &step.statement;
             (self.step_index, self.returns_rows) = (step_index, statement.returns_rows);
             yield_after_slice().await;
+            let precedes_commit = Some(step_index) < last_commit_index;
             let is_last_step = step_index + 1 == batch.steps.len();
             // Of the statements whose rows are sent while they run, only a pragma changes its session.
             let is_pragma = store.resolve_sql(&statement.source).is_ok_and(may_be_pragma);
-            self.save_checkpoint(stream, is_last_step && !is_pragma);
+            self.save_checkpoint(stream, is_last_step && !is_pragma, precedes_commit);
             self.step_start_length = self.output.get_length();
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
@@ -154,7 +157,7 @@ impl EntryWriter<'_, '_> {
             match self.held_chunks.take() {
                 Some(_) if result.is_err() => self.output.truncate_to(self.step_start_length),
                 Some(chunks) => {
-                    self.save_checkpoint(stream, is_last_step);
+                    self.save_checkpoint(stream, is_last_step, precedes_commit);
                     if let Err(cause) = self.send_held_chunks(chunks, stream).await {
                         let message = "the write succeeded, but not all of its rows were sent";
                         result = Err(error!(OutcomeUnknown, "{message}: {cause}").into());
@@ -182,10 +185,11 @@ impl EntryWriter<'_, '_> {
         }
     }
 
-    /// `is_final` says that the rest of the batch cannot change the session.
-    fn save_checkpoint(&mut self, stream: &Stream, is_final: bool) {
+    /// `is_final` says that the rest of the batch cannot change the session. A recovery state would report
+    /// an abort, so a step that `precedes_commit` has none.
+    fn save_checkpoint(&mut self, stream: &Stream, is_final: bool, precedes_commit: bool) {
         self.checkpoint = stream.create_checkpoint();
-        if !is_final && !self.checkpoint.is_in_transaction {
+        if precedes_commit || !is_final && !self.checkpoint.is_in_transaction {
             self.checkpoint.state = None;
         }
     }

@@ -283,6 +283,10 @@ async fn resume_stream(
     let state = match baton.transpose()? {
         None => StreamState::default(),
         Some(Baton::Portable(state)) => state,
+        Some(Baton::OutcomeUnknown(state)) => {
+            is_outcome_known = false;
+            state
+        }
         Some(Baton::Pinned { node_address, ticket, recovery_state }) => {
             // The stream may have a connection and long SQL texts.
             reach_sql_thread().await;
@@ -302,7 +306,14 @@ async fn resume_stream(
                 }
             } else {
                 match service.pinned_streams.take_stream(ticket).await? {
-                    StreamLookup::Found(HttpStream { stream, store, connection_permit }, lease) => {
+                    StreamLookup::Found(
+                        HttpStream { mut stream, store, connection_permit },
+                        lease,
+                    ) => {
+                        if may_commit(&store) {
+                            lease.record_possible_commit();
+                            stream.may_repeat_commit = stream.is_outcome_unknown;
+                        }
                         let lease = Some(lease);
                         return Ok(Ok(ActiveStream { stream, store, connection_permit, lease }));
                     }
@@ -330,6 +341,7 @@ async fn resume_stream(
     }
     let is_aborted = state.abort_reason.is_some();
     let mut stream = Stream::open(service, target, state.session, state.abort_reason)?;
+    stream.is_outcome_unknown = !is_outcome_known;
     stream.may_repeat_commit = !is_outcome_known && may_commit(&store);
     if !is_aborted {
         stream.require_admission();
@@ -365,14 +377,14 @@ fn issue_baton(
     store: &SqlStore,
     lease: &mut Option<Lease<HttpStream>>,
 ) -> String {
-    let Checkpoint { state, is_in_transaction, abort_reason } = checkpoint;
+    let Checkpoint { state, is_in_transaction, abort_reason, is_outcome_unknown } = checkpoint;
     let state = state.and_then(|session| {
         Some(StreamState { session, stored_sql: store.export_texts()?, abort_reason })
     });
     let baton = match state {
         Some(state) if !is_in_transaction => {
             *lease = None;
-            Baton::Portable(state)
+            if is_outcome_unknown { Baton::OutcomeUnknown(state) } else { Baton::Portable(state) }
         }
         recovery_state => {
             let register_stream =

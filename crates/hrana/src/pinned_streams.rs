@@ -37,7 +37,7 @@ pub struct PinnedStreams<T> {
 
 pub enum StreamLookup<T> {
     Found(T, Lease<T>),
-    /// The stream was dropped while it was idle, and its ticket was never used.
+    /// The stream was dropped, and no request since the ticket was issued could commit.
     Expired,
     /// An earlier request may have committed the stream's transaction.
     Unknown,
@@ -46,6 +46,7 @@ pub enum StreamLookup<T> {
 #[derive(Clone, Copy)]
 struct Tombstone {
     sequence_number: u64,
+    first_uncommitted_number: u64,
     was_idle: bool,
 }
 
@@ -63,6 +64,8 @@ impl StreamTicket {
 struct Entry<T> {
     tenant_id: TenantId,
     sequence_number: u64,
+    /// No request with this sequence number or a later one could commit a transaction.
+    first_uncommitted_number: u64,
     state: EntryState<T>,
 }
 
@@ -98,9 +101,10 @@ impl<T> PinnedStreams<T> {
         let ticket = StreamTicket { stream_id: rand::random(), sequence_number: 0 };
         let lease = self.create_lease(ticket);
         let state = EntryState::Leased(lease.signals.clone());
-        self.entries
-            .lock()
-            .insert(ticket.stream_id, Entry { tenant_id, sequence_number: 0, state });
+        self.entries.lock().insert(
+            ticket.stream_id,
+            Entry { tenant_id, sequence_number: 0, first_uncommitted_number: 0, state },
+        );
         lease
     }
 
@@ -111,6 +115,11 @@ impl<T> PinnedStreams<T> {
                 let Some(entry) = entries.get_mut(&ticket.stream_id) else {
                     let tombstone = self.tombstones.lock().peek(&ticket.stream_id).copied();
                     let Some(tombstone) = tombstone else { return Ok(StreamLookup::Unknown) };
+                    let uncommitted_numbers =
+                        tombstone.first_uncommitted_number..tombstone.sequence_number;
+                    if uncommitted_numbers.contains(&ticket.sequence_number) {
+                        return Ok(StreamLookup::Expired);
+                    }
                     ticket.check_sequence_number(tombstone.sequence_number)?;
                     return Ok(match tombstone.was_idle {
                         true => StreamLookup::Expired,
@@ -144,7 +153,8 @@ impl<T> PinnedStreams<T> {
     ) -> Option<Entry<T>> {
         let entry = entries.remove(&stream_id)?;
         let was_idle = matches!(entry.state, EntryState::Idle { .. });
-        let tombstone = Tombstone { sequence_number: entry.sequence_number, was_idle };
+        let Entry { sequence_number, first_uncommitted_number, .. } = entry;
+        let tombstone = Tombstone { sequence_number, first_uncommitted_number, was_idle };
         self.tombstones.lock().insert(stream_id, tombstone);
         Some(entry)
     }
@@ -218,6 +228,14 @@ impl<T> Lease<T> {
     /// Returns a token that is cancelled when a request presents `next_ticket` during this lease.
     pub fn subscribe_to_next_request(&self) -> CancellationToken {
         self.signals.next_request_arrived.clone()
+    }
+
+    /// Must precede the first statement of a request that can commit a transaction.
+    pub fn record_possible_commit(&self) {
+        let StreamTicket { stream_id, sequence_number } = self.next_ticket;
+        let mut entries = self.streams.entries.lock();
+        entries.get_mut(&stream_id).expect("a lease has an entry").first_uncommitted_number =
+            sequence_number;
     }
 
     pub fn return_stream(mut self, stream: T, is_in_transaction: bool) {

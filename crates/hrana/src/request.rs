@@ -83,6 +83,17 @@ impl<'a> SqlOperation<'a> {
 }
 
 impl<'a> Batch<'a> {
+    /// Returns whether every later step is skipped if the step after `outcomes` succeeds. Restores `outcomes`.
+    pub fn ends_after_success(&self, outcomes: &mut Vec<StepOutcome>, is_autocommit: bool) -> bool {
+        let step_index = outcomes.len();
+        outcomes.push(StepOutcome::Succeeded);
+        let is_last_step = self.steps[step_index + 1..]
+            .iter()
+            .all(|step| !step.is_enabled(outcomes, is_autocommit));
+        outcomes.pop();
+        is_last_step
+    }
+
     fn list_sources(&self) -> Vec<&SqlSource<'a>> {
         self.steps.iter().map(|step| &step.statement.source).collect()
     }

@@ -34,6 +34,8 @@ pub struct Stream {
     target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
+    /// Set from the loss of a transaction that may have committed until the next statement.
+    pub is_outcome_unknown: bool,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
     pub may_repeat_commit: bool,
     admission: Admission,
@@ -69,6 +71,7 @@ pub struct Checkpoint {
     pub state: Option<SessionState>,
     pub is_in_transaction: bool,
     pub abort_reason: Option<String>,
+    pub is_outcome_unknown: bool,
 }
 
 impl Stream {
@@ -84,6 +87,7 @@ impl Stream {
             target: target.clone(),
             state_before_transaction: None,
             abort_reason,
+            is_outcome_unknown: false,
             may_repeat_commit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
@@ -135,7 +139,12 @@ impl Stream {
             true => self.state_before_transaction.clone(),
             false => self.session.export_state(),
         };
-        Checkpoint { state, is_in_transaction, abort_reason: self.abort_reason.clone() }
+        Checkpoint {
+            state,
+            is_in_transaction,
+            abort_reason: self.abort_reason.clone(),
+            is_outcome_unknown: self.is_outcome_unknown,
+        }
     }
 
     /// Lets other writers go first until the next statement.
@@ -395,6 +404,7 @@ impl Stream {
         }
         if let Some(reason) = &self.abort_reason {
             let message = format!("the transaction was aborted and must be rolled back: {reason}");
+            self.is_outcome_unknown = false;
             let is_rolled_back = self.session.is_autocommit();
             if control_statement == Some(ControlStatement::Rollback) {
                 self.abort_reason = None;
@@ -485,8 +495,9 @@ impl Stream {
                 Ok(()) => self.write_statement_result(&step.statement, store, output).await,
                 Err(error) => Err(self.refuse_statement(&step.statement, store, error).await),
             };
-            let is_last_step = outcomes.len() + 1 == batch.steps.len();
-            if let Some(is_closing) = is_closing.take_if(|_| is_last_step && result.is_ok()) {
+            let is_last_step =
+                result.is_ok() && batch.ends_after_success(&mut outcomes, self.is_autocommit());
+            if let Some(is_closing) = is_closing.take_if(|_| is_last_step) {
                 result = self.refuse_unused_state(is_closing).await;
             }
             if let Err(error) = result {

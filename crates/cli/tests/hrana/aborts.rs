@@ -1,9 +1,9 @@
 //! A stream reports `TRANSACTION_ABORTED` exactly if its transaction was rolled back.
 
-use pagefork_test_support::NodeRole;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::{Value, json};
 
-use crate::fixture::*;
+use crate::{cursors::CursorReader, fixture::*};
 
 const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 
@@ -77,4 +77,46 @@ async fn keep_the_pragmas_that_a_script_set_before_its_transaction() {
     fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
     stream.query_rows(second, "ROLLBACK").await;
     assert_eq!(stream.query_rows(second, "PRAGMA foreign_keys").await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn keep_an_outcome_unknown_across_a_description() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(first, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    stream.clone().query_rows(first, "COMMIT").await;
+    fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    stream.run_pipeline(second, &[json!({"type": "describe", "sql": "COMMIT"})]).await;
+    assert_eq!(stream.execute_sql(second, "COMMIT").await["error"]["code"], "outcome_unknown");
+    stream.query_rows(second, INSERT_ITEM).await;
+}
+
+#[tokio::test]
+async fn report_no_abort_for_a_transaction_that_its_cursor_committed() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let statements = ["BEGIN", INSERT_ITEM, &create_series_query(200), "COMMIT"];
+    let mut reader = CursorReader::open(&fixture, first, &mut stream, &statements).await;
+    while reader.read_entry().await.is_some() {}
+    fixture.cluster.restart_node(fixture.get_query_node_id(0)).await.unwrap();
+    fixture.cluster.wait_until_serving().await.unwrap();
+    assert_error(&stream.post_pipeline(second, &[]).await, 400, "STREAM_EXPIRED", "stream");
+}
+
+#[tokio::test]
+async fn abort_a_transaction_whose_client_disconnected() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    let requests = [create_execute(ENDLESS_QUERY)];
+    tokio::select! {
+        _ = stream.post_pipeline(client, &requests) => panic!("the query has ended"),
+        () = fixture.wait_for_cpu_use(0, true) => {}
+    }
+    wait_until(async || stream.post_pipeline(client, &[]).await.status == 200, TEST_TIMEOUT).await;
+    assert_eq!(stream.execute_sql(client, "COMMIT").await["error"]["code"], "TRANSACTION_ABORTED");
+    assert_eq!(stream.query_rows(client, "SELECT count(*) FROM items").await, json!([["0"]]));
 }

@@ -166,3 +166,26 @@ async fn report_no_error_for_a_statement_that_committed() {
         json!([["ok"]])
     );
 }
+
+#[tokio::test]
+async fn refuse_a_batch_whose_only_effect_is_to_hide_a_table() {
+    let fixture = Fixture::start().await;
+    for (first_sql, expected_code) in
+        [("SELECT 1", json!("SQLITE_MISUSE")), (INSERT_ITEM, Value::Null)]
+    {
+        let mut batch = create_batch(&[
+            "BEGIN",
+            first_sql,
+            "CREATE TABLE temp.items (id)",
+            "COMMIT",
+            "ROLLBACK",
+        ]);
+        batch["steps"][4]["condition"] = json!({"type": "not", "cond": {"type": "ok", "step": 3}});
+        let requests = [json!({"type": "batch", "batch": batch}), json!({"type": "close"})];
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
+        assert_eq!(
+            results[0]["response"]["result"]["step_errors"][3]["code"], expected_code,
+            "{results:?}"
+        );
+    }
+}

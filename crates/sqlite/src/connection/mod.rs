@@ -15,7 +15,7 @@ use rusqlite::ffi;
 
 use self::statement_cache::StatementCache;
 use crate::{
-    SqlResult,
+    SqlError, SqlResult,
     context::{Context, ContextPointer},
     coroutine::Runner,
     counters::{SessionCounters, load_counters, read_counters},
@@ -47,6 +47,7 @@ pub(crate) struct Connection {
     pub statements: StatementCache,
     /// The tag of the parsed schema, or `None` if that schema must not be used again.
     pub engine_tag: Option<u64>,
+    pub has_run_schema_change: bool,
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
@@ -83,6 +84,7 @@ impl Connection {
             statements: StatementCache::new(),
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
+            has_run_schema_change: false,
             has_called_visitor: false,
             reuse_count: 0,
             timeline_id: transaction.get_info().timeline.id,
@@ -116,8 +118,17 @@ impl Connection {
         transaction: Transaction,
     ) -> SqlResult<()> {
         let engine_tag = get_shareable_tag(&transaction);
+        let has_new_schema = engine_tag.is_none() || self.engine_tag != engine_tag;
+        // SAFETY: the connection is open.
+        let state = unsafe { ffi::sqlite3_txn_state(self.database.as_ptr(), c"temp".as_ptr()) };
+        if has_new_schema && state == ffi::SQLITE_TXN_WRITE {
+            // After a reset, a rollback keeps the parsed objects, and virtual tables lose pending rows.
+            let message = "database is locked: another transaction may have changed the schema after \
+                           this one wrote to a temporary table";
+            return Err(SqlError::from_result_code(ffi::SQLITE_BUSY, message));
+        }
         self.get_context().file.borrow_mut().transaction = Some(transaction);
-        if engine_tag.is_none() || self.engine_tag != engine_tag {
+        if has_new_schema {
             // The schema cookie cannot show this change, because siblings can have equal cookies.
             self.engine_tag = None;
             self.statements.clear();
@@ -198,6 +209,11 @@ impl Connection {
         }
     }
 
+    /// Outside a transaction, [`Self::has_session_state`] has cleared the flag unless the pragma is on.
+    pub fn defers_next_transaction(&self) -> bool {
+        self.is_autocommit() && self.get_context().authorizer.may_defer_foreign_keys.get()
+    }
+
     pub fn may_have_session_state(&self) -> bool {
         self.has_temporary_database() || self.get_context().authorizer.may_defer_foreign_keys.get()
     }
@@ -220,6 +236,9 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
+        if std::mem::take(&mut self.has_run_schema_change) {
+            self.engine_tag = None;
+        }
         let context = self.get_context();
         let Some(transaction) = context.file.borrow_mut().transaction.take() else { return };
         if context.authorizer.has_run_pragma.take()

@@ -74,13 +74,25 @@ impl Session {
             kind.is_write() && (!has_temporary_database || kind == StatementKind::BeginImmediate);
         let is_first_access = !self.has_read();
         let was_autocommit = self.is_autocommit();
+        let is_description = matches!(action, Action::Describe(_));
+        let must_restore_deferral = is_description
+            && self
+                .connection
+                .as_ref()
+                .is_some_and(|connection| connection.defers_next_transaction());
         let mut retry_count = 0;
         loop {
             let transaction = self.look_up_branch(kind, takes_lock).await?;
             let runner = &mut engine.0.stacks.create_runner().await?;
-            let mut result = self.attach_connection(runner, transaction, kind).await;
+            let mut result =
+                self.attach_connection(runner, transaction, kind, is_description).await;
             if result.is_ok() {
                 result = self.perform_action(runner, sql, kind, &mut action).await;
+            }
+            if let Some(connection) = self.connection.as_mut().filter(|_| must_restore_deferral) {
+                // Parsing the schema is a transaction, whose end resets the pragma.
+                let restore = connection.query_integer(runner, "PRAGMA defer_foreign_keys = ON");
+                result = result.and(Box::pin(restore).await.map(drop));
             }
             let has_conflict = self.finish_statement(runner, kind).await;
             let can_retry =

@@ -110,6 +110,7 @@ impl Session {
         runner: &mut Runner<'_>,
         transaction: Option<Transaction>,
         kind: StatementKind,
+        is_description: bool,
     ) -> SqlResult<()> {
         let engine = &*self.engine.0;
         if let Some(transaction) = transaction {
@@ -135,7 +136,8 @@ impl Session {
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.busy_timeout = busy_timeout;
         }
-        if self.transaction.has_pending_begin {
+        // Compilation can read, as for a virtual table, which would fix the snapshot before the lock.
+        if self.transaction.has_pending_begin && !is_description {
             connection.query_integer(runner, "BEGIN").await?;
             self.transaction.has_pending_begin = false;
         }
@@ -153,7 +155,7 @@ impl Session {
         if matches!(kind, StatementKind::SchemaChange { .. }) {
             // SQLite does not recompile a statement that opens no table, such as one on a constant view.
             connection.statements.clear();
-            connection.engine_tag = None;
+            connection.has_run_schema_change = true;
         }
         let is_writing = connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE;
         let has_called_visitor = connection.has_called_visitor;
@@ -167,6 +169,7 @@ impl Session {
             if transaction.is_committed {
                 // No error may follow a commit.
                 self.unused_state.setting_names.clear();
+                self.unused_state.has_new_temporary_object = false;
             }
             if let Some(access) = transaction.write_access.as_mut().filter(|_| !is_writing) {
                 access.lock = None;

@@ -5,7 +5,9 @@ use rusqlite::ffi;
 
 use super::Session;
 use crate::{
-    Arguments, SqlError, SqlResult, pragma::changes_behavior, sql_text::is_pragma_assignment,
+    Arguments, SqlError, SqlResult,
+    pragma::changes_behavior,
+    sql_text::{is_pragma_assignment, may_commit},
 };
 
 /// A statement that relies on any other temporary object fails by itself once that is gone.
@@ -25,7 +27,8 @@ impl Session {
     /// Called before each statement.
     pub(super) fn update_unused_state(&mut self, sql: &str) {
         self.unused_state.was_autocommit = self.is_autocommit();
-        self.unused_state.has_new_temporary_object = false;
+        self.unused_state.has_new_temporary_object =
+            self.unused_state.has_new_temporary_object && may_commit(sql);
         if !self.unused_state.setting_names.is_empty() && !is_pragma_assignment(sql) {
             self.unused_state.setting_names.clear();
         }
