@@ -42,8 +42,11 @@ impl TimeBounds {
     }
 
     fn overlaps(self, other: Self) -> bool {
-        self.earliest <= other.latest + MAX_CLOCK_OFFSET
-            && other.earliest <= self.latest + MAX_CLOCK_OFFSET
+        self.is_within(other, MAX_CLOCK_OFFSET)
+    }
+
+    fn is_within(self, other: Self, max_offset: Duration) -> bool {
+        self.earliest <= other.latest + max_offset && other.earliest <= self.latest + max_offset
     }
 }
 
@@ -90,6 +93,7 @@ impl PeerClocks {
 
     /// Every majority contains a correct clock. The result is therefore `own_time` if a majority agrees
     /// with it, and otherwise spans from a time that a majority has reached to one that it has not passed.
+    /// If no majority is near that span, most clocks are wrong, and only the earliest clock is a bound.
     fn compute_bounds(
         &self,
         membership: &Membership,
@@ -119,7 +123,24 @@ impl PeerClocks {
                 result.latest = result.latest.min(latest);
             }
         }
-        result
+        let is_known = |replica_id| replica_id == own_id || reports.contains_key(&replica_id);
+        if is_quorum(membership, |id| {
+            is_known(id) && get_bounds(id).is_within(result, MAX_UNCERTAINTY)
+        }) {
+            return result;
+        }
+        let known_times =
+            membership.voter_ids().filter(|id| is_known(*id)).map(|id| get_bounds(id).earliest);
+        TimeBounds {
+            earliest: known_times.fold(result.earliest, Timestamp::min),
+            ..TimeBounds::UNKNOWN
+        }
+    }
+
+    /// Drops the reports that `bounds` shows to be wrong. If their nodes then stop, they confirm no other clock.
+    fn forget_wrong_reports(&self, bounds: TimeBounds) {
+        let now = Instant::now();
+        self.0.lock().retain(|_, report| report.get_bounds(now).is_within(bounds, MAX_UNCERTAINTY));
     }
 }
 
@@ -152,6 +173,7 @@ impl Replica {
             let mut interval = self.node.config.heartbeat_interval;
             if let Some(membership) = self.find_membership() {
                 interval = POLL_INTERVAL;
+                self.peer_clocks.forget_wrong_reports(group.get_time_bounds());
                 self.select_clock_source(group, &membership, &mut member_ids).await;
                 let poll_clock = async |replica_id| {
                     let address = get_address(&membership, replica_id)?;

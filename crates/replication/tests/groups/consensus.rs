@@ -211,3 +211,34 @@ fn refuse_commands_while_no_majority_of_the_clocks_agrees() {
         check_entry_time(cluster).await;
     });
 }
+
+const DAY_MICROS: i64 = 86_400 * 1_000_000;
+
+#[test]
+fn refuse_commands_while_all_clocks_differ() {
+    run_seeds(6, (3, 3), async |cluster, seed| {
+        let step_micros = [DAY_MICROS, -DAY_MICROS][seed as usize / 3];
+        for (index, node) in (seed..).zip(&cluster.nodes) {
+            node.host.set_clock_offset(step_micros * (index % 3) as i64);
+        }
+        cluster.start_with_commits(0).await;
+        time::sleep(Duration::from_secs(2)).await;
+        let error = cluster.propose_at(0).await.unwrap_err();
+        assert!(error.message.contains("clocks"), "{error}");
+        assert!(cluster.nodes[0].get_group().get_quorum_time() <= cluster.simulation.get_time());
+    });
+}
+
+#[test]
+fn forget_the_wrong_clock_of_a_stopped_member() {
+    run_seeds(2, (3, 3), async |cluster, seed| {
+        cluster.nodes[2].host.set_clock_offset(DAY_MICROS);
+        cluster.start_with_commits(3).await;
+        cluster.nodes[2].host.crash_process();
+        time::sleep(Duration::from_secs(3)).await;
+        cluster.nodes[seed as usize].host.set_clock_offset(DAY_MICROS);
+        time::sleep(Duration::from_secs(1)).await;
+        let error = cluster.propose_at(0).await.unwrap_err();
+        assert!(error.message.contains("clocks"), "{error}");
+    });
+}
