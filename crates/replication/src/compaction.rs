@@ -10,9 +10,11 @@ use std::{
 
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 use pagefork_types::Result;
+use tokio::time::Instant;
 
 use crate::{
     host::{Node, OpenGroups},
+    raft_types::Raft,
     replica::{Replica, convert_raft_error},
 };
 
@@ -21,6 +23,8 @@ const WAL_BYTES_PER_SNAPSHOT_BYTE: u64 = 3;
 const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
 /// A group whose snapshot takes longer no longer delays the others.
 const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
+/// A follower that needs expired entries for this long gets a snapshot instead.
+const PURGE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
     loop {
@@ -68,8 +72,23 @@ async fn compact_log(replica: &Replica, first_segment_number: u64) -> Result<()>
         let wait = progress.wait_until_ge(&last_applied);
         let _ = tokio::time::timeout(SNAPSHOT_WAIT_TIMEOUT, wait).await;
     }
-    match last_expired_index {
-        Some(index) => raft.trigger().purge_log(index).await.map_err(convert_raft_error),
-        None => Ok(()),
+    let Some(index) = last_expired_index else { return Ok(()) };
+    cancel_appends_that_delay_purge(replica, &raft, index);
+    raft.trigger().purge_log(index).await.map_err(convert_raft_error)
+}
+
+/// A leader purges no entry while an append of it is in flight, which on a stalled disk is for ever.
+fn cancel_appends_that_delay_purge(replica: &Replica, raft: &Raft, last_expired_index: u64) {
+    let metrics = raft.metrics().borrow_watched().clone();
+    let Some(purgeable_index) = metrics.snapshot.index().min(Some(last_expired_index)) else {
+        return;
+    };
+    let mut pending_purge = replica.pending_purge.lock();
+    pending_purge.take_if(|(index, _)| metrics.purged.index() >= Some(*index));
+    let (index, request_time) = *pending_purge.get_or_insert((purgeable_index, Instant::now()));
+    if request_time.elapsed() >= PURGE_TIMEOUT {
+        let followers = metrics.replication.into_iter().flatten();
+        let lagging_followers = followers.filter(|(_, matched)| matched.index() <= Some(index));
+        replica.cancelled_followers.send_replace(lagging_followers.map(|(id, _)| id).collect());
     }
 }

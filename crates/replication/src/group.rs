@@ -199,6 +199,7 @@ impl GroupState {
             is_leader: self.leadership.borrow().is_some(),
             is_healthy: replica.get_raft().is_ok()
                 && self.node.wal.check_writable().is_ok()
+                && !self.node.wal.is_stalled()
                 && !self.node.is_space_low()
                 && !self.node.is_stopping.load(Ordering::Relaxed),
             is_override_pending: self.is_override_pending.load(Ordering::Relaxed),

@@ -154,7 +154,7 @@ pub(crate) struct ReplicaStatus {
     /// The last membership in the log, committed or not.
     pub membership: Option<Membership>,
     pub is_leader: bool,
-    /// Raft is running, the WAL is writable, the disk is not low on space, and the node is not stopping.
+    /// Raft is running, the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,
     pub is_override_pending: bool,
     /// The node's wall clock.

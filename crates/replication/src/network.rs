@@ -249,9 +249,22 @@ impl RaftNetworkV2<RaftTypes> for Peer {
             next_announcement_time: Instant::now(),
             unannounced_bytes: 0,
         };
-        Box::pin(async {
-            Ok(stream::poll_fn(move |context| pipeline.poll_response(context)).boxed())
-        })
+        let replica_id = self.target.replica_id;
+        let mut cancelled_followers = self.replica.cancelled_followers.subscribe();
+        let mut cancellation = Box::pin(
+            async move {
+                while cancelled_followers.changed().await.is_ok()
+                    && !cancelled_followers.borrow().contains(&replica_id)
+                {}
+                convert_error(error!(Unavailable, "replica_id={replica_id} lags behind the WAL"))
+            }
+            .fuse(),
+        );
+        let responses = stream::poll_fn(move |context| match cancellation.poll_unpin(context) {
+            Poll::Ready(error) => Poll::Ready(Some(Err(error))),
+            Poll::Pending => pipeline.poll_response(context),
+        });
+        Box::pin(async { Ok(responses.boxed()) })
     }
 
     async fn vote(

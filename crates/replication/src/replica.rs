@@ -8,7 +8,7 @@ use std::sync::{
 use openraft::{Instant, async_runtime::WatchReceiver};
 use pagefork_types::{Error, Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
-use tokio::sync::SetOnce;
+use tokio::sync::{SetOnce, watch};
 
 use crate::{
     disk_space::LowSpacePeers,
@@ -49,6 +49,10 @@ pub(crate) struct Replica {
     pub term_generations: Mutex<TermGenerations>,
     /// Set when a peer knows a higher generation of this replica than its disk does.
     pub superseding_generation: SetOnce<u64>,
+    /// The index up to which a purge is pending, and the time of its request.
+    pub pending_purge: Mutex<Option<(u64, tokio::time::Instant)>>,
+    /// Each change fails the appends in flight to these followers.
+    pub cancelled_followers: watch::Sender<Vec<ReplicaId>>,
     /// Why the replica cannot start Raft yet.
     pub wait_reason: Mutex<Option<String>>,
     /// The snapshot that is being received, and its transfer ID.
@@ -83,6 +87,8 @@ impl Replica {
             fence: Mutex::default(),
             term_generations: Mutex::default(),
             superseding_generation: SetOnce::new(),
+            pending_purge: Mutex::default(),
+            cancelled_followers: watch::Sender::default(),
             wait_reason: Mutex::default(),
             incoming_snapshot: tokio::sync::Mutex::default(),
             raft: RwLock::default(),

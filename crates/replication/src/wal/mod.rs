@@ -33,7 +33,10 @@ use parking_lot::Mutex;
 pub(crate) use recovery::{QUARANTINE_PREFIX, is_corrupt};
 use segments::Segments;
 pub(crate) use stored_entry::{StoredEntry, read_entries};
-use tokio::sync::{Notify, oneshot};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
 use writer::{EncodedBatch, Writer};
 
 use crate::{
@@ -43,6 +46,8 @@ use crate::{
 
 /// New entries are refused while this many bytes wait for the disk.
 const MAX_PENDING_BYTES: usize = 128 * 1024 * 1024;
+/// A disk that takes this long for one batch is stalled.
+const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Runs on the writer's thread.
@@ -88,6 +93,8 @@ struct WriteQueue {
     /// Absent while a job writes, and while a failed batch waits for its retry.
     idle_writer: Option<Box<Writer>>,
     failed_batch: Option<(Box<Writer>, EncodedBatch)>,
+    /// When the writer took the batch that is not durable yet, or was asked to.
+    batch_start_time: Option<Instant>,
     /// The result of the last attempt to write.
     write_error: Option<Error>,
 }
@@ -161,6 +168,7 @@ impl Wal {
                 writes: PendingWrites::default(),
                 idle_writer: Some(Box::new(writer)),
                 failed_batch: None,
+                batch_start_time: None,
                 write_error: None,
             }),
             write_failed: Notify::new(),
@@ -188,6 +196,10 @@ impl Wal {
             "the WAL is {entry_bytes} bytes behind"
         );
         Ok(())
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.queue.lock().batch_start_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
     }
 
     pub fn get_current_segment_number(&self) -> u64 {
@@ -251,6 +263,7 @@ impl Wal {
     fn submit_writes(self: &Arc<Self>, add_writes: impl FnOnce(&mut PendingWrites)) {
         let mut queue = self.queue.lock();
         add_writes(&mut queue.writes);
+        queue.batch_start_time.get_or_insert_with(Instant::now);
         let idle_writer = queue.idle_writer.take();
         drop(queue);
         if let Some(writer) = idle_writer {
@@ -290,10 +303,12 @@ impl Wal {
             if queue.writes.records.is_empty() && !queue.writes.is_batch_required {
                 let callbacks = std::mem::take(&mut queue.writes.callbacks);
                 queue.idle_writer = Some(writer);
+                queue.batch_start_time = None;
                 drop(queue);
                 return callbacks.into_iter().for_each(|callback| callback());
             }
             let writes = std::mem::take(&mut queue.writes);
+            queue.batch_start_time = Some(Instant::now());
             drop(queue);
             batch = Some(writer.encode_batch(writes, first_segment_number, &self.segments));
         }

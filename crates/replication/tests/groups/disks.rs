@@ -176,3 +176,36 @@ fn send_a_snapshot_only_to_a_follower_that_lags_behind_the_wal() {
         }
     });
 }
+
+const STALL_DURATION: Duration = Duration::from_secs(100);
+
+#[test]
+fn report_a_voter_with_a_stalled_disk_as_not_ready() {
+    run_seeds(2, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes[2].host.set_job_delay(STALL_DURATION..=STALL_DURATION);
+        cluster.commit_numbers(3).await;
+        time::sleep(Duration::from_secs(10)).await;
+        let group = cluster.nodes[0].get_group().clone();
+        let status = cluster.nodes[0].host.run_task(async move { group.get_status().await }).await;
+        assert_eq!(status.unwrap().ready_voters, cluster.get_addresses(&[0, 1]));
+    });
+}
+
+#[test]
+fn trim_the_wal_while_the_disk_of_a_follower_is_stalled() {
+    run_seeds(3, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes[2].host.set_job_delay(STALL_DURATION..=STALL_DURATION);
+        cluster.commit_numbers(1000).await;
+        time::sleep(Duration::from_secs(10)).await;
+        cluster.commit_numbers(1).await;
+        let is_trimmed = |cluster: &Cluster| {
+            cluster.nodes[0].host.get_disk().get_used_bytes() < 12 * SEGMENT_BYTES
+        };
+        cluster.wait_until("trimming", is_trimmed).await;
+        cluster.nodes[2].host.set_job_delay(Duration::ZERO..=Duration::from_millis(1));
+        time::sleep(STALL_DURATION).await;
+        cluster.start_with_commits(3).await;
+    });
+}
