@@ -23,7 +23,8 @@ that it knows of every replica. This is the crash vector of diskless recovery pr
    candidate whose log ends before the fence, and neither campaigns nor confirms reads until its own log has reached it.
 5. Every vote request, append and snapshot carries the generations that its sender knew when its term began. The receiver stores the higher ones,
    and refuses the request if it knows a higher one itself. A leader raises a generation within its term only in step 3, which it takes part in,
-   and only by one. A leader that cannot raise it ends its term.
+   and only by one. A leader that cannot raise it ends its term. A sender discards the response if it knows a higher generation
+   of the receiver than its request named.
 6. A replica that hears of a higher generation of itself becomes unverified. A read names the generation of each witness.
 
 ## Why it is safe
@@ -41,7 +42,7 @@ quorum contains another voter W with a good disk, which recorded A's generation 
 
 *A copy that the high-water mark wrongly trusts completes no quorum.* The later run synced its generation on every voter before it answered
 anything, and later voters received the number with their entries. Each quorum contains one of them with a good disk. As the receiver, it refuses a
-request that names the old generation. As the sender, it names the new one, and the old copy refuses.
+request that names the old generation. As the sender, it names the new one, which the old copy refuses, or discards the response.
 
 *A lower fence is as good.* A fence can name an unsynced entry that its only holder then loses, so a fenced replica keeps collecting statuses.
 Any two consecutive rounds after step 3 serve as steps 1 and 4. One round would not: it can read a follower before an entry arrives, and the
@@ -56,17 +57,19 @@ that reboots while it replaces a dead voter would wait for that voter.
 rolled back, emptied, or left on a first machine. It calls the real `compute_fence`. Steps 1 to 4 are one step in it, so the two rounds, and the
 lowering of a fence, rest on the argument alone.
 
-| Rule | Result with two terms |
+| Rule | Result |
 |---|---|
 | A verified quorum suffices (five voters) | A lost commit, and two leaders in one term |
 | No tombstones | A lost commit |
 | No generations | A lost commit after a return to the first machine, and another under a leader that has removed itself |
 | The rule as first written, in which a leader could raise a generation by any amount | A lost commit |
-| The rule above | No violation in 18 scenarios of 43,000 to 421,000 states |
+| A sender counts every response | A lost commit, which needs three terms |
+| The rule above | No violation in 18 scenarios with two terms and 2 with three, of up to 1.4 million states |
 
-The fourth row was a hole in the argument. A removed leader misses generation 1, and takes an acknowledgement from the superseded disk, which has
+The fourth and fifth rows were holes in the argument. In the fourth, a removed leader misses generation 1, and takes an acknowledgement from the superseded disk, which has
 forgotten a vote. That disk then rejoins with generation 2, and the leader, raising its number, completes a quorum with the acknowledgement. A leader that
-has missed no generation holds no such acknowledgement.
+has missed no generation holds no such acknowledgement. In the fifth, a candidate whose term began before a move is the only node of its quorum that
+knows of the move, and still names the old generation.
 
 ## Options that lost
 

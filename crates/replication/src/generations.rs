@@ -127,7 +127,18 @@ impl Replica {
         Ok(self.log.find_higher_generations(generations).map_or(Ok(response), Err))
     }
 
-    pub fn unwrap_checked_response<T>(&self, response: CheckedResponse<T>) -> Result<T> {
+    /// Returns the response of `peer_id` to a request that named its generation `sent_generation`.
+    pub fn unwrap_checked_response<T>(
+        &self,
+        peer_id: ReplicaId,
+        sent_generation: u64,
+        response: CheckedResponse<T>,
+    ) -> Result<T> {
+        ensure!(
+            self.log.get_generation(peer_id) <= sent_generation,
+            Unavailable,
+            "generation={sent_generation} of replica_id={peer_id} has been superseded"
+        );
         response.or_else(|generations| {
             self.learn_generations(&generations)?;
             Err(error!(Unavailable, "a peer refused the request, because it knows {generations:?}"))

@@ -93,6 +93,7 @@ impl Peer {
             Ok(generations) => generations,
             Err(error) => return Box::pin(std::future::ready(Err(convert_error(error)))),
         };
+        let generation = generations.get_generation(self.target.replica_id);
         let request = AppendEntries { target: self.target, generations, request };
         let sent_at = Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
@@ -100,7 +101,11 @@ impl Peer {
             let (result, peer_time, is_space_low) = response.await.map_err(convert_error)?;
             self.replica.low_space_peers.record_report(self.target.replica_id, is_space_low);
             self.replica.peer_clocks.record_time(self.target.replica_id, peer_time, sent_at);
-            Ok(self.replica.unwrap_checked_response(result).map_err(convert_error)?.into())
+            Ok(self
+                .replica
+                .unwrap_checked_response(self.target.replica_id, generation, result)
+                .map_err(convert_error)?
+                .into())
         })
     }
 
@@ -121,8 +126,15 @@ impl Peer {
                 .get_vote_generations(request.vote.leader_id.term)
                 .map_err(convert_error)?,
         };
+        let generation = generations.get_generation(self.target.replica_id);
         let request = RequestVote { target: self.target, generations, request, is_pre_vote };
-        self.replica.unwrap_checked_response(self.call_peer(request).await?).map_err(convert_error)
+        self.replica
+            .unwrap_checked_response(
+                self.target.replica_id,
+                generation,
+                self.call_peer(request).await?,
+            )
+            .map_err(convert_error)
     }
 
     async fn send_snapshot(
@@ -132,7 +144,7 @@ impl Peer {
     ) -> Result<SnapshotResponse<RaftTypes>> {
         let node = &self.replica.node;
         let transfer_id = node.environment.random.generate_u64();
-        let mut response = None;
+        let (mut response, mut generation) = (None, 0);
         for offset in (0..snapshot.length).step_by(BACKGROUND_CHUNK_BYTES) {
             let length = (snapshot.length - offset).min(BACKGROUND_CHUNK_BYTES as u64);
             let file = snapshot.file.clone();
@@ -143,6 +155,7 @@ impl Peer {
             let bytes = (node.environment.run_blocking(read).await)
                 .map_err(|cause| error!(Corrupt, "cannot read the snapshot: {cause}"))?;
             let generations = self.replica.get_entry_generations(vote.leader_id.term)?;
+            generation = generations.get_generation(self.target.replica_id);
             let installation = (offset + length == snapshot.length)
                 .then(|| (vote, generations, snapshot.meta.clone()));
             let chunk =
@@ -152,7 +165,7 @@ impl Peer {
         let response = response.ok_or_else(|| {
             error!(Internal, "node {} did not install the snapshot", self.address)
         })?;
-        self.replica.unwrap_checked_response(response)
+        self.replica.unwrap_checked_response(self.target.replica_id, generation, response)
     }
 }
 

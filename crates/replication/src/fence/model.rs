@@ -111,6 +111,7 @@ enum Role {
     Candidate {
         votes: NodeSet,
         generations: PerNode,
+        entry_generations: PerNode,
     },
     Leader {
         matched_lengths: PerNode,
@@ -251,7 +252,8 @@ impl Model {
             && has_node(self.scenario.candidates, index)
             && self.get_voter_sets(log.get_phase()).iter().any(|voters| has_node(*voters, index))
         {
-            let role = Role::Candidate { votes: 1 << index, generations };
+            let role =
+                Role::Candidate { votes: 1 << index, generations, entry_generations: generations };
             steps.push(replace_node(Node {
                 disk: Disk { term: term + 1, ..node.disk },
                 role,
@@ -291,8 +293,13 @@ impl Model {
         })
     }
 
-    /// Exchanges generations, and returns the receiver's fence if it handles the request.
-    fn deliver_request(state: &mut State, sender: usize, receiver: usize) -> Option<Position> {
+    /// Exchanges generations. If the receiver handles the request, returns its fence, and whether the
+    /// sender counts the response.
+    fn deliver_request(
+        state: &mut State,
+        sender: usize,
+        receiver: usize,
+    ) -> Option<(Position, bool)> {
         let (Role::Candidate { generations, .. } | Role::Leader { generations, .. }) =
             state.nodes[sender].role
         else {
@@ -317,21 +324,23 @@ impl Model {
             learn_generations(sender, merged_generations);
             return None;
         }
-        Some(fence)
+        Some((fence, state.nodes[sender].disk.generations[receiver] <= generations[receiver]))
     }
 
     fn request_vote(&self, mut state: State, index: usize, peer_index: usize) -> Step {
-        let Some(fence) = Self::deliver_request(&mut state, index, peer_index) else {
+        let Some((fence, is_counted)) = Self::deliver_request(&mut state, index, peer_index) else {
             return Ok(state);
         };
         let [node, peer] = state.nodes.get_disjoint_mut([index, peer_index]).unwrap();
-        let Role::Candidate { votes, generations } = &mut node.role else { unreachable!() };
+        let Role::Candidate { votes, entry_generations: generations, .. } = &mut node.role else {
+            unreachable!()
+        };
         let Disk { term, log, .. } = node.disk;
         if term <= peer.disk.term || log.get_position() < fence.max(peer.disk.log.get_position()) {
             return Ok(state);
         }
         (peer.disk.term, peer.role) = (term, Role::Follower { fence });
-        *votes |= 1 << peer_index;
+        *votes |= NodeSet::from(is_counted) << peer_index;
         if !self.is_quorum(&log, |voter| has_node(*votes, *voter)) {
             return Ok(state);
         }
@@ -346,7 +355,7 @@ impl Model {
     }
 
     fn replicate_log(&self, mut state: State, index: usize, peer_index: usize) -> Step {
-        let Some(fence) = Self::deliver_request(&mut state, index, peer_index) else {
+        let Some((fence, is_counted)) = Self::deliver_request(&mut state, index, peer_index) else {
             return Ok(state);
         };
         let [node, peer] = state.nodes.get_disjoint_mut([index, peer_index]).unwrap();
@@ -360,7 +369,9 @@ impl Model {
         (peer.disk.term, peer.disk.log) = (term, log);
         peer.role =
             if log.get_position() < fence { Role::Follower { fence } } else { VERIFIED_FOLLOWER };
-        matched_lengths[peer_index] = log.length;
+        if is_counted {
+            matched_lengths[peer_index] = log.length;
+        }
         if self.is_quorum(&log, |&voter| voter == index || matched_lengths[voter] == log.length) {
             (*committed_length, *matched_lengths) = (log.length, [log.length; _]);
             if log.get_entries().starts_with(state.committed_log.get_entries()) {
@@ -425,7 +436,8 @@ impl Model {
             for &voter_id in fence.voters.keys() {
                 let voter = &mut state.nodes[voter_id as usize];
                 voter.disk.generations[index] = generations[index];
-                if let Role::Leader { generations: term_generations, .. } = &mut voter.role
+                if let Role::Leader { generations: term_generations, .. }
+                | Role::Candidate { entry_generations: term_generations, .. } = &mut voter.role
                     && term_generations[index] + 1 == generations[index]
                 {
                     term_generations[index] = generations[index];
@@ -507,11 +519,19 @@ fn stay_safe_with_two_old_disks_among_five_voters() {
 }
 
 #[test]
+fn stay_safe_with_a_failback_during_two_elections() {
+    assert_safety(Scenario {
+        fault: Fault::Failback,
+        max_term: 3,
+        candidates: 0b0110,
+        ..REMOVED_LEADER
+    });
+}
+
+#[test]
 #[ignore = "searches millions of states"]
 fn stay_safe_in_larger_scenarios() {
-    let failback = Scenario { fault: Fault::Failback, ..REMOVED_LEADER };
     assert_safety(Scenario { max_term: 3, ..REMOVED_LEADER });
-    assert_safety(Scenario { max_term: 3, candidates: 0b0110, ..failback });
     assert_safety(Scenario {
         fault: Fault::Failback,
         faulty_nodes: 0b00110,
