@@ -64,7 +64,7 @@ lowering of a fence, rest on the argument alone.
 | No generations | A lost commit after a return to the first machine, and another under a leader that has removed itself |
 | The rule as first written, in which a leader could raise a generation by any amount | A lost commit |
 | A sender counts every response | A lost commit, which needs three terms |
-| The rule above | No violation in 18 scenarios with two terms and 2 with three, of up to 1.4 million states |
+| The rule above | No violation in 19 scenarios with two terms and 2 with three, of up to 1.4 million states |
 
 The fourth and fifth rows were holes in the argument. In the fourth, a removed leader misses generation 1, and takes an acknowledgement from the superseded disk, which has
 forgotten a vote. That disk then rejoins with generation 2, and the leader, raising its number, completes a quorum with the acknowledgement. A leader that
