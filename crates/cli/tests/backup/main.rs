@@ -47,6 +47,7 @@ fn main() -> ExitCode {
         create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),
         create_trial!(overlaps::refuse_a_pin_that_lapsed_and_was_created_again),
         create_trial!(overlaps::renew_a_stage_whose_chunks_are_delayed),
+        create_trial!(overlaps::complete_a_backup_whose_release_was_applied_twice),
         create_trial!(page_model::match_model_after_random_changes),
         create_trial!(pins::keep_pinned_branch_during_collection),
         create_trial!(pins::back_up_one_position_under_writes),

@@ -155,3 +155,18 @@ pub async fn renew_a_stage_whose_chunks_are_delayed() {
         .unwrap();
     assert_eq!(read_rows(client, "copy", "main").await, read_rows(client, "acme", "main").await);
 }
+
+/// This is what the retry of a release whose response was lost finds.
+pub async fn complete_a_backup_whose_release_was_applied_twice() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    let repeat_release = async |request: &ProxiedRequest| {
+        if let Some(request) = request.decode_body::<SubmitRecord>()
+            && matches!(request.record, Record::ChangePin { action: PinAction::Release, .. })
+        {
+            send_request(&cluster.client, &request).await.unwrap();
+        }
+    };
+    location.run_through_proxy(&cluster, "create", repeat_release).await.unwrap();
+    location.run_command(&cluster, "verify --tenant acme").await;
+}
