@@ -11,7 +11,7 @@ use std::{
 use pagefork_membership::Cluster;
 use pagefork_platform::{Clock, Environment};
 use pagefork_protocol::{
-    keys::{ChangeTokenKeys, TokenKeys},
+    keys::{ChangeTokenKeys, ChangedTokenKeys, TokenKeys},
     lookup::GetBranch,
     tenant::Principal,
 };
@@ -229,7 +229,7 @@ impl Authenticator {
 
     /// Returns the keys after `change`, and whether every query node is certain to use them within five
     /// seconds.
-    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(TokenKeys, bool)> {
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(ChangedTokenKeys, bool)> {
         self.0.keys.change_keys(change).await
     }
 

@@ -3,8 +3,9 @@
 //! Invariants:
 //! - The copy's version never decreases.
 //! - The copy counts as current only for [`LEASE_DURATION`] after the start of a read from the
-//!   controller, or from a majority of a log partition. A change is confirmed once those have it,
-//!   so a node that was down, paused or cut off cannot go on accepting a retired key.
+//!   controller, or from a majority of a log partition. A change is confirmed once every log replica
+//!   has synced it. Each majority then includes a node that has it, also beside rolled-back disks, so a
+//!   node that was down, paused or cut off cannot go on accepting a retired key.
 
 use std::{
     collections::HashMap,
@@ -19,7 +20,7 @@ use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     cluster::{NodeRole, PartitionInfo},
-    keys::{ChangeTokenKeys, GetCachedTokenKeys, GetTokenKeys, TokenKeys},
+    keys::{ChangeTokenKeys, ChangedTokenKeys, GetCachedTokenKeys, GetTokenKeys, TokenKeys},
 };
 use pagefork_rpc::JoinSecret;
 use pagefork_types::{NodeId, Result, error};
@@ -101,21 +102,22 @@ impl KeyMirror {
         })
     }
 
-    /// Applies `change`, and waits for a bounded time until every log partition has it. Also returns
+    /// Applies `change`, and waits for a bounded time until every log replica has synced it. Also returns
     /// whether they all do.
-    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(TokenKeys, bool)> {
-        let keys = self.cluster.submit_to_controller(change).await?;
-        self.install_keys(keys.clone());
-        let (partitions, version) = (&self.cluster.get_map().partitions, keys.version);
+    pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(ChangedTokenKeys, bool)> {
+        let changed = self.cluster.submit_to_controller(change).await?;
+        self.install_keys(changed.keys.clone());
+        let (partitions, version) = (&self.cluster.get_map().partitions, changed.keys.version);
         let propagation = self.read_from_log_nodes(|versions| {
-            partitions.iter().all(|partition| has_majority(partition, versions, version))
+            let mut replica_ids = partitions.iter().flat_map(|partition| &partition.replicas);
+            replica_ids.all(|node_id| versions.get(node_id) >= Some(&version))
         });
         let is_confirmed =
             !partitions.is_empty() && time::timeout(READ_TIMEOUT, propagation).await.is_ok();
         if !is_confirmed {
-            tracing::warn!(version, "not every log partition has the new token keys");
+            tracing::warn!(version, "not every log replica has stored the new token keys");
         }
-        Ok((keys, is_confirmed))
+        Ok((changed, is_confirmed))
     }
 
     fn convert_to_millis(&self, time: Instant) -> u64 {
@@ -138,7 +140,7 @@ impl KeyMirror {
             time::sleep(CONTROLLER_HEAD_START).await;
             self.read_from_log_nodes(|versions| {
                 let partitions = &self.cluster.get_map().partitions;
-                partitions.iter().any(|partition| has_majority(partition, versions, 0))
+                partitions.iter().any(|partition| has_majority(partition, versions))
             })
             .await
         };
@@ -148,7 +150,7 @@ impl KeyMirror {
         }
     }
 
-    /// Polls every log node and installs its keys, until `is_done` accepts their versions.
+    /// Polls every log node and installs its keys, until `is_done` accepts their stored versions.
     async fn read_from_log_nodes(&self, is_done: impl Fn(&HashMap<NodeId, u64>) -> bool) {
         let read_from_node = async |node_id, delay| {
             time::sleep(delay).await;
@@ -159,8 +161,8 @@ impl KeyMirror {
             .collect();
         let mut versions = HashMap::new();
         while let Some((node_id, response)) = responses.next().await {
-            if let Ok(keys) = response {
-                versions.insert(node_id, keys.version);
+            if let Ok((keys, stored_version)) = response {
+                versions.insert(node_id, stored_version);
                 self.install_keys(keys);
                 if is_done(&versions) {
                     return;
@@ -173,14 +175,9 @@ impl KeyMirror {
     }
 }
 
-fn has_majority(
-    partition: &PartitionInfo,
-    versions: &HashMap<NodeId, u64>,
-    min_version: u64,
-) -> bool {
-    let replica_versions = partition.replicas.iter().filter_map(|node_id| versions.get(node_id));
-    replica_versions.filter(|&&version| version >= min_version).count()
-        > partition.replicas.len() / 2
+fn has_majority(partition: &PartitionInfo, versions: &HashMap<NodeId, u64>) -> bool {
+    let responding_ids = partition.replicas.iter().filter(|node_id| versions.contains_key(node_id));
+    responding_ids.count() > partition.replicas.len() / 2
 }
 
 async fn refresh_keys(mirror: Weak<KeyMirror>) {

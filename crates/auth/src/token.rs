@@ -118,7 +118,11 @@ impl TokenSigner {
     }
 
     pub fn create_admin_token(&self) -> String {
-        self.sign_claims(&Claims { grant: Grant::Admin, expiry_seconds: None })
+        self.sign_admin_token(self.keys.get_current_key(KeyKind::Admin))
+    }
+
+    pub fn sign_admin_token(&self, key: &TokenKey) -> String {
+        self.sign_claims(&Claims { grant: Grant::Admin, expiry_seconds: None }, key)
     }
 
     /// Returns the token and its expiry time, which is `expires_at` rounded up to a whole second.
@@ -129,15 +133,17 @@ impl TokenSigner {
     ) -> (String, Option<Timestamp>) {
         let expiry_seconds = expires_at.map(|time| time.0.div_ceil(MICROS_PER_SECOND));
         let claims = Claims { grant: Grant::Tenant(grant), expiry_seconds };
-        (self.sign_claims(&claims), claims.get_expiry_time())
+        (
+            self.sign_claims(&claims, self.keys.get_current_key(KeyKind::Signing)),
+            claims.get_expiry_time(),
+        )
     }
 
     fn derive_secret(&self, key: &TokenKey) -> [u8; 32] {
         self.secret.derive_key(&format!("token key {} with salt {}", key.id, key.salt))
     }
 
-    fn sign_claims(&self, claims: &Claims) -> String {
-        let key = self.keys.get_current_key(claims.get_key_kind());
+    fn sign_claims(&self, claims: &Claims, key: &TokenKey) -> String {
         let header =
             Header { typ: None, kid: Some(key.id.to_string()), ..Header::new(Algorithm::HS256) };
         let secret = EncodingKey::from_secret(&self.derive_secret(key)).expect("it is not empty");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use pagefork_protocol::{
     audit::ListAuditEvents,
-    keys::{GetTokenKeys, TokenKeys},
+    keys::{ChangeTokenKeys, ChangedTokenKeys, GetTokenKeys, TokenKeys},
     ticket::Ticketed,
 };
 use pagefork_rpc::Router;
@@ -19,8 +19,14 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let request_key = match request {
+                ChangeTokenKeys::Rotate { request_key, .. } => Some(request_key),
+                ChangeTokenKeys::Retire { .. } => None,
+            };
             controller.propose_once(ticket, Command::ChangeTokenKeys(request)).await?;
-            Ok(controller.get_token_keys())
+            let created_key = request_key
+                .and_then(|key| controller.state_machine.read_state().find_created_key(key));
+            Ok(ChangedTokenKeys { keys: controller.get_token_keys(), created_key })
         },
     );
     router.add_route(

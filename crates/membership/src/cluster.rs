@@ -1,5 +1,8 @@
 use std::{
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -31,6 +34,7 @@ pub(crate) struct ClusterState {
     map: watch::Receiver<Arc<ClusterMap>>,
     controller_route: Arc<LeaderRoute>,
     partition_routes: Arc<RwLock<FxHashMap<PartitionId, Arc<LeaderRoute>>>>,
+    pub stored_keys_version: Arc<AtomicU64>,
     pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
     /// The node's address and heartbeat task, once it has joined.
     pub heartbeat: OnceLock<(String, AbortHandle)>,
@@ -50,6 +54,7 @@ impl Cluster {
             map,
             controller_route: Arc::default(),
             partition_routes: Arc::default(),
+            stored_keys_version: Arc::default(),
             load_source: OnceLock::new(),
             heartbeat: OnceLock::new(),
         }))
@@ -65,6 +70,7 @@ impl Cluster {
             map: self.0.map.clone(),
             controller_route: self.0.controller_route.clone(),
             partition_routes: self.0.partition_routes.clone(),
+            stored_keys_version: self.0.stored_keys_version.clone(),
             load_source: OnceLock::new(),
             heartbeat: OnceLock::new(),
         }))
@@ -76,6 +82,11 @@ impl Cluster {
 
     pub fn get_map(&self) -> Arc<ClusterMap> {
         self.0.map.borrow().clone()
+    }
+
+    /// Returns the version of the token keys that this process has synced with its cached map, or zero.
+    pub fn get_stored_keys_version(&self) -> u64 {
+        self.0.stored_keys_version.load(Ordering::Relaxed)
     }
 
     pub fn subscribe_to_map(&self) -> watch::Receiver<Arc<ClusterMap>> {

@@ -2,7 +2,7 @@
 
 use std::{
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
 };
 
 use pagefork_platform::{Environment, MetadataFormat};
@@ -46,13 +46,14 @@ pub async fn join_cluster(
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
     let rpc = RpcClient::new(Arc::new(RelayNetwork(environment.network.clone())));
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
-    let heartbeat = Heartbeat {
+    let mut heartbeat = Heartbeat {
         environment: environment.clone(),
         cluster: cluster.clone(),
         descriptor,
         founding_id,
         map_sender,
         map_path,
+        stored_map_version: 0,
     };
 
     while !cluster.get_map().nodes.iter().any(|node| node.descriptor == heartbeat.descriptor) {
@@ -84,10 +85,12 @@ struct Heartbeat {
     founding_id: SharedFoundingId,
     map_sender: watch::Sender<Arc<ClusterMap>>,
     map_path: PathBuf,
+    /// Starts at zero, because the previous process may not have synced the cached map.
+    stored_map_version: u64,
 }
 
 impl Heartbeat {
-    async fn send_heartbeat(&self) -> Result<()> {
+    async fn send_heartbeat(&mut self) -> Result<()> {
         let known_map = self.cluster.get_map();
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
@@ -100,13 +103,27 @@ impl Heartbeat {
         if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
             let map = Arc::new(update.apply_to(&known_map));
             self.founding_id.adopt_id(map.founding_id)?;
-            self.map_sender.send_replace(map.clone());
-            let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
-            let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);
-            if let Err(error) = self.environment.run_blocking(write_map).await {
-                tracing::warn!(%error, "cannot cache the cluster map");
-            }
+            self.map_sender.send_replace(map);
         }
+        self.store_map().await;
         Ok(())
+    }
+
+    /// After a failure, the next heartbeat writes the map again.
+    async fn store_map(&mut self) {
+        let map = self.cluster.get_map();
+        let (map_version, keys_version) = (map.version, map.token_keys.version);
+        if map_version == self.stored_map_version {
+            return;
+        }
+        let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
+        let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);
+        match self.environment.run_blocking(write_map).await {
+            Ok(()) => {
+                self.stored_map_version = map_version;
+                self.cluster.0.stored_keys_version.store(keys_version, Ordering::Relaxed);
+            }
+            Err(error) => tracing::warn!(%error, "cannot cache the cluster map"),
+        }
     }
 }

@@ -66,7 +66,7 @@ pub async fn start_node<T>(
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
     router.add_route(cluster.clone(), async |cluster: Cluster, _: GetCachedTokenKeys| {
-        Ok(cluster.get_map().token_keys.clone())
+        Ok((cluster.get_map().token_keys.clone(), cluster.get_stored_keys_version()))
     });
     add_reachability_route(&mut router, cluster.clone(), address.clone());
     let founding_ids = environment.network.subscribe_to_founding_id();

@@ -115,12 +115,13 @@ impl TokenKeys {
 pub struct GetTokenKeys;
 define_request!(150, GetTokenKeys => TokenKeys);
 
-/// Returns the keys in the cluster map of a log, storage or query node.
+/// Returns the keys in the cluster map of a log, storage or query node, and the version of the keys that
+/// it has synced to its disk.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCachedTokenKeys;
-define_request!(151, GetCachedTokenKeys => TokenKeys);
+define_request!(151, GetCachedTokenKeys => (TokenKeys, u64));
 
-/// Idempotent. Returns the keys after the change.
+/// Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ChangeTokenKeys {
     /// Adds a key. The older keys of its kind retire after `overlap`, or stay if it is `None`.
@@ -134,4 +135,12 @@ pub enum ChangeTokenKeys {
         key_id: u64,
     },
 }
-define_request!(152, ChangeTokenKeys => TokenKeys, needs_ticket = true);
+define_request!(152, ChangeTokenKeys => ChangedTokenKeys, needs_ticket = true);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangedTokenKeys {
+    /// The keys after the change, and possibly after later ones.
+    pub keys: TokenKeys,
+    /// The key that a rotation created. A later change may have removed it from `keys`.
+    pub created_key: Option<TokenKey>,
+}

@@ -77,8 +77,8 @@ impl ApiKeyCommand {
                 output.print_object(&key, &[&["id", "kind"], extra_fields].concat())?;
                 if !key.confirmed {
                     eprintln!(
-                        "warning: a log partition is unreachable, and query nodes that are cut off \
-                         with it still use the old key; `key retire` succeeds once none can"
+                        "warning: a log node has not stored the new key, so query nodes without a \
+                         controller may still use the old one; `key retire` succeeds once none can"
                     );
                 }
             }

@@ -1,7 +1,9 @@
 use std::fs;
 
 use pagefork_sdk::{ApiClient, KeyKind, RotateKeyRequest, TokenAccess};
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, wait_until};
+use pagefork_test_support::{
+    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, use_single_nodes, wait_until,
+};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -172,4 +174,38 @@ async fn revoke_leaked_tenant_token_and_all_that_it_created() {
     assert_refused(&cluster, &derived_token).await;
     assert_accepted(&cluster, &create_token(&owner, TokenAccess::Read, None).await.token).await;
     read_marker(&cluster.create_client(0, &other_token), "beta", "main").await.unwrap();
+}
+
+#[tokio::test]
+async fn confirm_a_rotation_only_once_every_log_replica_has_stored_it() {
+    let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
+        use_single_nodes(config);
+        config.log.node_count = Some(3);
+    })
+    .await;
+    // A directory in place of the temporary file fails every write of the cached map.
+    let log_node = cluster.get_node(cluster.list_node_ids(NodeRole::Log)[0]);
+    let temporary_path = log_node.data_dir.join("cluster-map.tmp");
+    wait_until(async || fs::create_dir(&temporary_path).is_ok(), TEST_TIMEOUT).await;
+    let request = RotateKeyRequest { kind: KeyKind::Signing, overlap_seconds: None };
+    let client = cluster.client.with_idempotency_key("rotation").unwrap();
+    assert!(!client.rotate_key(&request).await.unwrap().confirmed);
+    fs::remove_dir(&temporary_path).unwrap();
+    wait_until(async || client.rotate_key(&request).await.unwrap().confirmed, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn return_the_original_key_for_a_repeated_rotation() {
+    let cluster = start_cluster().await;
+    for (kind, overlap_seconds) in [(KeyKind::Signing, Some(0)), (KeyKind::Admin, Some(3600))] {
+        let rotate_with_key = async |idempotency_key| {
+            let client = cluster.client.with_idempotency_key(idempotency_key).unwrap();
+            let rotated =
+                client.rotate_key(&RotateKeyRequest { kind, overlap_seconds }).await.unwrap();
+            (rotated.key.id, rotated.admin_token)
+        };
+        let first_key = rotate_with_key("first").await;
+        assert_ne!(rotate_with_key("second").await, first_key);
+        assert_eq!(rotate_with_key("first").await, first_key);
+    }
 }

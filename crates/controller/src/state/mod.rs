@@ -15,13 +15,13 @@ pub(crate) mod tests;
 use std::collections::BTreeSet;
 
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
-use imbl::OrdMap;
+use imbl::{OrdMap, Vector};
 pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
     cluster::{NodeDescriptor, NodeState},
     directory::DirectoryRequestKey,
-    keys::ChangeTokenKeys,
+    keys::{ChangeTokenKeys, TokenKey},
     ticket::Ticket,
 };
 use pagefork_types::{
@@ -71,7 +71,8 @@ pub(crate) enum Command {
         operation_id: u64,
         result: RecordResult,
     },
-    ChangeTokenKeys(ChangeTokenKeys),
+    /// Recognizes a repeated rotation only while its key exists. Only old logs hold it.
+    LegacyChangeTokenKeys(ChangeTokenKeys),
     AppendAuditEvents(AppendAuditEvents),
     /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
     /// `request_key`.
@@ -96,6 +97,7 @@ pub(crate) enum Command {
         descriptor: NodeDescriptor,
         map_version: u64,
     },
+    ChangeTokenKeys(ChangeTokenKeys),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -113,6 +115,8 @@ pub(crate) struct ControllerState {
     pub audit_log: audit_log::AuditLog,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     ticket_results: OrdMap<Ticket, Result<()>>,
+    /// The keys that rotations have created within [`directory::OUTCOME_RETENTION`], oldest first.
+    recent_keys: Vector<TokenKey>,
 }
 
 impl ControllerState {
@@ -120,7 +124,7 @@ impl ControllerState {
     pub fn decode_legacy_snapshot(bytes: &[u8]) -> Result<Self> {
         let (time, membership, directory, audit_log) = codec::decode(bytes)?;
         let membership = Membership::from_legacy(membership);
-        Ok(Self { time, membership, directory, audit_log, ticket_results: OrdMap::new() })
+        Ok(Self { time, membership, directory, audit_log, ..Self::default() })
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -141,6 +145,11 @@ impl ControllerState {
         {
             self.ticket_results.remove(&ticket);
         }
+        while let Some(created_at) = self.recent_keys.front().and_then(|key| key.created_at)
+            && created_at + directory::OUTCOME_RETENTION <= self.time
+        {
+            self.recent_keys.pop_front();
+        }
         commands.into_iter().map(|command| self.apply_command(command)).collect()
     }
 
@@ -149,6 +158,23 @@ impl ControllerState {
     pub fn skip_lost_identifiers(&mut self, time: Timestamp) {
         self.membership.skip_lost_identifiers(time);
         self.directory.skip_lost_identifiers(time);
+    }
+
+    /// Returns the recent or existing key that the rotation with `request_key` created.
+    pub fn find_created_key(&self, request_key: u128) -> Option<TokenKey> {
+        let mut keys = self.membership.get_map().token_keys.keys.iter().chain(&self.recent_keys);
+        keys.find(|key| key.request_key == request_key).cloned()
+    }
+
+    fn change_token_keys(&mut self, change: &ChangeTokenKeys) -> Result<()> {
+        let ChangeTokenKeys::Rotate { request_key, .. } = *change else {
+            return self.membership.change_token_keys(change, self.time);
+        };
+        if self.find_created_key(request_key).is_none() {
+            self.membership.change_token_keys(change, self.time)?;
+            self.recent_keys.extend(self.find_created_key(request_key));
+        }
+        Ok(())
     }
 
     fn apply_once(&mut self, ticket: Ticket, command: Command) -> Result<()> {
@@ -214,7 +240,8 @@ impl ControllerState {
                     *time,
                 )?
             }
-            Command::ChangeTokenKeys(change) => {
+            Command::ChangeTokenKeys(change) => self.change_token_keys(&change)?,
+            Command::LegacyChangeTokenKeys(change) => {
                 self.membership.change_token_keys(&change, self.time)?
             }
             Command::AppendAuditEvents(batch) => self.audit_log.append_events(batch),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use axum::{Json, http::StatusCode};
 use pagefork_api::{Key, KeyKind, KeyList, RotateKeyRequest, RotatedKey};
-use pagefork_protocol::keys::{self, ChangeTokenKeys, TokenKey, TokenKeys};
+use pagefork_protocol::keys::{self, ChangeTokenKeys, ChangedTokenKeys, TokenKey, TokenKeys};
 use pagefork_types::error;
 
 use super::{
@@ -42,12 +42,14 @@ pub(super) async fn rotate_key(
     let request_key = create_request_key(&context, &("rotate", kind, overlap_seconds))?;
     let (salt, overlap) = (generate_random_key(&context), overlap_seconds.map(Duration::from_secs));
     let authenticator = &context.state.authenticator;
-    let (keys, confirmed) = authenticator
+    let (ChangedTokenKeys { keys, created_key }, confirmed) = authenticator
         .change_keys(&ChangeTokenKeys::Rotate { request_key, kind, salt, overlap })
         .await?;
-    let key = keys.get_current_key(kind);
+    let key = &created_key.ok_or_else(|| {
+        error!(OutcomeUnknown, "the rotation was applied, and its key has since been retired")
+    })?;
     let admin_token =
-        (kind == keys::KeyKind::Admin).then(|| authenticator.get_signer().create_admin_token());
+        (kind == keys::KeyKind::Admin).then(|| authenticator.get_signer().sign_admin_token(key));
     Ok((
         StatusCode::CREATED,
         Json(RotatedKey { key: describe_key(key, &keys), admin_token, confirmed }),
@@ -67,8 +69,8 @@ pub(super) async fn retire_key(
     if !is_confirmed {
         return Err(error!(
             OutcomeUnknown,
-            "key {key_id} is retired, but a log partition is unreachable, and query nodes that are \
-             cut off with it may still accept the key; repeat the request until it succeeds"
+            "key {key_id} is retired, but a log node has not stored that, so query nodes without a \
+             controller may still accept the key; repeat the request until it succeeds"
         )
         .into());
     }

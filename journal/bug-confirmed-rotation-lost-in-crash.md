@@ -1,0 +1,16 @@
+# A crash undid a confirmed key rotation
+
+**Found by** a model tester of the operator's tools. Every node was killed right after `key rotate admin`, and all but the controllers
+restarted. The old admin token worked again, and the new one was refused.
+
+**Cause.** Log nodes confirmed keys from memory, before they had written the map. A failed write was not repeated. A majority also sufficed,
+so one absent node and one rolled-back disk could form a majority with the old keys.
+
+**Fix.** A log node reports the version of the keys that it has synced, and repeats a failed write at each heartbeat. A change is confirmed
+once every log replica has synced it, so any majority has the keys beside a minority of old disks.
+
+**Rejected.** Reading from every replica instead would refuse all tokens while the controller and one log node are down.
+
+**Test.** `rotation::confirm_a_rotation_only_once_every_log_replica_has_stored_it` in `crates/cli/tests/access`, which failed without the fix.
+
+**Cost.** While a log replica is down or cannot write, a rotation applies but returns `"confirmed": false`, and `key retire` returns `outcome_unknown`.

@@ -1,0 +1,14 @@
+# A reused tenant ID gave a new tenant another's rows
+
+**Found by** a model tester of durability, after former controllers had revived an old log. The next tenant received an ID that was in use,
+and read that tenant's rows.
+
+**Cause.** Beside the revival, which is a bug of its own, a partition took the creation of an existing tenant for a retry.
+
+**Fix.** The record carries a nonce of the creation, which the partition stores and compares. The controller takes a mismatch as final:
+the request fails with `internal`, the error is logged, and the name stays free. The next attempt gets the next ID. Retrying silently would hide
+that the controller has lost changes.
+
+**Test.** `founding::refuse_a_tenant_id_that_rolled_back_controllers_assign_again` in `crates/node/tests/faults`, which failed with a constant nonce.
+
+**Cost.** The catalog stores the nonce of each tenant. A creation that is in progress during the upgrade can fail in this way.
