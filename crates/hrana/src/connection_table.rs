@@ -75,6 +75,20 @@ impl ConnectionTable {
     }
 
     pub fn add_connection(self: &Arc<Self>) -> Arc<ConnectionSlot> {
+        self.add_slot(ConnectionOwner::Unauthenticated, CancellationToken::new())
+    }
+
+    /// Adds the connection that has `slot` in another table. Either table can then displace it.
+    pub fn add_existing_connection(self: &Arc<Self>, slot: &ConnectionSlot) -> Arc<ConnectionSlot> {
+        let owner = slot.table.state.lock().owners.get(&slot.id).copied();
+        self.add_slot(owner.unwrap_or(ConnectionOwner::Unauthenticated), slot.eviction.clone())
+    }
+
+    fn add_slot(
+        self: &Arc<Self>,
+        owner: ConnectionOwner,
+        eviction: CancellationToken,
+    ) -> Arc<ConnectionSlot> {
         let mut state = self.state.lock();
         if state.owners.len() == self.max_count {
             let (_, owner) = state.owners_by_count.last().expect("a full table has an owner");
@@ -83,13 +97,13 @@ impl ConnectionTable {
             state.remove_entry(oldest_id).inspect(CancellationToken::cancel);
         }
         state.next_id += 1;
-        let (id, eviction) = (state.next_id, CancellationToken::new());
-        state.add_entry(id, ConnectionOwner::Unauthenticated, eviction.clone());
+        let id = state.next_id;
+        state.add_entry(id, owner, eviction.clone());
         Arc::new(ConnectionSlot {
             table: self.clone(),
             id,
             eviction,
-            is_authenticated: false.into(),
+            is_authenticated: (owner != ConnectionOwner::Unauthenticated).into(),
         })
     }
 }

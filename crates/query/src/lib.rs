@@ -3,6 +3,7 @@
 //! Invariant: a query node keeps nothing that matters, so any of them can serve any request.
 
 mod console;
+mod limited_input;
 mod readiness;
 mod rest;
 mod server;

@@ -13,7 +13,7 @@ use std::{
 use axum::{
     Router,
     body::Body,
-    http::{HeaderMap, HeaderValue, Request, header},
+    http::{HeaderMap, HeaderValue, Request, StatusCode, header},
     serve::Listener,
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -37,6 +37,7 @@ use tokio_util::task::{AbortOnDropHandle, task_tracker::TaskTrackerToken};
 use tower::ServiceExt;
 
 use crate::{
+    limited_input::{HeaderAllowance, LimitedInput},
     shutdown::ShutdownState,
     timeout_body::TimeoutBody,
     tls::{Protocol, accept_stream},
@@ -44,6 +45,8 @@ use crate::{
 
 /// The node admits one connection for this much of its memory budget. See [`ConnectionTable`].
 const BUDGET_BYTES_PER_CONNECTION: u64 = 64 * 1024;
+/// Likewise for a connection that has sent a long header, which takes up to about 280 KiB.
+const BUDGET_BYTES_PER_LONG_HEADER: u64 = 2 << 20;
 /// Bounds each of a connection's read and write buffers.
 const MAX_BUFFER_BYTES: usize = 128 * 1024;
 const MAX_HEADER_BYTES: usize = 64 * 1024;
@@ -82,6 +85,7 @@ pub(crate) struct HttpServer {
     hrana: HranaService,
     postgres: PostgresService,
     connections: Arc<ConnectionTable>,
+    long_headers: Arc<ConnectionTable>,
     metrics: Arc<HttpMetrics>,
     is_closing: Arc<AtomicBool>,
 }
@@ -102,6 +106,9 @@ impl HttpServer {
             hrana,
             postgres,
             connections: ConnectionTable::new(max_count as usize),
+            long_headers: ConnectionTable::new(
+                memory_budget_bytes.div_ceil(BUDGET_BYTES_PER_LONG_HEADER) as usize,
+            ),
             metrics,
             is_closing: Arc::default(),
         }
@@ -178,7 +185,9 @@ async fn serve_connection(
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
+    let allowance = &HeaderAllowance::new();
     let service = service_fn(|mut request: Request<Incoming>| {
+        allowance.end_header();
         request.headers_mut().entry(header::HOST).or_insert_with(|| local_host.clone());
         if request.headers().contains_key(header::UPGRADE) {
             request.extensions_mut().insert(slot.clone());
@@ -197,11 +206,19 @@ async fn serve_connection(
                 headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
             }
             server.metrics.responses.get_or_create(&[("status", response.status().as_u16())]).inc();
+            if response.status() != StatusCode::SWITCHING_PROTOCOLS {
+                allowance.begin_header();
+            }
             Ok::<_, Infallible>(response)
         }
     });
     let mut stream = match accept_stream(stream, tls_acceptor).await? {
-        (Protocol::Http, stream) => TimeoutWriter::new(stream),
+        (Protocol::Http, stream) => TimeoutWriter::new(LimitedInput::new(
+            stream,
+            allowance.clone(),
+            slot.clone(),
+            server.long_headers.clone(),
+        )),
         (Protocol::Postgres { has_tls }, stream) => {
             let set_tenant = |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
             Box::pin(server.postgres.serve_connection(Box::new(stream), has_tls, set_tenant)).await;

@@ -1,5 +1,7 @@
 //! What one tenant's queries, connections and messages can cost another.
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use pagefork_sdk::{ApiClient, Method};
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
@@ -236,4 +238,28 @@ async fn charge_a_websocket_frame_from_its_header() {
         sockets.spawn(announce_frame(Socket::open(client, &fixture.token).await));
     }
     assert_eq!(sockets.join_next().await.unwrap().unwrap(), 1013);
+}
+
+#[tokio::test]
+async fn displace_the_oldest_of_many_long_headers() {
+    // The node admits 512 connections, and 16 with a long header.
+    let fixture =
+        Fixture::start_with_config(|config| config.query.memory_budget_bytes = Some(32 << 20))
+            .await;
+    let address = fixture.clients[0].get_url().trim_start_matches("http://");
+    let header = format!("GET {MAIN_PATH}v3 HTTP/1.1\r\nCookie: {}", "a".repeat(60_000));
+    let mut connections = JoinSet::new();
+    for _ in 0..17 {
+        let mut connection = TcpStream::connect(address).await.unwrap();
+        connection.write_all(header.as_bytes()).await.unwrap();
+        connections.spawn(async move { connection.read(&mut [0]).await.unwrap_or(0) });
+    }
+    // Shorter than the node's timeout for a header.
+    let read_bytes = timeout(Duration::from_secs(90), connections.join_next()).await;
+    assert_eq!(read_bytes.unwrap().unwrap().unwrap(), 0);
+    let mut connection = TcpStream::connect(address).await.unwrap();
+    connection.write_all(format!("{header}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut status_line = [0; 12];
+    connection.read_exact(&mut status_line).await.unwrap();
+    assert_eq!(&status_line, b"HTTP/1.1 200");
 }
