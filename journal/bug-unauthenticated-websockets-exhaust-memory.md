@@ -9,6 +9,11 @@ buffers pongs without a limit for a client that does not read, and a ping reset 
 **Fix.** The connection parses each header first, and charges the announced length before tungstenite sees it. Control frames count
 until the write buffer is empty. A lower frame limit before `hello` lost, because tokio-tungstenite cannot raise it afterwards.
 
-**Test.** `isolation::charge_a_websocket_frame_from_its_header` in the Hrana tests.
+HTTP had a similar fault: 4,500 unfinished headers of 65 KB took a node with a 256 MiB budget from 54 to 1,149 MiB, because hyper keeps
+doubling its buffer. Reads are now at most 16 KiB, and connections with long headers have a smaller table of their own. The same load
+reaches 99 MiB, and with headers of 8,000 bytes 183 MiB. That memory is still outside the budget's shares. A lower header limit would
+have broken a documented one.
 
-**Cost.** 4 KiB for each socket, and a copy of short frames.
+**Tests.** `isolation::charge_a_websocket_frame_from_its_header` and `displace_the_oldest_of_many_long_headers` in the Hrana tests.
+
+**Cost.** 4 KiB for each WebSocket, a copy of short frames, and more system calls for long request bodies, which was not measured.
