@@ -61,7 +61,6 @@ struct DiskState {
     mutation_count: u64,
     crash_mutation_count: Option<u64>,
     error_probabilities: BTreeMap<DiskOperation, f64>,
-    has_returned_injected_error: bool,
 }
 
 /// A create, rename or remove. It is atomic in a power loss.
@@ -98,7 +97,6 @@ impl SimulatedDisk {
             mutation_count: 0,
             crash_mutation_count: None,
             error_probabilities: BTreeMap::new(),
-            has_returned_injected_error: false,
         })))
     }
 
@@ -234,11 +232,6 @@ impl SimulatedDisk {
     pub(crate) fn get_process_id(&self) -> u64 {
         self.0.lock().process_id
     }
-
-    /// Returns whether the current process has seen an injected error or a full disk.
-    pub(crate) fn has_returned_injected_error(&self) -> bool {
-        self.0.lock().has_returned_injected_error
-    }
 }
 
 fn create_not_found_error(path: &Path) -> io::Error {
@@ -249,7 +242,6 @@ impl DiskState {
     fn crash_process(&mut self) {
         self.process_id += 1;
         self.crash_mutation_count = None;
-        self.has_returned_injected_error = false;
     }
 
     fn list_disk_files(&self) -> impl Iterator<Item = (&PathBuf, &Inode)> {
@@ -286,7 +278,6 @@ impl DiskState {
         }
         match self.error_probabilities.get(&operation) {
             Some(&probability) if self.random.random_bool(probability) => {
-                self.has_returned_injected_error = true;
                 Err(io::Error::other(format!("injected I/O error in operation={operation:?}")))
             }
             _ => Ok(()),
@@ -303,7 +294,6 @@ impl DiskState {
             && self.get_used_bytes() + added_bytes > self.capacity_bytes
             && !is_in_tmpfs()
         {
-            self.has_returned_injected_error = true;
             return Err(io::Error::new(ErrorKind::StorageFull, "no space left on device"));
         }
         Ok(())

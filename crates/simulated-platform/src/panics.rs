@@ -11,8 +11,8 @@ thread_local! {
 
 /// Runs `step`, which executes tasks of `process`, and panics if one of them did.
 ///
-/// A process that has seen an injected disk error may panic: that crashes the process, as it would
-/// in production. A process that has already crashed may too.
+/// Only a process that has already crashed may panic, because a real one would no longer run. A disk
+/// error excuses nothing: a node that stops because of one does so by returning the error.
 pub(crate) fn propagate_task_panics<T>(process: &Process, step: impl FnOnce() -> T) -> T {
     static HOOK_INSTALLATION: Once = Once::new();
     HOOK_INSTALLATION.call_once(install_panic_hook);
@@ -32,10 +32,6 @@ fn install_panic_hook() {
         if let Some(process) = RUNNING_PROCESS.with_borrow(Clone::clone) {
             if !process.is_alive() {
                 return;
-            }
-            if process.disk.has_returned_injected_error() {
-                tracing::info!(%information, "the process crashed after a disk error");
-                return process.disk.crash_process();
             }
             FIRST_PANIC.with_borrow_mut(|message| {
                 message.get_or_insert_with(|| format!("host {}: {information}", process.host_name));

@@ -62,9 +62,8 @@ struct ProcessRuntime {
 
 /// Runs `test` on this thread, as the process of a host named `driver`, until it returns.
 ///
-/// Panics if any task panics, unless its process has seen an injected disk error: then only that
-/// process crashes. A run is determined by `seed`, which also seeds the generator of `select!` and
-/// `watch`.
+/// Panics if any task of a running process panics. A run is determined by `seed`, which also seeds the
+/// generator of `select!` and `watch`.
 pub fn run_simulation<T>(seed: u64, test: impl AsyncFnOnce(Simulation) -> T) -> T {
     let mut random = SeededRandom::seed_from_u64(seed);
     let network = Arc::new(Mutex::new(NetworkState::new(SeededRandom::from_rng(&mut random))));

@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagefork_platform::Stream;
-use pagefork_simulated_platform::{Host, Simulation, run_simulation};
+use pagefork_simulated_platform::{DiskOperation, Host, Simulation, run_simulation};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     time::{Instant, sleep, timeout},
@@ -92,6 +92,18 @@ fn fail_when_a_detached_task_panics() {
         let host = simulation.add_host("server");
         let environment = host.start_process();
         host.spawn_task(async move { environment.run_blocking(|| panic!("in a job")).await });
+        sleep(SECOND).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "host server: panicked")]
+fn fail_when_a_task_panics_after_a_disk_error() {
+    run_simulation(4, async |simulation| {
+        let host = simulation.add_host("server");
+        let file_system = host.start_process().file_system;
+        host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
+        host.spawn_task(async move { file_system.create_directory("/data".as_ref()).unwrap() });
         sleep(SECOND).await;
     });
 }
