@@ -3,7 +3,7 @@
 //! Invariant: a file system and its files belong to one process. After that process crashes, every
 //! call on them fails and changes nothing.
 //!
-//! `/dev/shm` is a tmpfs: a power loss empties it, and copies, restores and sizes do not include it.
+//! `/dev/shm` is a tmpfs: a power loss empties it, and disk copies and sizes do not include it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -146,6 +146,13 @@ impl SimulatedDisk {
         let state = self.0.lock();
         let files =
             state.list_disk_files().map(|(path, inode)| (path.clone(), inode.lock().clone()));
+        DiskCopy { directories: state.directories.clone(), files: files.collect() }
+    }
+
+    /// Like [`Self::create_copy`], with the tmpfs. Restoring it returns to a machine that has not rebooted.
+    pub fn create_machine_copy(&self) -> DiskCopy {
+        let state = self.0.lock();
+        let files = state.files.iter().map(|(path, inode)| (path.clone(), inode.lock().clone()));
         DiskCopy { directories: state.directories.clone(), files: files.collect() }
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct NetworkState {
     /// The names that resolve to a host of another name.
     pub dns_records: BTreeMap<String, Arc<str>>,
     listeners: BTreeMap<String, (Process, mpsc::UnboundedSender<Socket>)>,
-    /// The two ends of a connection have the keys `2n` and `2n + 1`.
+    /// A connection's client has the key `2n`, and its server `2n + 1`.
     endpoints: BTreeMap<u64, Endpoint>,
     next_endpoint_id: u64,
     endpoints_with_segments: BTreeSet<u64>,
@@ -67,6 +67,8 @@ struct Endpoint {
     process: Option<Process>,
     /// Segments on their way to this endpoint, with their arrival times.
     incoming_segments: VecDeque<(Duration, Segment)>,
+    /// Added to the delay of each segment that is sent to this endpoint.
+    added_delay: Duration,
     received_data: VecDeque<Bytes>,
     waker: Option<Waker>,
     is_established: bool,
@@ -81,6 +83,7 @@ impl Endpoint {
             peer_host_name: peer_host_name.clone(),
             process,
             incoming_segments: VecDeque::new(),
+            added_delay: Duration::ZERO,
             received_data: VecDeque::new(),
             waker: None,
             is_established: false,
@@ -122,7 +125,7 @@ impl NetworkState {
     fn send_segment(&mut self, destination_id: u64, segment: Segment) {
         if let Some(endpoint) = self.endpoints.get_mut(&destination_id) {
             let arrival_time = self.time + self.random.random_range(self.delay_range.clone());
-            endpoint.incoming_segments.push_back((arrival_time, segment));
+            endpoint.incoming_segments.push_back((arrival_time + endpoint.added_delay, segment));
             self.endpoints_with_segments.insert(destination_id);
         }
     }
@@ -155,6 +158,23 @@ impl NetworkState {
         for endpoint_id in self.find_endpoints(is_affected) {
             let endpoint = self.endpoints.get_mut(&endpoint_id).expect("the endpoint was found");
             endpoint.receive_segment(Segment::Reset);
+        }
+    }
+
+    /// Applies to the open connections from `client_name` to `server_name`.
+    pub fn set_added_delays(
+        &mut self,
+        (client_name, server_name): (&Arc<str>, &Arc<str>),
+        request_delay: Duration,
+        response_delay: Duration,
+    ) {
+        for (endpoint_id, endpoint) in &mut self.endpoints {
+            let names = (&endpoint.host_name, &endpoint.peer_host_name);
+            match endpoint_id % 2 {
+                0 if names == (client_name, server_name) => endpoint.added_delay = response_delay,
+                1 if names == (server_name, client_name) => endpoint.added_delay = request_delay,
+                _ => {}
+            }
         }
     }
 

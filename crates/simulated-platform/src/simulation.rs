@@ -190,6 +190,17 @@ impl Simulation {
         }
     }
 
+    /// Adds `delay` to what `client` sends from now on over its open connections to `server`, as a
+    /// stalled proxy does. It replaces any earlier delay of those connections. New ones have none.
+    pub fn delay_requests(&self, client: &Host, server: &Host, delay: Duration) {
+        self.network.lock().set_added_delays((&client.name, &server.name), delay, Duration::ZERO);
+    }
+
+    /// Like [`Self::delay_requests`], for the other direction of the same connections.
+    pub fn delay_responses(&self, client: &Host, server: &Host, delay: Duration) {
+        self.network.lock().set_added_delays((&client.name, &server.name), Duration::ZERO, delay);
+    }
+
     /// Makes new connections to `dns_name` reach `host`.
     pub fn set_dns_record(&self, dns_name: &str, host: &Host) {
         self.network.lock().dns_records.insert(dns_name.to_owned(), host.name.clone());

@@ -66,6 +66,13 @@ impl Node {
         &self.config.descriptor.address
     }
 
+    /// Returns a node of another role with the same host and address.
+    pub fn create_successor(&self, role: NodeRole) -> Self {
+        let mut successor = Self { role, ..self.clone() };
+        successor.config.descriptor.role = role;
+        successor
+    }
+
     /// Starts a controller, log or storage process. It exits if the node cannot start.
     pub fn start_server(&self) {
         let (node, environment) = (self.clone(), self.host.start_process());

@@ -13,6 +13,7 @@ mod node_configs;
 mod replacement_checks;
 mod runner;
 mod scenario;
+mod scripts;
 mod seed_range;
 mod workload;
 

@@ -81,7 +81,7 @@ pub fn create_storage_config(scenario: &Scenario, random: &mut SeededRandom) -> 
         small_rewrite_bytes: unit_bytes * choose_value(&[1, 8], random),
         min_merge_layers: choose_value(&[2, 4], random),
         max_layers: choose_value(&[4, 10], random),
-        sweep_interval: choose_duration(&[500, 3000], random),
+        sweep_interval: choose_duration(&scenario.sweep_intervals_millis, random),
         idle_duration: Duration::from_secs(5),
         scrub_interval: choose_duration(&[5000, 20_000], random),
         ..StorageConfig::default()

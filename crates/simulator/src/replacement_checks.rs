@@ -23,14 +23,14 @@ use crate::{
 /// A partition must have its new replica as a voter this long after the cluster map names it.
 const MEMBERSHIP_CHANGE_TIMEOUT: Duration = Duration::from_secs(10);
 
-fn find_node_id(cluster: &Cluster, node: &Node) -> NodeId {
+pub fn find_node_id(cluster: &Cluster, node: &Node) -> NodeId {
     let map = cluster.get_map();
     let mut nodes = map.nodes.iter();
     nodes.find(|it| it.descriptor.address == node.get_address()).expect("the node has joined").id
 }
 
 /// Returns each segment of a live tenant with its replicas.
-async fn list_placements(worker: &Worker) -> Vec<(SegmentKey, Vec<NodeId>)> {
+pub async fn list_placements(worker: &Worker) -> Vec<(SegmentKey, Vec<NodeId>)> {
     let mut placements = Vec::new();
     for tenant in worker.workload.list_live_tenants() {
         for segment in list_segments(&worker.cluster, &tenant).await {

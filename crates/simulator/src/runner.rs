@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, panic, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_membership::Cluster;
 use pagefork_node::check_cluster_readiness;
+use pagefork_platform::Environment;
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::{SeededRandom, Simulation, run_simulation};
@@ -20,6 +22,7 @@ use crate::{
     model::{Interval, check_history},
     replacement_checks::{check_log_replacement, check_storage_replacement},
     scenario::{Mode, Scenario},
+    scripts::{REQUEST_DELAY, Script, ScriptRunner},
     workload::{Worker, Workload},
 };
 
@@ -33,6 +36,9 @@ const STORAGE_METADATA_SUFFIXES: [&str; 6] =
 const MAX_STORAGE_METADATA_BYTES: u64 = 64 * 1024;
 /// Ends a run in which an operation never completes.
 pub const RUN_TIMEOUT: Duration = Duration::from_secs(1200);
+const SCRIPT_RUN_TIMEOUT: Duration = RUN_TIMEOUT.saturating_add(REQUEST_DELAY);
+
+type StartedClient<'a> = (&'a Node, (Environment, Cluster));
 
 /// The error describes a violation.
 pub type SeedResult = Result<RunReport, String>;
@@ -48,8 +54,9 @@ pub struct RunReport {
 
 pub fn run_seed(mode: Mode, seed: u64) -> SeedResult {
     let run = async |simulation: Simulation| {
-        let run = time::timeout(RUN_TIMEOUT, run_scenario(simulation, mode, seed));
-        run.await.unwrap_or_else(|_| panic!("the run did not end within {RUN_TIMEOUT:?}"))
+        let timeout = if mode == Mode::Scripts { SCRIPT_RUN_TIMEOUT } else { RUN_TIMEOUT };
+        let run = time::timeout(timeout, run_scenario(simulation, mode, seed));
+        run.await.unwrap_or_else(|_| panic!("the run did not end within {timeout:?}"))
     };
     panic::catch_unwind(|| run_simulation(seed, run)).map_err(|payload| {
         let message = payload.downcast_ref::<String>().map(String::as_str);
@@ -59,14 +66,14 @@ pub fn run_seed(mode: Mode, seed: u64) -> SeedResult {
 
 async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunReport {
     let random = &mut SeededRandom::seed_from_u64(!seed);
-    let scenario = Scenario::generate(mode, random);
+    let scenario = Scenario::generate(mode, seed, random);
     tracing::info!(?scenario);
     let mut nodes = create_nodes(&simulation, &scenario);
     let [checker_node, operator_node] =
         [(); 2].map(|()| nodes.pop().expect("there are two additional clients"));
     let start = simulation.get_time() + scenario.first_fault_time;
     let outage_interval = match mode {
-        Mode::Model => Interval::default(),
+        Mode::Model | Mode::Scripts => Interval::default(),
         Mode::Faults => {
             Interval { start, end: start + scenario.workload_duration + RECOVERY_TIMEOUT }
         }
@@ -85,15 +92,16 @@ async fn run_scenario(simulation: Simulation, mode: Mode, seed: u64) -> RunRepor
     RunReport { trace_hash, virtual_duration, counters }
 }
 
-async fn run_phases(
+/// Runs the workload beside the operator and random faults. Returns a worker that no fault reaches.
+async fn run_random_workload(
     workload: &Arc<Workload>,
     nodes: &[Node],
     [checker_node, operator_node]: [&Node; 2],
     injector: &FaultInjector<'_>,
     random: &mut SeededRandom,
-) {
+) -> Worker {
     let Workload { scenario, simulation, faults, .. } = &**workload;
-    let outage_interval = faults.outage_interval;
+    let outage_interval = faults.get_outage_interval();
     let has_faults = !scenario.fault_weights.is_empty();
     let operator_random = &mut SeededRandom::from_rng(random);
     let change_nodes = async {
@@ -120,11 +128,65 @@ async fn run_phases(
             injector.fail_one_node_per_role(random);
         }
     };
-    let end_time = match has_faults {
+    *workload.end_time.lock() = match has_faults {
         true => outage_interval.end + DEGRADED_DURATION,
         false => simulation.get_time() + scenario.workload_duration,
     };
-    let (mut checker, (), ()) = tokio::join!(biased; run_workload(workload, nodes, checker_node, end_time), inject_faults, change_nodes);
+    let run_workload = async {
+        let (checker, clients) = start_clients(workload, nodes, checker_node).await;
+        run_workers(workload, clients).await;
+        checker
+    };
+    tokio::join!(biased; run_workload, inject_faults, change_nodes).0
+}
+
+/// Runs the workload beside `script`, whose end starts the recovery. Returns the checker's worker.
+async fn run_scripted_workload(
+    script: Script,
+    workload: &Arc<Workload>,
+    nodes: &[Node],
+    checker_node: &Node,
+    injector: &FaultInjector<'_>,
+    random: &mut SeededRandom,
+) -> Worker {
+    let (mut worker, clients) = start_clients(workload, nodes, checker_node).await;
+    let mut runner = ScriptRunner::new(&mut worker, checker_node, injector, random);
+    runner.fill_segments().await;
+    let start = workload.get_time();
+    workload.faults.set_outage_interval(Interval { start, end: start + SCRIPT_RUN_TIMEOUT });
+    let has_concurrent_workers = script.choose_concurrency(random);
+    if !has_concurrent_workers {
+        runner.run_script(script).await;
+    }
+    let inject_faults = async {
+        if has_concurrent_workers {
+            runner.run_script(script).await;
+        }
+        let end = workload.get_time() + RECOVERY_TIMEOUT;
+        workload.faults.set_outage_interval(Interval { start, end });
+        *workload.end_time.lock() = end + DEGRADED_DURATION;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        injector.fail_one_node_per_role(random);
+    };
+    tokio::join!(biased; run_workers(workload, clients), inject_faults);
+    worker
+}
+
+async fn run_phases(
+    workload: &Arc<Workload>,
+    nodes: &[Node],
+    additional_nodes @ [checker_node, _]: [&Node; 2],
+    injector: &FaultInjector<'_>,
+    random: &mut SeededRandom,
+) {
+    let scenario = &workload.scenario;
+    let has_faults = !scenario.fault_weights.is_empty() || scenario.script.is_some();
+    let mut checker = match scenario.script {
+        Some(script) => {
+            run_scripted_workload(script, workload, nodes, checker_node, injector, random).await
+        }
+        None => run_random_workload(workload, nodes, additional_nodes, injector, random).await,
+    };
     injector.end_faults();
     check_histories(workload);
 
@@ -156,13 +218,12 @@ async fn run_phases(
     wait_until("the storage disks are empty", async || check_storage_is_empty(nodes)).await;
 }
 
-/// Creates the tenants, and runs the workers until `end_time`. Returns a worker that no fault reaches.
-async fn run_workload(
+/// Also creates the tenants. Returns the checker's worker, and the other clients.
+async fn start_clients<'a>(
     workload: &Arc<Workload>,
-    nodes: &[Node],
+    nodes: &'a [Node],
     checker_node: &Node,
-    end_time: Timestamp,
-) -> Worker {
+) -> (Worker, Vec<StartedClient<'a>>) {
     let scenario = &workload.scenario;
     let client_nodes = nodes.iter().filter(|node| node.role == NodeRole::Query);
     let ((environment, cluster), clients) = tokio::join!(
@@ -177,16 +238,18 @@ async fn run_workload(
     for index in 0..scenario.tenant_count {
         checker.create_tenant(&format!("tenant{index}")).await;
     }
+    (checker, client_nodes.zip(clients).collect())
+}
 
-    join_all(client_nodes.zip(clients).map(|(node, (environment, cluster))| {
-        let (workload, count) = (workload.clone(), scenario.workers_per_client);
+async fn run_workers(workload: &Arc<Workload>, clients: Vec<StartedClient<'_>>) {
+    join_all(clients.into_iter().map(|(node, (environment, cluster))| {
+        let (workload, count) = (workload.clone(), workload.scenario.workers_per_client);
         node.host.run_task(async move {
             let mut workers = Worker::create_workers(&workload, &environment, &cluster, count);
-            join_all(workers.iter_mut().map(|worker| worker.run_operations(end_time))).await;
+            join_all(workers.iter_mut().map(Worker::run_operations)).await;
         })
     }))
     .await;
-    checker
 }
 
 fn check_histories(workload: &Workload) {

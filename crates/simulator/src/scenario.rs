@@ -11,6 +11,7 @@ use rand::{RngExt, seq::IndexedRandom};
 
 use crate::{
     faults::{FAULT_WEIGHTS, Fault},
+    scripts::Script,
     workload::{OPERATION_WEIGHTS, Operation},
 };
 
@@ -20,6 +21,8 @@ pub enum Mode {
     Model,
     /// Crashes, pauses, partitions, clock jumps and disk faults.
     Faults,
+    /// One long, ordered combination of faults and membership changes in each seed.
+    Scripts,
 }
 
 #[derive(Clone, Debug)]
@@ -46,6 +49,8 @@ pub struct Scenario {
     pub size_unit_bytes: u64,
     /// The smallest budgets cause backpressure.
     pub memory_budget_units: u64,
+    /// Each storage process chooses one.
+    pub sweep_intervals_millis: [u64; 2],
 
     pub workload_duration: Duration,
     pub max_think_time: Duration,
@@ -53,8 +58,9 @@ pub struct Scenario {
     /// Zero lets faults meet the founding of the cluster.
     pub first_fault_time: Duration,
     pub max_fault_gap: Duration,
-    /// Empty in a run without faults.
+    /// Empty in a run without random faults.
     pub fault_weights: Vec<(Fault, u32)>,
+    pub script: Option<Script>,
     /// No bit is flipped in a file whose name starts with one of these.
     pub intact_file_prefixes: &'static [&'static str],
 }
@@ -75,7 +81,7 @@ fn scale_weights<T: Copy>(
 }
 
 impl Scenario {
-    pub fn generate(mode: Mode, random: &mut SeededRandom) -> Self {
+    pub fn generate(mode: Mode, seed: u64, random: &mut SeededRandom) -> Self {
         let (log_node_count, log_replica_count) =
             choose_value(&[(3, 3), (3, 3), (3, 3), (4, 3), (5, 5)], random);
         // Only the largest pages fill a record, so that `CommitBuilder` stages chunks.
@@ -105,17 +111,22 @@ impl Scenario {
             client_cache_bytes: u64::from(page_size) * choose_value(&[4, 64, 4096], random),
             size_unit_bytes: u64::from(page_size.max(256)) * choose_value(&[4, 16, 128], random),
             memory_budget_units: choose_value(&[16, 256, 256], random),
+            sweep_intervals_millis: [500, 3000],
             workload_duration: Duration::from_secs(random.random_range(20..50)),
             max_think_time: Duration::from_millis(think_millis),
             operation_weights: scale_weights(&OPERATION_WEIGHTS, &[0, 1, 1, 1, 1, 1, 2, 5], random),
             first_fault_time: Duration::from_secs(choose_value(&[0, 4, 4], random)),
             max_fault_gap: Duration::from_millis(choose_value(&[1000, 3000, 8000], random)),
             fault_weights: match mode {
-                Mode::Model => Vec::new(),
+                Mode::Model | Mode::Scripts => Vec::new(),
                 Mode::Faults => scale_weights(&FAULT_WEIGHTS, &[0, 0, 1, 1, 4], random),
             },
+            script: (mode == Mode::Scripts).then(|| Script::from_seed(seed)),
             intact_file_prefixes: &[],
         };
+        if let Some(script) = scenario.script {
+            script.adjust_scenario(&mut scenario);
+        }
         if scenario.has_operator {
             scenario.controller_count += random.random_range(0..=1);
             scenario.log_node_count += random.random_range(1..=2);

@@ -57,8 +57,22 @@ fn keep_the_guarantees_under_faults() {
 }
 
 #[test]
+fn keep_the_guarantees_under_scripted_faults() {
+    let expected_events = [
+        "delayed_connections",
+        "former_membership_disks",
+        "late_reports",
+        "returns_to_earlier_machines",
+        "reused_addresses",
+        "stale_dns_records",
+        "stalled_disks",
+    ];
+    check_seeds(Mode::Scripts, 0..14, &expected_events);
+}
+
+#[test]
 fn replay_a_seed_exactly() {
-    for mode in [Mode::Model, Mode::Faults] {
+    for mode in [Mode::Model, Mode::Faults, Mode::Scripts] {
         let run_seed = || run_seed_in_process(Path::new(EXECUTABLE), mode, 1).unwrap();
         assert_eq!(run_seed(), run_seed(), "mode={mode:?}");
     }

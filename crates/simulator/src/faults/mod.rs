@@ -85,7 +85,7 @@ pub const FAULT_WEIGHTS: [(Fault, u32); 22] = [
 
 pub struct FaultInjector<'a> {
     workload: &'a Workload,
-    nodes: &'a [Node],
+    pub nodes: &'a [Node],
     /// The only nodes that may lose synced data or have a wrong clock.
     unreliable_nodes: Vec<&'a Node>,
     /// The names of the hosts that a fault keeps down, once for each such fault.

@@ -22,7 +22,7 @@ pub type ClientHostId = u64;
 #[derive(Default)]
 pub struct FaultRecord {
     /// From the first fault until the cluster must serve again. Empty in a run without faults.
-    pub outage_interval: Interval,
+    outage_interval: Mutex<Interval>,
     full_disk_intervals: Mutex<Vec<Interval>>,
     /// Each partition's acknowledged records, in the order of their responses.
     acknowledged_records: Mutex<BTreeMap<PartitionId, Vec<(ClientHostId, Interval)>>>,
@@ -35,7 +35,15 @@ fn has_overlap(intervals: &Mutex<Vec<Interval>>, interval: Interval) -> bool {
 
 impl FaultRecord {
     pub fn new(outage_interval: Interval) -> Self {
-        Self { outage_interval, ..Self::default() }
+        Self { outage_interval: outage_interval.into(), ..Self::default() }
+    }
+
+    pub fn get_outage_interval(&self) -> Interval {
+        *self.outage_interval.lock()
+    }
+
+    pub fn set_outage_interval(&self, interval: Interval) {
+        *self.outage_interval.lock() = interval;
     }
 
     pub fn add_full_disk(&self, interval: Interval) {
@@ -53,7 +61,7 @@ impl FaultRecord {
 
     /// Returns whether the injected faults explain `error`.
     pub fn is_caused_by_faults(&self, error: &Error, interval: Interval) -> bool {
-        self.outage_interval.overlaps(interval)
+        self.get_outage_interval().overlaps(interval)
             && match error.code {
                 ErrorCode::Unavailable | ErrorCode::OutcomeUnknown => true,
                 ErrorCode::StorageFull => has_overlap(&self.full_disk_intervals, interval),
@@ -66,7 +74,7 @@ impl FaultRecord {
     /// entry, so an outage delays it, but only until the next acknowledged record.
     pub fn get_max_apply_time(&self, partition_id: PartitionId, deadline: Timestamp) -> Timestamp {
         let timer = Interval { start: deadline, end: deadline + MAX_TIMER_DELAY };
-        let outage = self.outage_interval;
+        let outage = self.get_outage_interval();
         let outage = Interval { end: outage.end + MAX_ELECTION_DURATION, ..outage };
         if !outage.overlaps(timer) {
             return timer.end;
@@ -94,7 +102,7 @@ impl FaultRecord {
         records.chain([Interval { start: interval.end, end: interval.end }]).any(|record| {
             let gap = Interval { start, end: record.end };
             start = start.max(record.start);
-            gap.end >= gap.start + min_duration && self.outage_interval.overlaps(gap)
+            gap.end >= gap.start + min_duration && self.get_outage_interval().overlaps(gap)
         })
     }
 }

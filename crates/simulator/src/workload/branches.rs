@@ -128,7 +128,7 @@ impl Worker {
         self.last_request_id.acknowledged_below += 1;
         let partition_id = tenant.id.get_partition_id();
         self.last_request_id.generation =
-            *self.session_generations.entry(partition_id).or_default();
+            *self.workload.session_generations.lock().entry(partition_id).or_default();
         let request = AppendRecord {
             tenant_id: tenant.id,
             principal: Principal::Admin,
@@ -142,7 +142,7 @@ impl Worker {
         let append = || self.cluster.submit_to_partition(partition_id, &request);
         let (interval, result) = self.workload.retry_until_definite(append).await;
         if let Ok(response) = &result {
-            self.session_generations.insert(partition_id, response.generation);
+            self.workload.session_generations.lock().insert(partition_id, response.generation);
             self.record_acknowledgement(tenant, interval);
         }
         (interval, result.map(|response| response.outcome))

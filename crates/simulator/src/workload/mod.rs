@@ -26,7 +26,7 @@ pub use reads::{OpenedSnapshot, assert_page_equals};
 use tokio::{sync::Notify, time};
 
 use crate::{
-    model::{ClientHostId, FaultRecord, Interval, Tag, TenantModel, is_transient},
+    model::{ClientHostId, END_OF_TIME, FaultRecord, Interval, Tag, TenantModel, is_transient},
     scenario::Scenario,
 };
 
@@ -81,6 +81,9 @@ pub struct Workload {
     pub counters: Mutex<BTreeMap<&'static str, u64>>,
     /// Signalled just before a commit or a branch record is sent.
     pub write_started: Notify,
+    /// No worker starts an operation after this time.
+    pub end_time: Mutex<Timestamp>,
+    session_generations: Mutex<BTreeMap<PartitionId, SessionGeneration>>,
     /// Serializes changes to the tenant directory.
     directory_lock: tokio::sync::Mutex<()>,
     last_time: Mutex<Timestamp>,
@@ -104,6 +107,8 @@ impl Workload {
             tenants: Mutex::default(),
             counters: Mutex::default(),
             write_started: Notify::new(),
+            end_time: END_OF_TIME.into(),
+            session_generations: Mutex::default(),
             directory_lock: tokio::sync::Mutex::default(),
             last_time: Mutex::default(),
             last_tag: Mutex::default(),
@@ -167,7 +172,6 @@ pub struct Worker {
     client: Client,
     random: SeededRandom,
     last_request_id: RequestId,
-    session_generations: BTreeMap<PartitionId, SessionGeneration>,
     held_snapshots: Vec<OpenedSnapshot>,
 }
 
@@ -195,7 +199,6 @@ impl Worker {
                 environment: environment.clone(),
                 client: client.clone(),
                 random,
-                session_generations: BTreeMap::new(),
                 last_request_id: RequestId {
                     client_id,
                     sequence_number: 0,
@@ -208,9 +211,14 @@ impl Worker {
         (0..count).map(create_worker).collect()
     }
 
-    /// Runs random operations until `end_time`, then reads and closes the held snapshots.
-    pub async fn run_operations(&mut self, end_time: Timestamp) {
-        while self.workload.get_time() < end_time {
+    /// Creates a worker on the same host, with its own client ID.
+    pub fn create_sibling(&self) -> Self {
+        Self::create_workers(&self.workload, &self.environment, &self.cluster, 1).remove(0)
+    }
+
+    /// Runs random operations until the workload's `end_time`, then reads and closes the held snapshots.
+    pub async fn run_operations(&mut self) {
+        while self.workload.get_time() < *self.workload.end_time.lock() {
             let scenario = &self.workload.scenario;
             let (operation, _) = *(scenario.operation_weights)
                 .choose_weighted(&mut self.random, |(_, weight)| *weight)

@@ -21,7 +21,7 @@ const RETENTION_SECONDS: [u64; 5] = [0, 0, 3, 15, 3600];
 const TIGHT_QUOTA_PROBABILITY: f64 = 0.25;
 
 impl Worker {
-    async fn submit_to_controller<R: Request + Clone>(
+    pub async fn submit_to_controller<R: Request + Clone>(
         &self,
         request: &R,
     ) -> (Interval, Result<R::Response>) {
