@@ -7,6 +7,7 @@
 **Fix.** The forwarding node sends `CancelReply` when it drops an unfinished reply. The timeout remains for a node that fails. A shorter
 one would have cancelled requests in short pauses.
 
-**Test.** `drop_a_reply_that_is_cancelled_before_during_or_after_a_poll` in `crates/hrana/src/forwarding.rs`.
+**Tests.** `aborts::stop_a_forwarded_request_when_its_client_disconnects` in the Hrana tests, and
+`drop_a_reply_that_is_cancelled_before_during_or_after_a_poll` in `crates/hrana/src/forwarding.rs`.
 
 **Cost.** A new message between query nodes, which also follows each forwarded cursor.

@@ -120,3 +120,20 @@ async fn abort_a_transaction_whose_client_disconnected() {
     assert_eq!(stream.execute_sql(client, "COMMIT").await["error"]["code"], "TRANSACTION_ABORTED");
     assert_eq!(stream.query_rows(client, "SELECT count(*) FROM items").await, json!([["0"]]));
 }
+
+#[tokio::test]
+async fn stop_a_forwarded_request_when_its_client_disconnects() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.query_rows(first, "BEGIN IMMEDIATE").await;
+    let statements = [&create_series_query(u32::MAX.into()), INSERT_ITEM];
+    let reader = CursorReader::open(&fixture, second, &mut stream, &statements).await;
+    // The reply now waits for its client, so the missing polls would end it only after 90 s.
+    fixture.wait_for_cpu_use(0, false).await;
+    drop(reader);
+    let requests = ["PRAGMA busy_timeout = 60000", "BEGIN IMMEDIATE", "ROLLBACK"];
+    HttpStream::new(MAIN_PATH).run_pipeline(second, &requests.map(create_execute)).await;
+    assert_eq!(stream.execute_sql(second, "COMMIT").await["type"], "error");
+    assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
+}
