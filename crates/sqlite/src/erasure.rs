@@ -2,7 +2,8 @@
 //! the file's page size is not known, because `VACUUM` can change it.
 //!
 //! `secure_delete` is not enough: it misses the copies that moving a row between pages leaves behind,
-//! and the SQLite of an extension's host may run without it.
+//! and the free pages that a rolled-back statement has filled. Also, the SQLite of an extension's host
+//! may run without it.
 
 use pagefork_types::{
     PageNumber,
@@ -22,10 +23,11 @@ pub(crate) fn erase_free_space(
         return Ok(());
     }
     let stored_page_size = transaction.get_page_size() as u64;
-    // SQLite adds pages only to the first trunk, so a new leaf follows no unwritten trunk.
+    // SQLite adds pages only to the first trunk, and takes them from it, so a new or written leaf
+    // follows no unwritten trunk.
     let is_written = |transaction: &Transaction, offset: u64| {
         let page_number = (offset / stored_page_size) as PageNumber;
-        base.is_some() && transaction.dirty_pages.contains_page(page_number)
+        transaction.dirty_pages.contains_page(page_number)
     };
     let Some(mut free_space) = read_free_space(transaction, is_written)? else { return Ok(()) };
     let page_size = free_space.get_page_size() as u64;
@@ -34,8 +36,11 @@ pub(crate) fn erase_free_space(
     let mut other_indexes = RoaringBitmap::new();
     let mut add_offset = |offset| _ = other_indexes.insert((offset / page_size) as u32);
     if let Some(base) = base {
-        free_space.exclude_leaves(base);
-        free_space.list_free_offsets().for_each(&mut add_offset);
+        free_space.list_freed_offsets(base).for_each(&mut add_offset);
+    }
+    // The exception is auto-vacuum, which takes a specific page from any trunk.
+    if free_space.has_pointer_map() {
+        read_trunks(transaction, &mut free_space, |_, _| true)?;
     }
     if page_size <= stored_page_size {
         let erase = |number, page: &mut [u8]| free_space.erase_pages(get_offset(number), page);
@@ -59,12 +64,21 @@ pub(crate) fn erase_free_space(
 /// if the file has no header.
 pub(crate) fn read_free_space(
     transaction: &mut Transaction,
-    mut should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
+    should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
 ) -> SqlResult<Option<FreeSpace>> {
     let mut header = [0; HEADER_BYTES];
     transaction.read_at(&mut header, 0)?;
     let Ok(header) = SqliteHeader::parse(&header) else { return Ok(None) };
     let mut free_space = FreeSpace::new(&header, transaction.get_size_bytes());
+    read_trunks(transaction, &mut free_space, should_read_trunk)?;
+    Ok(Some(free_space))
+}
+
+fn read_trunks(
+    transaction: &mut Transaction,
+    free_space: &mut FreeSpace,
+    mut should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
+) -> SqlResult<()> {
     while let Some(offset) = free_space.get_next_trunk_offset()
         && should_read_trunk(transaction, offset)
     {
@@ -72,5 +86,5 @@ pub(crate) fn read_free_space(
         transaction.read_at(&mut page, offset)?;
         free_space.add_trunk(&page);
     }
-    Ok(Some(free_space))
+    Ok(())
 }

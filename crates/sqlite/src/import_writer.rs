@@ -3,10 +3,13 @@
 use bytes::Bytes;
 use pagefork_client::{BranchLock, CommitBuilder, Snapshot};
 use pagefork_protocol::tenant::Principal;
-use pagefork_types::{Lsn, PageNumber, Result, sqlite_free_space::FreeSpace};
+use pagefork_types::{
+    Lsn, PageNumber, Result, error,
+    sqlite_free_space::{FreeSpace, PageReferenceCheck},
+};
 use roaring::RoaringBitmap;
 
-use crate::{OverflowScan, erase_tails};
+use crate::{Column, OverflowScan, Row, RowVisitor, SqlResult, Value, erase_tails};
 
 /// Writes a file in units of its own or the tenant's page size, whichever is larger.
 pub(crate) struct ImportWriter {
@@ -45,11 +48,12 @@ impl ImportWriter {
     }
 
     /// Returns the LSN of the head, which is that of `base` if its free space is zeros.
-    pub async fn erase_free_pages(
+    pub async fn erase_free_pages<F: Future<Output = Result<()>>>(
         mut self,
         mut nonzero_units: RoaringBitmap,
         scan: &OverflowScan,
         lock: Option<BranchLock>,
+        check_references: impl FnOnce(PageReferenceCheck) -> F,
     ) -> Result<Lsn> {
         let unit_bytes = self.unit_bytes as u64;
         while let Some(offset) = self.free_space.get_next_trunk_offset() {
@@ -61,21 +65,34 @@ impl ImportWriter {
         );
         let tails = scan.find_stale_tails(&self.free_space);
         nonzero_units.extend(tails.keys().map(|offset| (offset / unit_bytes) as u32));
-        let mut has_changes = false;
+        let mut pending_check = Some(check_references);
         self.builder.allow_storage_reserve();
         for offset in nonzero_units.into_iter().map(|index| u64::from(index) * unit_bytes) {
             let mut unit = self.read_unit(offset).await?;
             if self.free_space.erase_pages(offset, &mut unit)
                 | erase_tails(&tails, offset, &mut unit)
             {
+                if let Some(check_references) = pending_check.take() {
+                    check_references(self.free_space.create_reference_check()).await?;
+                }
                 self.write_unit(offset, &unit).await?;
-                has_changes = true;
             }
         }
         let info = self.base.get_info();
-        Ok(match has_changes {
-            true => self.builder.commit(info.attributes, lock).await?.get_info().lsn,
-            false => info.lsn,
-        })
+        if pending_check.is_some() {
+            return Ok(info.lsn);
+        }
+        Ok(self.builder.commit(info.attributes, lock).await?.get_info().lsn)
+    }
+}
+
+impl RowVisitor for PageReferenceCheck {
+    fn visit_columns(&mut self, _columns: &[Column]) {}
+
+    async fn visit_row(&mut self, mut row: Row<'_>) -> SqlResult<()> {
+        let Some(Value::Integer(page_number)) = row.iter_values().next() else {
+            return Err(error!(Internal, "dbstat returned a pageno that is not an integer").into());
+        };
+        Ok(self.add_reference(page_number)?)
     }
 }

@@ -12,11 +12,11 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
     storage::MAX_PAGES_PER_READ,
-    tenant::{Engine, Position, Principal, TimelineAttributes},
+    tenant::{Engine, Position, TimelineAttributes},
 };
 use pagefork_types::{
     Lsn, PageNumber, Result, ensure, error,
-    sqlite_free_space::{FreeSpace, has_content},
+    sqlite_free_space::{FreeSpace, PageReferenceCheck, has_content},
     sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader, check_completeness},
 };
 use roaring::RoaringBitmap;
@@ -37,7 +37,7 @@ const EMPTY_SCHEMA_PREFIX: [u8; 5] = [13, 0, 0, 0, 0];
 /// The right to import into a branch that is empty. Other writers wait until it is dropped.
 pub struct DatabaseImport {
     engine: SqliteEngine,
-    principal: Principal,
+    branch: BranchAddress,
     base: Snapshot,
     lock: BranchLock,
 }
@@ -58,7 +58,7 @@ impl SqliteEngine {
             "branch {:?} is not empty; import into a new tenant, or drop all tables and views first",
             branch.name
         );
-        Ok(DatabaseImport { engine: self.clone(), principal: branch.principal, base, lock })
+        Ok(DatabaseImport { engine: self.clone(), branch: branch.clone(), base, lock })
     }
 
     async fn has_only_internal_tables(&self, branch: &BranchAddress) -> Result<bool> {
@@ -72,6 +72,19 @@ impl SqliteEngine {
             Ok(is_empty) => Ok(is_empty),
             Err(SqlError::Store(error)) => Err(error),
             Err(SqlError::Sql { .. }) => Ok(false),
+        }
+    }
+
+    async fn check_page_references(
+        &self,
+        branch: BranchAddress,
+        mut check: PageReferenceCheck,
+    ) -> Result<()> {
+        let mut session = self.open_session(branch, Position::Head);
+        match session.execute(PageReferenceCheck::QUERY, Arguments::default(), &mut check).await {
+            Ok(_) => Ok(()),
+            Err(SqlError::Store(error)) => Err(error),
+            Err(cause) => Err(error!(InvalidArgument, "cannot list the pages in use: {cause}")),
         }
     }
 
@@ -117,7 +130,8 @@ impl SqliteEngine {
 
 impl DatabaseImport {
     /// Commits the file whose content is `chunks`, unless one of them is an error. Returns the commit's
-    /// LSN and the database's size. With `is_inspected`, the client has run the [`OverflowScan`].
+    /// LSN and the database's size. With `is_inspected`, the client has run the [`OverflowScan`] and
+    /// erased what is safe to erase, so the file is stored unchanged.
     pub async fn import_file(
         self,
         chunks: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
@@ -154,7 +168,7 @@ impl DatabaseImport {
 
         let mut chunks = stream::iter([Ok(Bytes::from(buffer))]).chain(chunks);
         let free_space = FreeSpace::new(&header, size_bytes);
-        let mut writer = ImportWriter::new(self.base.clone(), self.principal, free_space);
+        let mut writer = ImportWriter::new(self.base.clone(), self.branch.principal, free_space);
         let (mut unit, mut offset) = (Vec::new(), 0);
         let mut nonzero_units = RoaringBitmap::new();
         let mut scan = OverflowScan::new(&header, size_bytes);
@@ -172,8 +186,8 @@ impl DatabaseImport {
                         nonzero_units.insert((start / writer.unit_bytes as u64) as u32);
                     }
                     unit.resize(unit.len().next_multiple_of(page_size), 0);
-                    writer.free_space.erase_pages(start, &mut unit);
                     if !is_inspected {
+                        writer.free_space.erase_pages(start, &mut unit);
                         scan.add_pages(start, &unit);
                     }
                     writer.write_unit(start, &unit).await?;
@@ -198,19 +212,37 @@ impl DatabaseImport {
             page_count,
             engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
         };
-        // The lock stays for the second commit.
-        let has_free_space =
-            writer.free_space.get_next_trunk_offset().is_some() || scan.has_long_rows();
-        let mut lock = Some(self.lock);
-        let snapshot = writer.builder.commit(attributes, lock.take_if(|_| !has_free_space)).await?;
-        let lsn = snapshot.get_info().lsn;
-        let writer = ImportWriter::new(snapshot, self.principal, writer.free_space);
-        let last_lsn =
-            writer.erase_free_pages(nonzero_units, &scan, lock).await.map_err(|cause| {
+        let Self { engine, branch, lock, .. } = self;
+        let (task_engine, tenant_id) = (engine.clone(), branch.tenant_id);
+        let commit = async move {
+            let _memory_permit = memory_permit;
+            let needs_erasure = !is_inspected
+                && (writer.free_space.get_next_trunk_offset().is_some() || scan.has_long_rows());
+            // The lock stays for the second commit.
+            let mut lock = Some(lock);
+            let snapshot =
+                writer.builder.commit(attributes, lock.take_if(|_| !needs_erasure)).await?;
+            let lsn = snapshot.get_info().lsn;
+            if !needs_erasure {
+                return Ok(lsn);
+            }
+            let writer = ImportWriter::new(snapshot, branch.principal, writer.free_space);
+            let check_references = |check| engine.check_page_references(branch, check);
+            let result =
+                writer.erase_free_pages(nonzero_units, &scan, lock, check_references).await;
+            result.map_err(|cause| {
                 let message = "its free pages may still hold deleted rows; run VACUUM";
                 error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
-            })?;
-        Ok((last_lsn, size_bytes))
+            })
+        };
+        // A detached task, so that a disconnect does not cancel the second commit.
+        let task = tokio::spawn(async move {
+            let quota = task_engine.get_tenant_quota(tenant_id);
+            task_engine.run_task(tenant_id, &quota, commit).await
+        });
+        let lsn =
+            task.await.map_err(|cause| error!(OutcomeUnknown, "the commit failed: {cause}"))??;
+        Ok((lsn, size_bytes))
     }
 }
 

@@ -12,12 +12,14 @@ use rusqlite::{
     hooks::{AuthAction, AuthContext, Authorization},
 };
 
-use crate::sql_splitter::StatementSplitter;
+use crate::sql_splitter::{StatementSplitter, UNTERMINATED_STATEMENT_MESSAGE};
 
 const CHUNK_BYTES: usize = 256 * 1024;
 /// The `sqlite3` shell, for which dumps are written, does not enforce foreign keys.
 const SETTINGS: &str = "PRAGMA foreign_keys = off; PRAGMA synchronous = off;
     PRAGMA locking_mode = exclusive; PRAGMA cache_size = -32768";
+/// Follows the `ROLLBACK;` of a failed `.dump`.
+const FAILED_DUMP_COMMENT: &[u8] = b" -- due to errors";
 const FOREIGN_DUMP_MARKERS: [&str; 3] = ["PostgreSQL database dump", "MySQL dump", "MariaDB dump"];
 
 pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
@@ -35,12 +37,15 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
     let mut script = BufReader::with_capacity(CHUNK_BYTES, decoder);
     let (mut splitter, mut has_crlf) = (StatementSplitter::default(), None);
     let (mut chunk, mut is_first_chunk) = (Vec::new(), true);
+    let mut statement_count = 0_u64;
     loop {
         chunk.clear();
         script.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
         if std::mem::take(&mut is_first_chunk) {
             check_dialect(&chunk)?;
         }
+        // `FAILED_DUMP_COMMENT` must be in the chunk of its statement.
+        script.by_ref().take(CHUNK_BYTES as u64).read_until(b'\n', &mut chunk)?;
         // A CRLF must not span two chunks.
         if chunk.ends_with(b"\r") && script.fill_buf()?.starts_with(b"\n") {
             chunk.push(b'\n');
@@ -62,6 +67,14 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
                 let prefix = if is_truncated { "the dump is truncated at " } else { "" };
                 format!("{prefix}line {}", statement.line_number)
             })?;
+            statement_count += 1;
+            ensure!(!chunk.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
+            ensure!(
+                sql != "ROLLBACK;"
+                    || !splitter.get_unscanned_input().starts_with(FAILED_DUMP_COMMENT),
+                "line {}: the dump is incomplete: .dump wrote ROLLBACK due to errors",
+                statement.line_number
+            );
         }
         if chunk.is_empty() {
             break;

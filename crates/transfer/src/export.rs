@@ -18,11 +18,21 @@ pub async fn export_to_file(
     may_overwrite: bool,
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
+    check_no_journal(path)?;
+    let write = async |file: &mut File| {
+        let summary = export_to_writer(export, file, progress).await?;
+        // An application may have opened `path` meanwhile. The sync can be slow, so it comes first.
+        file.sync_all().await?;
+        check_no_journal(path).map(|()| summary)
+    };
+    write_output_file(path, may_overwrite, write).await
+}
+
+fn check_no_journal(path: &Path) -> Result<()> {
     for path in ["-wal", "-journal"].map(|suffix| add_suffix(path, suffix)) {
         ensure!(!path.try_exists()?, "SQLite would apply {path:?} to it; choose another name");
     }
-    let write = async |file: &mut File| export_to_writer(export, file, progress).await;
-    write_output_file(path, may_overwrite, write).await
+    Ok(())
 }
 
 /// Lets `write` fill a temporary file beside `path`, and renames it once it is synced.

@@ -1,6 +1,6 @@
 //! Checks a source, uploads it, and compares what the storage nodes then return with it.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
@@ -53,7 +53,10 @@ impl Import {
         progress: ProgressBar,
     ) -> Result<Self> {
         // Owned by the future, so that cancelling it removes the directory.
-        let directory = TempDir::with_prefix("pagefork-import-")?;
+        let directory = tempfile::Builder::new()
+            .prefix("pagefork-import-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
         let (directory_path, task_progress) = (directory.path().to_owned(), progress.clone());
         let prepare = move || {
             let progress = &task_progress;
@@ -65,11 +68,11 @@ impl Import {
             begin_phase(progress, "Checking", Some(file.size_bytes));
             let mut scan = file.create_overflow_scan();
             // The sequential pass also prefetches for the integrity check.
-            let mut checksum = std::thread::scope(|scope| {
+            let (mut checksum, is_erasure_safe) = std::thread::scope(|scope| {
                 let thread = scope.spawn(|| compute_checksum(&file, Some(&mut scan), progress));
-                let result = if checks_integrity { lock.check_integrity() } else { Ok(()) };
+                let result = lock.check_file(&file, checks_integrity);
                 let checksum = thread.join().expect("computing a checksum does not panic")?;
-                result.map(|()| checksum)
+                result.map(|is_erasure_safe| (checksum, is_erasure_safe))
             })?;
             let (has_changed, oversized_row) = file.apply_overflow_scan(&scan);
             if checks_integrity && let Some(LongRow { page_number, size_bytes, .. }) = oversized_row
@@ -81,7 +84,8 @@ impl Import {
                     lock.find_table_name(page_number)?
                 );
             }
-            if has_changed {
+            file.erases_free_space = is_erasure_safe;
+            if has_changed || !is_erasure_safe {
                 begin_phase(progress, "Checking", Some(file.size_bytes));
                 checksum = compute_checksum(&file, None, progress)?;
             }

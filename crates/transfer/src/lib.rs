@@ -7,7 +7,9 @@
 mod dump;
 mod export;
 mod import;
+mod integrity;
 mod progress;
+mod shared_lock;
 mod source;
 pub mod sql_splitter;
 

@@ -30,7 +30,12 @@ use rusqlite::{
     ffi,
 };
 
-use crate::{dump::build_database, progress::begin_phase};
+use crate::{
+    dump::build_database,
+    integrity::{find_corruption, find_reference_conflict},
+    progress::begin_phase,
+    shared_lock::acquire_shared_lock,
+};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const PREFIX_BYTES: u64 = 4096;
@@ -46,6 +51,8 @@ pub(crate) struct DatabaseFile {
     modified_at: SystemTime,
     header: SqliteHeader,
     free_space: FreeSpace,
+    /// Is false for a corrupt file, whose free space may overlap live rows.
+    pub erases_free_space: bool,
     /// The start and the length of each unused end of an overflow page that is not zeros.
     stale_tails: BTreeMap<u64, usize>,
     pub size_bytes: u64,
@@ -104,14 +111,25 @@ impl SourceReader<'_> {
 
     fn open_database(
         &self,
-        file: File,
+        mut file: File,
         path: &Path,
         prefix: &[u8],
     ) -> Result<(DatabaseFile, DatabaseLock)> {
-        let header = SqliteHeader::parse(prefix)?;
+        SqliteHeader::parse(prefix)?;
+        let has_file = |suffix| add_suffix(path, suffix).try_exists();
+        // A writer in exclusive locking mode has no `-shm`, and never releases its lock.
+        if has_file("-wal")? && !has_file("-shm")? {
+            return self.recover_copy(path, "-wal");
+        }
+        // SQLite creates a missing `-wal` even for a read-only connection. This lock prevents other
+        // processes from deleting that file and from changing the journal mode.
+        let lock_connection = open_read_only(path, "mode=ro").map_err(convert_error)?;
+        acquire_shared_lock(&lock_connection, BUSY_TIMEOUT).map_err(convert_error)?;
+        file.rewind()?;
+        let header = SqliteHeader::parse(&read_prefix(&mut file)?)?;
         let modified_at = file.metadata()?.modified()?;
-        if add_suffix(path, "-wal").try_exists()? {
-            if !add_suffix(path, "-shm").try_exists()? {
+        if has_file("-wal")? {
+            if !has_file("-shm")? {
                 return self.recover_copy(path, "-wal");
             }
             self.back_up_database(&begin_read(path, "readonly_shm=1").map_err(convert_error)?)?;
@@ -212,6 +230,7 @@ impl DatabaseFile {
             modified_at: metadata.modified()?,
             header,
             free_space,
+            erases_free_space: true,
             stale_tails: BTreeMap::new(),
             size_bytes,
         })
@@ -236,8 +255,10 @@ impl DatabaseFile {
             if offset == 0 {
                 chunk[..HEADER_BYTES].copy_from_slice(self.header.as_bytes());
             }
-            self.free_space.erase_pages(offset, &mut chunk);
-            erase_tails(&self.stale_tails, offset, &mut chunk);
+            if self.erases_free_space {
+                self.free_space.erase_pages(offset, &mut chunk);
+                erase_tails(&self.stale_tails, offset, &mut chunk);
+            }
             Ok(chunk)
         })
     }
@@ -249,43 +270,25 @@ impl DatabaseLock {
         self.0.query_row(sql, [page_number], |row| row.get(0)).map_err(convert_error)
     }
 
-    /// Checks the structure of every page, but not that indexes match their tables.
-    pub fn check_integrity(&self) -> Result<()> {
-        // A constraint may call a function that only the application defines.
-        self.0.execute_batch("PRAGMA ignore_check_constraints = on")?;
-        match self.find_corruption().map_err(convert_error)? {
+    /// Returns whether erasing the free space of `file` is safe. With `checks_integrity`, a corrupt file
+    /// is an error.
+    pub fn check_file(&self, file: &DatabaseFile, checks_integrity: bool) -> Result<bool> {
+        let conflict = find_reference_conflict(&self.0, &file.free_space).map_err(convert_error)?;
+        if !checks_integrity {
+            return Ok(conflict.is_none());
+        }
+        match find_corruption(&self.0).map_err(convert_error)?.or(conflict) {
+            Some(text) if text.contains("index ") => bail!(
+                "an index is corrupt, or was built by a SQLite whose functions differ from those of \
+                 version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it: {text}",
+                rusqlite::version()
+            ),
             Some(text) => bail!(
                 "the file is corrupt (--skip-integrity-check imports it as it is): {}",
                 text.trim_start_matches("*** in database main ***\n")
             ),
-            None => Ok(()),
+            None => Ok(true),
         }
-    }
-
-    /// Skips the tables that need a collation, a function or a module of the application.
-    fn find_corruption(&self) -> rusqlite::Result<Option<String>> {
-        let check = |argument: &str| {
-            let sql = format!("PRAGMA quick_check({argument})");
-            match self.0.query_row(&sql, [], |row| row.get::<_, String>(0)) {
-                Err(error) if is_sql_error(&error) => Ok(None),
-                Err(error) if error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt) => {
-                    Ok(Some(error.to_string()))
-                }
-                result => result.map(Some),
-            }
-        };
-        let is_problem = |text: &String| text != "ok";
-        if let Some(text) = check("1")? {
-            return Ok(Some(text).filter(is_problem));
-        }
-        let mut tables =
-            self.0.prepare("SELECT quote(name) FROM sqlite_schema WHERE type = 'table'")?;
-        for name in tables.query_map([], |row| row.get::<_, String>(0))? {
-            if let Some(text) = check(&name?)?.filter(is_problem) {
-                return Ok(Some(text));
-            }
-        }
-        Ok(None)
     }
 }
 
@@ -298,14 +301,7 @@ fn find_redirected_database() -> Option<PathBuf> {
     (magic == *MAGIC && is_at_start && !path.starts_with("/dev/fd")).then_some(path)
 }
 
-fn is_sql_error(error: &rusqlite::Error) -> bool {
-    matches!(error, rusqlite::Error::SqlInputError { .. })
-        || error
-            .sqlite_error()
-            .is_some_and(|error| error.extended_code.get() & 0xff == ffi::SQLITE_ERROR)
-}
-
-fn begin_read(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
+fn open_read_only(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
     let path = path.to_str().ok_or_else(|| rusqlite::Error::InvalidPath(path.to_owned()))?;
     let flags = OpenFlags::SQLITE_OPEN_READ_ONLY
         | OpenFlags::SQLITE_OPEN_URI
@@ -314,6 +310,11 @@ fn begin_read(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
     let connection = Connection::open_with_flags(uri, flags)?;
     connection.busy_timeout(BUSY_TIMEOUT)?;
     connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
+    Ok(connection)
+}
+
+fn begin_read(path: &Path, parameter: &str) -> rusqlite::Result<Connection> {
+    let connection = open_read_only(path, parameter)?;
     connection.execute_batch("BEGIN")?;
     connection.query_row("PRAGMA schema_version", [], |_| Ok(()))?;
     Ok(connection)

@@ -10,6 +10,9 @@ use anyhow::{Result, anyhow, ensure};
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// Stops an unterminated quote from loading the rest of the script into memory.
 pub const MAX_STATEMENT_BYTES: usize = 64 * 1024 * 1024;
+/// The prefix of a statement can be valid SQL with another effect.
+pub const UNTERMINATED_STATEMENT_MESSAGE: &str =
+    "the script may be truncated: its last statement has no semicolon; add one if it is complete";
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct ScriptStatement {
@@ -41,6 +44,10 @@ impl StatementSplitter {
         self.offset -= consumed_bytes;
         self.buffer.extend_from_slice(chunk);
         self.is_input_complete = chunk.is_empty();
+    }
+
+    pub(crate) fn get_unscanned_input(&self) -> &[u8] {
+        &self.buffer[self.offset..]
     }
 
     /// Returns `None` if the next statement needs more input, or after the last one.

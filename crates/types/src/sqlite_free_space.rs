@@ -7,7 +7,10 @@ use std::ops::Range;
 
 use roaring::RoaringBitmap;
 
-use crate::sqlite_header::{HEADER_BYTES, SqliteHeader};
+use crate::{
+    Result, ensure,
+    sqlite_header::{HEADER_BYTES, SqliteHeader},
+};
 
 const RESERVED_BYTES_OFFSET: usize = 20;
 const FIRST_TRUNK_OFFSET: usize = 32;
@@ -29,6 +32,25 @@ pub struct FreeSpace {
     next_trunk: u32,
     trunks: RoaringBitmap,
     leaves: RoaringBitmap,
+}
+
+/// Verifies that the freelist and the B-trees reference no page twice. Otherwise, erasing free pages or
+/// the ends of overflow pages could zero live rows.
+pub struct PageReferenceCheck(RoaringBitmap);
+
+impl PageReferenceCheck {
+    /// Returns the arguments for [`Self::add_reference`]. It needs no collation or function of the
+    /// schema, and `temp` avoids a user's table of the same name.
+    pub const QUERY: &str = "SELECT pageno FROM temp.dbstat('main')";
+
+    pub fn add_reference(&mut self, page_number: i64) -> Result<()> {
+        ensure!(
+            u32::try_from(page_number).is_ok_and(|page_number| self.0.insert(page_number)),
+            InvalidArgument,
+            "the freelist and the B-trees have two references to page {page_number}"
+        );
+        Ok(())
+    }
 }
 
 fn read_u16(bytes: &[u8], offset: usize) -> Option<usize> {
@@ -103,11 +125,22 @@ impl FreeSpace {
         }
     }
 
-    /// Forgets the leaves that were already free in an `earlier` version of the file.
-    pub fn exclude_leaves(&mut self, earlier: &Self) {
+    pub fn has_pointer_map(&self) -> bool {
+        self.has_pointer_map
+    }
+
+    /// Like [`Self::list_free_offsets`], without the leaves of an `earlier` version of the file.
+    pub fn list_freed_offsets(&self, earlier: &Self) -> impl Iterator<Item = u64> {
+        let mut leaves = self.leaves.clone();
         if self.page_size == earlier.page_size {
-            self.leaves -= &earlier.leaves;
+            leaves -= &earlier.leaves;
         }
+        (leaves | &self.trunks).into_iter().map(|page_number| self.get_offset(page_number))
+    }
+
+    /// Requires the whole freelist.
+    pub fn create_reference_check(&self) -> PageReferenceCheck {
+        PageReferenceCheck(&self.trunks | &self.leaves)
     }
 
     /// Returns the offsets of the known free pages, in ascending order.

@@ -3,8 +3,8 @@
 use std::fs;
 
 use pagefork_sdk::Method;
-use pagefork_test_support::{capture_output, get_extension_path};
-use tokio::process::Command;
+use pagefork_test_support::{TEST_TIMEOUT, capture_output, get_extension_path, wait_until};
+use tokio::{io::AsyncWriteExt, net::TcpStream, process::Command};
 
 use crate::fixture::*;
 
@@ -96,4 +96,64 @@ async fn erase_rows_deleted_before_an_import() {
         response.unwrap().check_status().unwrap();
         check_export(&fixture, &rest_tenant).await;
     }
+}
+
+/// SQLite does not journal free pages, so a rollback to a savepoint does not restore their zeros.
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_free_pages_that_a_rolled_back_statement_filled() {
+    const ROLLBACK_SQL: &str =
+        "BEGIN; SAVEPOINT copy; CREATE TABLE copies AS SELECT email FROM people;
+        ROLLBACK TO copy; PRAGMA user_version = 1; COMMIT";
+    let fixture = Fixture::start().await;
+    let client = &fixture.cluster.client;
+    for tenant in ["hrana", "extension"] {
+        let token = fixture.create_tenant(tenant).await;
+        let script = format!(
+            "{FILL_SQL} CREATE TABLE padding AS SELECT zeroblob(1000000); DROP TABLE padding"
+        );
+        client.execute_script(tenant, "main", &script).await.unwrap();
+        if tenant == "hrana" {
+            client.execute_script(tenant, "main", ROLLBACK_SQL).await.unwrap();
+        } else {
+            let url = client.get_branch(tenant, "main").await.unwrap().url;
+            let mut shell = Command::new("sqlite3");
+            shell.env("PAGEFORK_TOKEN", token).args([
+                ":memory:",
+                &format!(".load {}", get_extension_path()),
+                &format!(".open file:{url}?vfs=pagefork"),
+                ROLLBACK_SQL,
+            ]);
+            capture_output(&mut shell).await.unwrap();
+        }
+        client.execute_script(tenant, "main", DELETE_SQL).await.unwrap();
+        check_export(&fixture, tenant).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_free_pages_of_an_upload_after_a_disconnect() {
+    let fixture = Fixture::start().await;
+    let (token, client) = (fixture.create_tenant("acme").await, &fixture.cluster.client);
+    let padding_sql =
+        "; CREATE TABLE padding AS SELECT replace(hex(zeroblob(4000000)), '00', '@private');
+        DROP TABLE padding";
+    let script = [FILL_SQL, DELETE_SQL, padding_sql].concat();
+    fixture.create_database("app.db", "", 1).execute_batch(&script).unwrap();
+    let body = fs::read(fixture.get_path("app.db")).unwrap();
+    let head = format!(
+        "PUT /v1/tenants/acme/branches/main/database HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\
+         Content-Length: {}\r\n\r\n",
+        body.len()
+    );
+    let mut socket = TcpStream::connect(&client.get_url()["http://".len()..]).await.unwrap();
+    socket.write_all(&[head.as_bytes(), &body].concat()).await.unwrap();
+    let is_committed = async || client.get_branch("acme", "main").await.unwrap().logical_bytes > 0;
+    wait_until(is_committed, TEST_TIMEOUT).await;
+    drop(socket);
+    let is_erased = async || {
+        fixture.run_pagefork(&["export", "acme", "main", "out.db", "--force"]).await.unwrap();
+        !String::from_utf8_lossy(&fs::read(fixture.get_path("out.db")).unwrap())
+            .contains("@private")
+    };
+    wait_until(is_erased, TEST_TIMEOUT).await;
 }

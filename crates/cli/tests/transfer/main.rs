@@ -1,8 +1,10 @@
 //! `pagefork import` and `pagefork export`, on files as users have them.
 
+mod corruption;
 mod deleted_rows;
 mod directory;
 mod export;
 mod fixture;
 mod import;
+mod local_files;
 mod refusals;

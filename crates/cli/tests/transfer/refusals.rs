@@ -38,6 +38,12 @@ async fn refuse_bad_files_by_cause_and_leave_the_branch_empty() {
         (&dump.as_bytes()[..dump.len() - 4], "truncated at line 3"),
         (format!("{dump}ROLLBACK; -- due to errors").as_bytes(), "ROLLBACK"),
         (format!("{dump}INSERT INTO u VALUES (1);\nCOMMIT;").as_bytes(), "line 4: no such table"),
+        (
+            format!("CREATE TABLE u(a);\n{dump}ROLLBACK; -- due to errors\n{dump}COMMIT;")
+                .as_bytes(),
+            "line 5: the dump is incomplete",
+        ),
+        (b"CREATE TABLE t(a);\nINSERT INTO t VALUES\n(1)", "may be truncated"),
         (b"ATTACH 'other.db' AS other;", "not authorized"),
         (b"ATTACH 'other' || '.db' AS other;", "not authorized"),
         (b"CREATE TABLE t(a); VACUUM INTO 'other.db';", "authoriz"),

@@ -1,0 +1,73 @@
+//! Files that SQLite reads without an error, although their structures contradict each other.
+
+use std::fs;
+
+use pagefork_sdk::Method;
+use pagefork_test_support::assert_contains;
+use rusqlite::Connection;
+
+use crate::fixture::*;
+
+/// Creates a file whose freelist references the overflow page of the row in `documents`.
+fn create_corrupt_freelist(fixture: &Fixture, name: &str, final_sql: &str) -> Vec<u8> {
+    const OVERFLOW_PAGE_NUMBER: u32 = 3;
+    let script = format!(
+        "PRAGMA page_size = 4096; CREATE TABLE documents AS SELECT format('%.5000c', 'x') AS body;
+         CREATE TABLE dbstat(name TEXT COLLATE NOCASE UNIQUE);
+         CREATE TABLE dropped AS SELECT zeroblob(20000); DROP TABLE dropped; {final_sql}"
+    );
+    let path = fixture.get_path(name);
+    Connection::open(&path).unwrap().execute_batch(&script).unwrap();
+    let mut bytes = fs::read(&path).unwrap();
+    let trunk_number = u32::from_be_bytes(bytes[32..36].try_into().unwrap()) as usize;
+    bytes[(trunk_number - 1) * 4096 + 8..][..4]
+        .copy_from_slice(&OVERFLOW_PAGE_NUMBER.to_be_bytes());
+    fs::write(path, &bytes).unwrap();
+    bytes
+}
+
+async fn assert_intact_document(fixture: &Fixture) {
+    let body = fixture.query_text("acme", "main", "SELECT body FROM documents").await;
+    assert_eq!(body.matches('x').count(), 5000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_live_pages_of_a_corrupt_freelist_in_an_unchecked_import() {
+    let fixture = Fixture::start().await;
+    create_corrupt_freelist(&fixture, "app.db", "");
+    fixture.create_tenant("acme").await;
+    let arguments = ["import", "acme", "main", "app.db", "--skip-integrity-check"];
+    fixture.run_pagefork(&arguments).await.unwrap();
+    assert_intact_document(&fixture).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_live_pages_of_a_corrupt_freelist_in_an_upload() {
+    let fixture = Fixture::start().await;
+    let body = create_corrupt_freelist(&fixture, "app.db", "");
+    fixture.create_tenant("acme").await;
+    let path = "/v1/tenants/acme/branches/main/database";
+    let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body).await.unwrap();
+    assert_intact_document(&fixture).await;
+    assert_contains(&response.check_status().unwrap_err().to_string(), "two references to page 3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_corrupt_freelist_despite_an_unknown_collation() {
+    let fixture = Fixture::start().await;
+    let sql = "PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, 'NOCASE', 'LOCALIZED')";
+    create_corrupt_freelist(&fixture, "app.db", sql);
+    let error = fixture.import_file("acme", "app.db").await.unwrap_err();
+    assert_contains(&error, "two references to page 3");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_stale_expression_index() {
+    let fixture = Fixture::start().await;
+    let sql = "PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, 'length(data)', 'octet_length(data)')";
+    fixture.create_database("app.db", "", 10).execute_batch(sql).unwrap();
+    let error = fixture.import_file("acme", "app.db").await.unwrap_err();
+    assert_contains(&error, "missing from index t_length");
+}

@@ -1,0 +1,71 @@
+//! Checks a source file with the version of SQLite that query nodes run.
+
+use pagefork_types::sqlite_free_space::{FreeSpace, PageReferenceCheck};
+use rusqlite::{Connection, ErrorCode, Result, ffi};
+
+/// Describes why [`PageReferenceCheck`] fails, if it does.
+pub(crate) fn find_reference_conflict(
+    connection: &Connection,
+    free_space: &FreeSpace,
+) -> Result<Option<String>> {
+    let find_conflict = || {
+        let mut check = free_space.create_reference_check();
+        let mut statement = connection.prepare(PageReferenceCheck::QUERY)?;
+        for page_number in statement.query_map([], |row| row.get(0))? {
+            if let Err(error) = check.add_reference(page_number?) {
+                return Ok(Some(error.message.to_string()));
+            }
+        }
+        Ok(None)
+    };
+    match find_conflict() {
+        Err(error) if is_corruption(&error) || is_sql_error(&error) => Ok(Some(error.to_string())),
+        result => result,
+    }
+}
+
+/// Skips the checks that need a collation, a function or a module of the application.
+pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>> {
+    // A constraint may call a function that only the application defines.
+    connection.execute_batch("PRAGMA ignore_check_constraints = on")?;
+    let run_check = |pragma: &str, argument: &str| {
+        let sql = format!("PRAGMA {pragma}({argument})");
+        match connection.query_row(&sql, [], |row| row.get::<_, String>(0)) {
+            Err(error) if is_sql_error(&error) => Ok(None),
+            Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
+            result => result.map(Some),
+        }
+    };
+    let is_problem = |text: &String| text != "ok";
+    if let Some(text) = run_check("integrity_check", "1")? {
+        return Ok(Some(text).filter(is_problem));
+    }
+    // This one evaluates no index expression.
+    if let Some(text) = run_check("quick_check", "1")?.filter(is_problem) {
+        return Ok(Some(text));
+    }
+    let mut tables =
+        connection.prepare("SELECT quote(name) FROM sqlite_schema WHERE type = 'table'")?;
+    for name in tables.query_map([], |row| row.get::<_, String>(0))? {
+        let name = name?;
+        let text = match run_check("integrity_check", &name)? {
+            None => run_check("quick_check", &name)?,
+            text => text,
+        };
+        if let Some(text) = text.filter(is_problem) {
+            return Ok(Some(text));
+        }
+    }
+    Ok(None)
+}
+
+fn is_corruption(error: &rusqlite::Error) -> bool {
+    error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
+}
+
+fn is_sql_error(error: &rusqlite::Error) -> bool {
+    matches!(error, rusqlite::Error::SqlInputError { .. })
+        || error
+            .sqlite_error()
+            .is_some_and(|error| error.extended_code.get() & 0xff == ffi::SQLITE_ERROR)
+}
