@@ -1,8 +1,9 @@
 //! Connections to the branches of PostgreSQL tenants.
 
-use std::{env, ffi::OsStr, os::unix::ffi::OsStrExt, path, process::Command};
+use std::{env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, path, process::Command};
 
-use tokio_postgres::{Client, Config, NoTls};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls, error::DbError};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::{ApiClient, encode_path_segment};
@@ -41,17 +42,40 @@ impl ApiClient {
     /// Connects to a branch's `url` with this client's token and trusted certificates. A spawned task
     /// performs the connection's I/O until the result is dropped.
     pub async fn connect_postgres(&self, url: &str) -> Result<Client, tokio_postgres::Error> {
+        self.connect_postgres_with_notices(url, drop).await
+    }
+
+    /// Calls `handle_notice` for each notice or warning, before its statement returns.
+    pub async fn connect_postgres_with_notices(
+        &self,
+        url: &str,
+        handle_notice: impl FnMut(DbError) + Send + 'static,
+    ) -> Result<Client, tokio_postgres::Error> {
         // This library has no such mode, because the connector verifies the certificate and host name.
         let mut config: Config = url.replace("sslmode=verify-full", "sslmode=require").parse()?;
         config.password(self.get_token());
         let Some(connector) = self.get_tls_connector() else {
             let (client, connection) = config.connect(NoTls).await?;
-            tokio::spawn(connection);
+            tokio::spawn(run_connection(connection, handle_notice));
             return Ok(client);
         };
         let connector = MakeRustlsConnect::new((**connector.config()).clone());
         let (client, connection) = config.connect(connector).await?;
-        tokio::spawn(connection);
+        tokio::spawn(run_connection(connection, handle_notice));
         Ok(client)
+    }
+}
+
+async fn run_connection(
+    mut connection: Connection<
+        impl AsyncRead + AsyncWrite + Unpin,
+        impl AsyncRead + AsyncWrite + Unpin,
+    >,
+    mut handle_notice: impl FnMut(DbError),
+) {
+    while let Some(Ok(message)) = poll_fn(|context| connection.poll_message(context)).await {
+        if let AsyncMessage::Notice(notice) = message {
+            handle_notice(notice);
+        }
     }
 }

@@ -21,8 +21,7 @@ use super::{
     directory_import::import_directory,
     output::Output,
     postgres_export::{ExportSource, export_dump, run_at_position, select_database},
-    postgres_import::{analyze_tables, load_dump},
-    postgres_sql::convert_error,
+    postgres_import::{ImportConnection, analyze_tables, load_dump},
 };
 
 pub const IMPORT_EXAMPLES: &str = "\
@@ -58,7 +57,7 @@ pub struct ImportCommand {
     /// With --directory, the number of concurrent imports.
     #[arg(long, conflicts_with = "tenant", default_value_t = 16, value_parser = clap::value_parser!(u16).range(1..=256))]
     jobs: u16,
-    /// Do not run SQLite's quick_check on the file first.
+    /// Do not run SQLite's integrity_check on the file first.
     #[arg(long)]
     skip_integrity_check: bool,
     /// PostgreSQL: the existing database to import into [default: postgres].
@@ -96,13 +95,13 @@ impl ImportCommand {
         let Branch { url, logical_bytes, .. } = client.get_branch(&tenant, &branch).await?;
         if is_postgres_url(&url) {
             let url = select_database(&url, self.database.as_deref());
-            let connection = client.connect_postgres(&url).await.map_err(convert_error)?;
+            let connection = ImportConnection::connect(client, &url).await?;
             let import = async {
                 let load = load_dump(&connection, (!is_standard_stream(&file)).then_some(&file));
                 run_until_signal(load).await?.commit().await
             };
             let lsn = import.await.with_context(|| format!("cannot import {file:?}"))?;
-            if let Err(error) = run_until_signal(analyze_tables(&connection)).await {
+            if let Err(error) = run_until_signal(analyze_tables(&connection.client)).await {
                 eprintln!("warning: the import was committed, but ANALYZE failed: {error:#}");
             }
             return Ok(

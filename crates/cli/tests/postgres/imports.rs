@@ -76,6 +76,7 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         CREATE UNLOGGED TABLE scratch AS SELECT 1 AS id; CREATE EXTENSION citext;
         CREATE ROLE other; GRANT other TO postgres; GRANT CREATE ON SCHEMA public TO other;
         CREATE SEQUENCE other_sequence; ALTER SEQUENCE other_sequence OWNER TO other;
+        CREATE TABLE notes (author name DEFAULT SESSION_USER); GRANT ALL ON notes TO other;
         REVOKE other FROM postgres";
     run_query(&main, schema).await;
     let url = fixture.format_url(0, "main");
@@ -102,6 +103,33 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; --'", "multiple commands"),
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
+        ("DO $$ BEGIN SET LOCAL search_path = other; END $$;", "changing search_path"),
+        ("DO $$ BEGIN PERFORM set_config('app.id', '1', true); END $$;", "changing app.id"),
+        (
+            "INSERT INTO scratch SELECT length(set_config('timezone', 'Asia/Tokyo', true));",
+            "changing timezone",
+        ),
+        ("DO $$ BEGIN CREATE TEMP TABLE staged () ON COMMIT DROP; END $$;", "ON COMMIT in"),
+        (
+            "BEGIN; SET LOCAL a.b = 1; SAVEPOINT s; SET a.b = 2; ROLLBACK TO s; END;",
+            "ROLLBACK TO after",
+        ),
+        ("BEGIN READ ONLY; DELETE FROM items; COMMIT;", "read-only transaction"),
+        ("GRANT SELECT ON pg_statistic TO other;", "no privileges were granted"),
+        (
+            "SET client_min_messages = error; DO $$ BEGIN REVOKE ALL ON LANGUAGE sql FROM PUBLIC; END $$;",
+            "no privileges could be revoked",
+        ),
+        (
+            "SET SESSION AUTHORIZATION created_role; GRANT ALL ON created TO SESSION_USER;",
+            "SESSION_USER",
+        ),
+        ("SET SESSION AUTHORIZATION other; INSERT INTO notes DEFAULT VALUES;", "SESSION_USER"),
+        ("DELETE FROM items", "may be truncated"),
+        (
+            r"SET standard_conforming_strings = off; SELECT 'a\'; DELETE FROM items; --';",
+            "unterminated",
+        ),
     ] {
         let error = import(&format!("{CHANGES}\n{statements}")).await.unwrap_err();
         assert_contains(&error, expected_text);

@@ -99,3 +99,27 @@ INSERT INTO steps (name) VALUES ('temporary');
 COMMIT;
 CREATE TEMPORARY TABLE steps ON COMMIT DROP AS SELECT 'temporary' AS name;
 INSERT INTO steps (name) VALUES ('after the temporary tables');
+SELECT set_config('app.step', coalesce(current_setting('app.missing', true), 'session'), false);
+SELECT set_config('app.step', 'local', 't');
+INSERT INTO steps (name) VALUES (current_setting('app.step'));
+
+-- A deferred trigger sees the rows of its own transaction, and no later one.
+CREATE TABLE entries (id integer);
+CREATE FUNCTION count_entries() RETURNS trigger LANGUAGE plpgsql SET search_path = public
+    AS $$ BEGIN INSERT INTO steps (name) SELECT count(*) FROM entries; RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER deferred_count AFTER INSERT ON entries INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION count_entries();
+CREATE CONSTRAINT TRIGGER immediate_count AFTER INSERT ON entries DEFERRABLE
+    FOR EACH ROW EXECUTE FUNCTION count_entries();
+INSERT INTO entries VALUES (1);
+BEGIN;
+SET CONSTRAINTS ALL DEFERRED;
+INSERT INTO entries VALUES (2);
+COMMIT;
+BEGIN READ ONLY;
+SELECT count(*) FROM entries;
+COMMIT;
+BEGIN;
+INSERT INTO entries VALUES (3);
+INSERT INTO entries VALUES (4);
+COMMIT;

@@ -5,8 +5,10 @@
 //!
 //! Invariant: the import is one transaction, which commits only if the whole dump has been read.
 
+mod connection;
 mod grantor;
 mod roles;
+mod session_state;
 mod transaction;
 
 use std::{path::Path, pin::pin, process::Stdio};
@@ -14,13 +16,16 @@ use std::{path::Path, pin::pin, process::Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::SinkExt;
-use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, ScriptStatement};
+use pagefork_transfer::sql_splitter::{
+    BYTE_ORDER_MARK, ScriptStatement, UNTERMINATED_STATEMENT_MESSAGE,
+};
 use tokio::{
     fs::File,
     io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
 };
 use tokio_postgres::Client;
 
+pub use self::connection::ImportConnection;
 use self::transaction::ImportTransaction;
 use super::{
     postgres_export::create_tool_command,
@@ -35,10 +40,10 @@ const DUMP_TRAILER: &[u8] = b"-- PostgreSQL database dump complete";
 
 /// `path` is `None` for standard input. The caller commits the result.
 pub async fn load_dump<'a>(
-    client: &'a Client,
+    connection: &'a ImportConnection,
     path: Option<&Path>,
 ) -> Result<ImportTransaction<'a>> {
-    let mut transaction = ImportTransaction::begin(client).await?;
+    let mut transaction = ImportTransaction::begin(connection).await?;
     match path {
         Some(path) if path.is_dir() => run_archive(&mut transaction, path).await?,
         Some(path) => {
@@ -101,6 +106,7 @@ async fn run_script(
     let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
     let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
     let (mut is_complete, mut data_line_count) = (true, 0);
+    let mut statement_count = 0_u64;
     loop {
         line.clear();
         read_line(&mut input, &mut line).await?;
@@ -123,6 +129,8 @@ async fn run_script(
             let line_number = line_number + data_line_count;
             let result = run_statement(transaction, &sql, &mut input).await;
             data_line_count += result.with_context(|| format!("line {line_number}"))?;
+            statement_count += 1;
+            ensure!(!line.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
         }
         if line.is_empty() {
             ensure!(is_complete, "the dump is truncated");
@@ -138,7 +146,9 @@ async fn run_statement(
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
     if list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("copy")) {
-        return copy_rows(transaction.client, sql, input).await;
+        transaction.check_session_user(sql)?;
+        let line_count = copy_rows(transaction.client, sql, input).await?;
+        return transaction.finish_data_statement().await.map(|()| line_count);
     }
     transaction.run_statement(sql).await.map(|()| 0)
 }

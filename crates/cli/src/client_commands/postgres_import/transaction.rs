@@ -6,7 +6,11 @@
 use anyhow::{Context, Result, bail, ensure};
 use tokio_postgres::Client;
 
-use super::roles::{execute_statement, run_with_roles};
+use super::{
+    ImportConnection,
+    roles::{execute_statement, run_with_roles},
+    session_state::{DefinitionSummary, SessionState},
+};
 use crate::client_commands::{
     postgres_splitter::{list_tokens, split_keywords},
     postgres_sql::convert_error,
@@ -16,9 +20,19 @@ const BEGIN_BLOCK: &str = "SAVEPOINT pagefork_block";
 const COMMIT_BLOCK: &str =
     concat!(include_str!("check_constraints.sql"), "; RELEASE pagefork_block");
 const ROLL_BACK_BLOCK: &str = "ROLLBACK TO pagefork_block; RELEASE pagefork_block";
+const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
 
 pub struct ImportTransaction<'a> {
     pub client: &'a Client,
+    connection: &'a ImportConnection,
+    definitions: DefinitionSummary,
+    state: SessionState,
+    /// Whether an `INSERT` or `COPY` has run since `state` was read. One check covers a series of them.
+    is_state_stale: bool,
+    /// Whether `SET SESSION AUTHORIZATION` has selected a role other than the real session user.
+    has_session_role: bool,
+    /// Whether a `SET` has overridden a `SET LOCAL` in this block.
+    has_overridden_setting: bool,
     /// Whether the script is between its own `BEGIN` and `COMMIT`.
     is_in_block: bool,
     /// What `SET LOCAL` has replaced. Releasing a savepoint does not restore it.
@@ -28,12 +42,21 @@ pub struct ImportTransaction<'a> {
 }
 
 impl<'a> ImportTransaction<'a> {
-    pub async fn begin(client: &'a Client) -> Result<Self> {
+    pub async fn begin(connection: &'a ImportConnection) -> Result<Self> {
+        let client = &connection.client;
         let sql = concat!("BEGIN;", include_str!("lock_sequences.sql"));
         let result = client.batch_execute(sql).await.map_err(convert_error);
         result.context("cannot begin the import's transaction")?;
+        client.batch_execute(ENABLE_WARNINGS).await.map_err(convert_error)?;
+        let definitions = DefinitionSummary::read_catalogs(client).await?;
         Ok(Self {
             client,
+            connection,
+            state: SessionState::read_state(client, &definitions).await?,
+            definitions,
+            is_state_stale: false,
+            has_session_role: false,
+            has_overridden_setting: false,
             is_in_block: false,
             replaced_settings: Vec::new(),
             transaction_tables: Vec::new(),
@@ -41,7 +64,8 @@ impl<'a> ImportTransaction<'a> {
     }
 
     /// Returns a position that contains the import.
-    pub async fn commit(self) -> Result<u64> {
+    pub async fn commit(mut self) -> Result<u64> {
+        self.check_data_statements().await?;
         ensure!(!self.is_in_block, "the script ends inside a transaction; end it with COMMIT");
         let result = self.client.batch_execute("COMMIT").await;
         result.map_err(|error| match error.as_db_error().map(|error| error.severity()) {
@@ -60,8 +84,17 @@ impl<'a> ImportTransaction<'a> {
     pub async fn run_statement(&mut self, sql: &str) -> Result<()> {
         // These can have millions of tokens.
         if list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("insert")) {
-            return execute_statement(self.client, sql).await.map_err(convert_error);
+            self.check_session_user(sql)?;
+            execute_statement(self.client, sql).await.map_err(convert_error)?;
+            return self.finish_data_statement().await;
         }
+        self.check_data_statements().await?;
+        let previous_definitions = self.definitions.clone();
+        self.definitions.add_sql(sql);
+        if self.definitions != previous_definitions {
+            self.refresh_state().await?;
+        }
+        self.check_session_user(sql)?;
         let keywords = split_keywords(sql);
         let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
         if let ["begin" | "start", ..] = tokens[..] {
@@ -76,24 +109,131 @@ impl<'a> ImportTransaction<'a> {
         } else if tokens.windows(4).any(|window| window == ["on", "commit", "delete", "rows"]) {
             bail!("ON COMMIT DELETE ROWS is not supported, because an import is one transaction");
         } else {
+            ensure!(
+                !(self.has_overridden_setting && tokens.starts_with(&["rollback"])),
+                "ROLLBACK TO after both SET LOCAL and SET of one setting is not supported"
+            );
             self.record_settings(&tokens).await?;
             run_with_roles(self.client, sql, &tokens).await?;
             self.transaction_tables.extend(find_transaction_table(&tokens).map(str::to_owned));
+            self.finish_statement(&tokens).await?;
         }
-        self.discard_block_state().await
+        if let ["begin" | "start", modes @ ..] | ["set", "transaction", modes @ ..] = &tokens[..]
+            && self.is_in_block
+            && modes.windows(2).any(|window| window == ["read", "only"])
+        {
+            // The server restores the mode when the block's savepoint ends.
+            self.client.batch_execute("SET TRANSACTION READ ONLY").await.map_err(convert_error)?;
+            self.refresh_state().await?;
+        }
+        self.discard_block_state().await?;
+        self.connection.check_privilege_warnings()
+    }
+
+    /// `SET ROLE` replaces `SET SESSION AUTHORIZATION`, and leaves `SESSION_USER` unchanged.
+    pub fn check_session_user(&self, sql: &str) -> Result<()> {
+        const COMMANDS_WITHOUT_EXPRESSIONS: [&str; 5] =
+            ["comment", "grant", "reset", "revoke", "set"];
+        if !self.has_session_role {
+            return Ok(());
+        }
+        let command = list_tokens(sql).next().unwrap_or_default().to_ascii_lowercase();
+        ensure!(
+            (!self.definitions.has_session_user
+                || COMMANDS_WITHOUT_EXPRESSIONS.contains(&&*command))
+                && !list_tokens(sql).any(|token| token.eq_ignore_ascii_case("session_user")),
+            "the statement may evaluate SESSION_USER, which is not supported after SET SESSION \
+             AUTHORIZATION; use SET ROLE and CURRENT_USER"
+        );
+        Ok(())
+    }
+
+    /// Follows an `INSERT` or `COPY`.
+    pub async fn finish_data_statement(&mut self) -> Result<()> {
+        self.is_state_stale = true;
+        if self.definitions.has_constraint_trigger {
+            self.fire_deferred_triggers().await?;
+        }
+        self.connection.check_privilege_warnings()
+    }
+
+    async fn check_data_statements(&mut self) -> Result<()> {
+        if !self.is_state_stale {
+            return Ok(());
+        }
+        let previous_state = self.refresh_state().await?;
+        (self.state.check_settings(&previous_state, |_| false))
+            .and(self.state.check_temporary_tables(&previous_state))
+            .context("in a preceding INSERT or COPY")
+    }
+
+    /// Fails if the statement has changed state that its `tokens` do not name.
+    async fn finish_statement(&mut self, tokens: &[&str]) -> Result<()> {
+        let may_have_deferred_events = match tokens {
+            ["set", "constraints", ..] => true,
+            ["alter" | "comment" | "grant" | "reset" | "revoke" | "set", ..] => false,
+            _ => self.definitions.has_constraint_trigger,
+        };
+        if may_have_deferred_events {
+            self.fire_deferred_triggers().await?;
+        }
+        if let ["set" | "reset", "session", "authorization", ..] = tokens {
+            let sql = "SELECT current_user <> session_user";
+            self.has_session_role =
+                self.client.query_one_scalar(sql, &[]).await.map_err(convert_error)?;
+        }
+        let previous_state = self.refresh_state().await?;
+        if !matches!(tokens, ["set" | "reset" | "rollback", ..]) {
+            let settings = list_assigned_settings(tokens);
+            let is_assigned = |name: &str| settings.iter().any(|setting| setting.0 == name);
+            self.state.check_settings(&previous_state, is_assigned)?;
+        }
+        if !matches!(tokens, ["alter" | "create" | "rollback", ..]) {
+            self.state.check_temporary_tables(&previous_state)?;
+        }
+        if self.state.get_setting("client_min_messages") == Some("error") {
+            self.client.batch_execute(ENABLE_WARNINGS).await.map_err(convert_error)?;
+            self.refresh_state().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns the previous state.
+    async fn refresh_state(&mut self) -> Result<SessionState> {
+        let state = SessionState::read_state(self.client, &self.definitions).await?;
+        self.is_state_stale = false;
+        Ok(std::mem::replace(&mut self.state, state))
+    }
+
+    /// Outside a block, each statement is a transaction of the script.
+    async fn fire_deferred_triggers(&self) -> Result<()> {
+        if self.is_in_block {
+            return Ok(());
+        }
+        self.client
+            .batch_execute(include_str!("check_constraints.sql"))
+            .await
+            .map_err(convert_error)
     }
 
     /// Outside a block, ends what would have ended with the script's transaction.
     async fn discard_block_state(&mut self) -> Result<()> {
-        while let Some(name) = self.transaction_tables.pop_if(|_| !self.is_in_block) {
+        if self.is_in_block {
+            return Ok(());
+        }
+        self.has_overridden_setting = false;
+        if self.transaction_tables.is_empty() && self.replaced_settings.is_empty() {
+            return Ok(());
+        }
+        while let Some(name) = self.transaction_tables.pop() {
             let sql = format!("DROP TABLE IF EXISTS pg_temp.{name} CASCADE");
             execute_statement(self.client, &sql).await.map_err(convert_error)?;
         }
-        while let Some((name, value)) = self.replaced_settings.pop_if(|_| !self.is_in_block) {
+        while let Some((name, value)) = self.replaced_settings.pop() {
             let sql = "SELECT pg_catalog.set_config($1, $2, false)";
             self.client.execute(sql, &[&name, &value]).await.map_err(convert_error)?;
         }
-        Ok(())
+        self.refresh_state().await.map(drop)
     }
 
     /// Like PostgreSQL, this ignores a nested `BEGIN`.
@@ -108,9 +248,14 @@ impl<'a> ImportTransaction<'a> {
         if std::mem::take(&mut self.is_in_block) {
             self.client.batch_execute(end_sql).await.map_err(convert_error)?;
         }
+        let previous_state = self.refresh_state().await?;
         if end_sql == ROLL_BACK_BLOCK {
             self.replaced_settings.clear();
             self.transaction_tables.clear();
+        } else {
+            // Deferred triggers have run.
+            self.state.check_settings(&previous_state, |name| name == "transaction_read_only")?;
+            self.state.check_temporary_tables(&previous_state)?;
         }
         self.discard_block_state().await
     }
@@ -122,7 +267,9 @@ impl<'a> ImportTransaction<'a> {
                 let value = self.client.query_one_scalar(sql, &[&name]).await?;
                 self.replaced_settings.push((name, value));
             } else {
+                let setting_count = self.replaced_settings.len();
                 self.replaced_settings.retain(|(replaced_name, _)| *replaced_name != name);
+                self.has_overridden_setting |= self.replaced_settings.len() < setting_count;
             }
         }
         Ok(())
@@ -184,8 +331,14 @@ fn list_assigned_settings(tokens: &[&str]) -> Vec<(String, bool)> {
 fn parse_set_config(tokens: &[&str]) -> Option<(String, bool)> {
     let ["(", name, ",", ..] = tokens else { return None };
     let name = name.strip_prefix('\'')?.strip_suffix('\'')?.to_ascii_lowercase();
-    tokens.windows(3).find_map(|window| match window {
-        [",", flag @ ("true" | "false"), ")"] => Some((name.clone(), *flag == "true")),
+    let mut depth = 0;
+    let end_index = tokens.iter().position(|&token| {
+        depth += i32::from(token == "(") - i32::from(token == ")");
+        depth == 0
+    })?;
+    match tokens[..end_index] {
+        [.., ",", "true" | "'t'" | "'true'"] => Some((name, true)),
+        [.., ",", "false" | "'f'" | "'false'"] => Some((name, false)),
         _ => None,
-    })
+    }
 }
