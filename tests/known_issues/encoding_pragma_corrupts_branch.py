@@ -1,6 +1,6 @@
 """PRAGMA encoding at the start of a session has no effect on an existing database.
 
-A UTF-16 branch has had all of its tables dropped. A new session runs a schema script that begins with
+A UTF-16 branch has had all of its tables dropped. A new session runs a transaction that begins with
 PRAGMA encoding = 'UTF-8'. The trigger is another session's earlier read of the schema, which the control leaves out.
 """
 
@@ -11,7 +11,7 @@ from harness import IS_CONTROL, SqlError, check_promise, run_script, start_clust
 SESSIONS = [
     ["PRAGMA encoding = 'UTF-16'", "CREATE TABLE old (v)", "DROP TABLE old"],
     ["SELECT name FROM sqlite_schema"],
-    ["PRAGMA encoding = 'UTF-8'", "CREATE TABLE users (name)", "INSERT INTO users VALUES ('Ada')"],
+    ["BEGIN", "PRAGMA encoding = 'UTF-8'", "CREATE TABLE users (name)", "INSERT INTO users VALUES ('Ada')", "COMMIT"],
 ]
 
 
