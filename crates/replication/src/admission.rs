@@ -19,8 +19,8 @@ use crate::{
     generations::Generations,
     group::{GroupState, Statuses},
     identity::Origin,
-    messages::{RecordGeneration, ReplicaKey, ReplicaStatus},
-    raft_types::{Membership, ReplicaId},
+    messages::{RecordGeneration, ReplicaKey, ReplicaStatus, Trust},
+    raft_types::{Membership, ReplicaId, get_address},
     replica::Replica,
 };
 
@@ -142,8 +142,8 @@ pub(crate) async fn wait_for_founders(group: &GroupState, membership: &Membershi
     }
 }
 
-/// Asks the members, `additional_addresses`, and the nodes of the latest membership that any of them knows.
-/// A node that holds another history counts as unreachable.
+/// Asks the members, `additional_addresses`, the nodes of the latest membership that any of them knows, and
+/// the members that its lost voters list. A node that holds another history counts as unreachable.
 pub(crate) async fn collect_all_statuses(
     group: &GroupState,
     replica: &Replica,
@@ -170,8 +170,16 @@ pub(crate) async fn collect_all_statuses(
         statuses
     };
     let mut statuses = collect_statuses(addresses.clone()).await;
+    let list_required_addresses = |membership: &Membership| {
+        let lost_voters = membership.voter_ids().filter_map(|id| {
+            let status = statuses.get(get_address(membership, id)?)?;
+            (status.replica_id != id || status.trust == Trust::Stale).then_some(status)
+        });
+        let members = lost_voters.flat_map(|status| status.members.clone());
+        Vec::from_iter(list_addresses(membership).chain(members))
+    };
     let other_addresses: BTreeSet<_> = (find_latest_membership(&statuses).into_iter())
-        .flat_map(list_addresses)
+        .flat_map(list_required_addresses)
         .filter(|address| !addresses.contains(address))
         .collect();
     statuses.extend(collect_statuses(other_addresses).await);

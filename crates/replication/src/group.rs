@@ -196,6 +196,7 @@ impl GroupState {
             last_log_id: replica.log.get_last_log_id(),
             term: replica.log.get_term(),
             membership: replica.find_membership(),
+            members: self.list_members(),
             is_leader: self.leadership.borrow().is_some(),
             is_healthy: replica.get_raft().is_ok()
                 && self.node.wal.check_writable().is_ok()

@@ -153,6 +153,8 @@ pub(crate) struct ReplicaStatus {
     pub last_log_id: Option<LogId>,
     /// The last membership in the log, committed or not.
     pub membership: Option<Membership>,
+    /// The node's member list.
+    pub members: Vec<String>,
     pub is_leader: bool,
     /// Raft is running, the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,

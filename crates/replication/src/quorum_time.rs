@@ -3,7 +3,10 @@
 //! Invariant: an entry's time is neither before the proposal of its commands nor in the future. So a
 //! timestamp never selects a later command, and no period that a command starts ends early.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use futures_util::future::join_all;
 use pagefork_types::{Result, Timestamp, ensure};
@@ -147,11 +150,11 @@ impl PeerClocks {
 /// The nodes among whose clocks a majority decides.
 #[derive(Default)]
 pub(crate) enum ClockSource {
-    /// The members have not been asked yet.
+    /// The members have not been asked yet, or most of the listed survivors have not responded.
     #[default]
     Unknown,
     Voters,
-    /// The members that have responded since the group has had too few voters.
+    /// The members and listed survivors that have responded since the group has had too few voters.
     Members(Membership),
 }
 
@@ -198,8 +201,12 @@ impl Replica {
         membership: &Membership,
         member_ids: &mut BTreeMap<String, ReplicaId>,
     ) {
-        let members = group.list_members();
-        if has_too_few_voters(membership, members.len()) {
+        let mut members = BTreeSet::from_iter(group.list_members());
+        // Successors of lost nodes become members only when those are drained.
+        let survivors = self.node.config.get_named_survivors();
+        let needs_members = has_too_few_voters(membership, members.len());
+        if needs_members {
+            members.extend(survivors.iter().cloned());
             member_ids.retain(|address, _| members.contains(address));
             let poll_member = async |address| {
                 let sent_at = Instant::now();
@@ -214,6 +221,7 @@ impl Replica {
         }
         let nodes = member_ids.iter().map(|(address, id)| (*id, address.as_str()));
         *self.clock_source.lock() = match member_ids.len() > membership.voter_ids().count() {
+            _ if needs_members && 2 * member_ids.len() < survivors.len() => ClockSource::Unknown,
             true => ClockSource::Members(create_membership(nodes)),
             false => ClockSource::Voters,
         };

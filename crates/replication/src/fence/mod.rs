@@ -102,8 +102,9 @@ pub(crate) fn compute_fence(
                  disks are old; start the current members; {OVERRIDE_ADVICE}"
             ));
         }
-        // The lost replica may have been the only one that knew of a later membership.
-        required_addresses.extend(members.iter().map(String::as_str));
+        // The lost replica may have been the only one that knew of a later membership. Its node
+        // received its member list after the loss, whereas `members` may come from an old disk.
+        required_addresses.extend(members.iter().chain(&status.members).map(String::as_str));
     }
     let absent_addresses: Vec<_> =
         required_addresses.into_iter().filter(|address| !statuses.contains_key(*address)).collect();

@@ -80,6 +80,9 @@ pub struct Cluster {
     pub nodes: Vec<Node>,
     members: watch::Sender<Vec<String>>,
     pub group_count: u32,
+    /// If present, no other member list may found a group. The same holds for a log node: a cluster map
+    /// that moves a partition with tenants also marks it as founded.
+    pub founding_members: Option<Vec<String>>,
     last_number: u64,
     /// Pairs of index and number.
     pub acknowledged: Vec<(usize, u64)>,
@@ -116,6 +119,7 @@ pub fn run_seeds(
                 nodes,
                 members,
                 group_count: 2,
+                founding_members: None,
                 last_number: 0,
                 acknowledged: Vec::new(),
             };
@@ -229,10 +233,17 @@ impl Cluster {
         let members = node.own_members.as_ref().unwrap_or(&self.members).subscribe();
         let mut config = node.config.clone();
         config.high_water_mark_directory = format!("/run/boot-{}", node.boot_count).into();
+        let (founding_members, current_members) = (self.founding_members.clone(), members.clone());
         let start = async move {
             let listener = environment.network.listen(&config.address).await.unwrap();
             let mut router = Router::default();
             let host = ReplicationHost::open(environment, config, &mut router).await?;
+            host.set_founding_check(move |_| match &founding_members {
+                Some(list) if *list != *current_members.borrow() => {
+                    Err("the group exists".to_owned())
+                }
+                _ => Ok(()),
+            });
             tokio::spawn(router.serve(listener));
             let mut groups = Vec::new();
             for group_id in 0..group_count {

@@ -135,3 +135,16 @@ fn date_no_entry_by_the_wrong_clock_of_the_only_voter() {
         });
     }
 }
+
+#[test]
+fn date_no_entry_by_a_wrong_clock_before_the_listed_successors_are_members() {
+    run_seeds(2, (5, 3), async |cluster, _| {
+        cluster.nodes[0].host.set_clock_offset(10 * 24 * 3600 * 1_000_000);
+        cluster.start_with_commits(3).await;
+        cluster.nodes[..3].iter().for_each(|node| node.host.crash_process());
+        restart_with_override(cluster, &[0, 3, 4], true).await;
+        cluster.commit_numbers(3).await;
+        let latest_time = *cluster.nodes[0].get_list().latest_time.lock();
+        assert!(latest_time <= cluster.simulation.get_time(), "latest_time={latest_time:?}");
+    });
+}

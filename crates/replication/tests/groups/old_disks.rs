@@ -38,6 +38,31 @@ fn revive_no_former_membership() {
     });
 }
 
+#[test]
+fn revive_no_former_membership_whose_tombstone_was_erased() {
+    run_seeds(3, (5, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        let old_copy = cluster.nodes[0].copy_directory();
+        cluster.nodes[1].host.crash_process();
+        cluster.set_members(&[0, 3, 4]);
+        cluster.wait_for_convergence().await;
+        cluster.commit_numbers(3).await;
+
+        cluster.nodes[3..].iter().for_each(|node| node.host.crash_process());
+        cluster.nodes[0].restore_directory(&old_copy);
+        cluster.nodes[0].lose_power();
+        cluster.nodes[2].wipe_directory();
+        cluster.start_node(2).await;
+        for index in 0..2 {
+            cluster.set_own_members(index, &[0, 1, 2]);
+            cluster.start_node(index).await;
+        }
+        cluster.assert_no_leader(&[0, 1]).await;
+        (0..2).for_each(|index| cluster.set_own_members(index, &[0, 3, 4]));
+        cluster.start_with_commits(3).await;
+    });
+}
+
 /// A controller's old disk names none of the current members, so they must contact it.
 #[test]
 fn rejoin_from_a_disk_that_names_only_former_members() {

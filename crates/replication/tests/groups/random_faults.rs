@@ -57,6 +57,7 @@ fn stay_linearizable_and_converge_under_random_faults() {
     run_seeds(get_seed_count(), (5, 3), async |cluster, seed| {
         let mut random = SeededRandom::seed_from_u64(seed);
         let history = History::new(Mutex::new((1 << 32, Vec::new())));
+        cluster.founding_members = Some(cluster.get_addresses(&[0, 1, 2]));
         restart_nodes(cluster, &history).await;
         cluster.wait_for_convergence().await;
         for _ in 0..3 {
