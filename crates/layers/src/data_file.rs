@@ -159,9 +159,11 @@ impl DataFiles {
     }
 
     pub fn open_file(&self, file_id: FileId) -> Result<Arc<dyn File>> {
-        if let Some(handle) = self.handles.get(&file_id) {
-            return Ok(handle);
-        }
+        self.handles.get(&file_id).map_or_else(|| self.reopen_file(file_id), Ok)
+    }
+
+    /// Replaces the cached descriptor, through which a removed or replaced file would still be readable.
+    pub fn reopen_file(&self, file_id: FileId) -> Result<Arc<dyn File>> {
         let handle =
             self.environment.file_system.open_file(&self.get_path(file_id), IoMode::Direct);
         let handle = handle.map_err(convert_read_error)?;

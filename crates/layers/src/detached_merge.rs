@@ -157,7 +157,10 @@ impl Job for DetachedMerge {
         }
         self.result.output = merge.finish_layer(file);
         let rules = self.rules.as_ref().filter(|_| merge.has_dropped_garbage);
-        self.result.retained_set = rules.map(|rules| StoredRetainedSet::write_set(file, rules));
+        let previous = self.stack.retained_set.as_ref();
+        self.result.retained_set = rules
+            .map(|rules| StoredRetainedSet::write_set(files, file, previous, rules))
+            .transpose()?;
         let cost_bytes = merge.get_cost_bytes() + file.get_length() - start_cost;
         file.sync_file()?;
         self.is_complete = true;

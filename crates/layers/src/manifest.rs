@@ -17,7 +17,9 @@ use std::{
 };
 
 use pagefork_platform::{IoMode, MetadataFormat};
-use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure};
+use pagefork_types::{
+    ErrorCode, Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure, error,
+};
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -180,6 +182,12 @@ impl Manifest {
                 };
                 let (log_id, segments) = snapshot.ok_or(error)?;
                 let log = self.replay_log(log_id, segments, SegmentManifest::upgrade_format)?;
+                if !log.is_complete() {
+                    // Without a count, damage is indistinguishable from an interrupted write.
+                    let mut file_ids = Vec::from_iter(files.files.lock().keys().copied());
+                    file_ids.retain(|file_id| !self.live_bytes.contains_key(file_id));
+                    self.quarantine_files(file_ids)?;
+                }
                 log.check_tail(&files).map(|()| Some(log))
             }
             Err(error) => Err(error),
@@ -219,9 +227,39 @@ impl Manifest {
         Ok(())
     }
 
-    /// The files are removed after the next snapshot.
+    /// Fails with `Corrupt`, and writes a new snapshot, if a restart would not load `segments`.
+    pub fn scrub_files(&mut self) -> Result<()> {
+        let file_system = &self.files.environment.file_system;
+        file_system.create_directory(&self.files.directory)?;
+        if self.log.is_none() {
+            // `remove_unused_files` already retries a new snapshot.
+            return Ok(());
+        }
+        let mut stored = Self::new(self.files.clone());
+        let error = match stored.load_files() {
+            Ok(Some(_)) if codec::encode(&stored.segments) == codec::encode(&self.segments) => {
+                return Ok(());
+            }
+            Ok(_) => {
+                error!(Corrupt, "{} is missing or outdated", self.get_snapshot_path().display())
+            }
+            Err(cause) => error!(Corrupt, "cannot load the manifest: {cause}"),
+        };
+        self.unsynced_keys.lock().extend(self.segments.keys());
+        self.log = None;
+        self.remove_unused_files();
+        Err(error)
+    }
+
+    /// The removal needs no snapshot, for which a full disk has no space: no segment needs the files.
     pub fn release_quarantined_files(&mut self) {
-        self.quarantined_files.clear();
+        for file_id in std::mem::take(&mut self.quarantined_files) {
+            if let Some(file) = self.files.files.lock().get(&file_id)
+                && !self.live_bytes.contains_key(&file_id)
+            {
+                file.is_published.store(false, Ordering::Relaxed);
+            }
+        }
         (self.quarantined_snapshot, self.log) = (None, None);
     }
 

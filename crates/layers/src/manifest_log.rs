@@ -52,7 +52,7 @@ impl LogWriter {
         };
         let (records_file, count_file) = (open_file(RECORDS_SUFFIX)?, open_file(COUNT_SUFFIX)?);
         let writer = Self { records_file, count_file, record_count: 0, length: 0 };
-        writer.write_count()?;
+        write_count(&*writer.count_file, 0)?;
         file_system.sync_directory(&files.directory)?;
         Ok(writer)
     }
@@ -61,14 +61,14 @@ impl LogWriter {
     pub fn append_record(&mut self, payload: &[u8]) -> Result<()> {
         self.length += write_record(&*self.records_file, payload, self.length)?;
         self.record_count += 1;
-        self.write_count()
+        write_count(&*self.count_file, self.record_count)
     }
+}
 
-    fn write_count(&self) -> Result<()> {
-        let count = self.record_count.to_le_bytes();
-        self.count_file.write_all_at(&[&count[..], &compute_block_checksum(&count)].concat(), 0)?;
-        Ok(self.count_file.sync_data()?)
-    }
+fn write_count(file: &dyn File, record_count: u64) -> Result<()> {
+    let count = record_count.to_le_bytes();
+    file.write_all_at(&[&count[..], &compute_block_checksum(&count)].concat(), 0)?;
+    Ok(file.sync_data()?)
 }
 
 /// Returns the record's size, once it is durable.
@@ -136,6 +136,11 @@ impl StoredLog {
         Ok(())
     }
 
+    /// Returns whether the file exists, and holds only valid records.
+    pub fn is_complete(&self) -> bool {
+        self.bytes.as_ref().is_some_and(|bytes| bytes.len() == self.get_valid_length())
+    }
+
     /// Makes the log and its snapshot durable without using more space. Only the last record can be
     /// unsynced. It is written again, because a failed sync leaves its pages marked as clean.
     pub fn sync_in_place(&self, files: &DataFiles) -> Result<()> {
@@ -148,6 +153,13 @@ impl StoredLog {
                 payload,
                 offset as u64,
             )?;
+            match file_system
+                .open_file(&get_path(files, self.log_id, COUNT_SUFFIX), IoMode::Buffered)
+            {
+                // The manifest has version 1.
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                file => write_count(&*file?, self.list_payloads().count() as u64)?,
+            }
         }
         Ok(file_system.sync_directory(&files.directory)?)
     }

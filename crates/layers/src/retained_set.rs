@@ -4,12 +4,14 @@
 
 use std::sync::{Arc, OnceLock};
 
+use pagefork_protocol::storage::MIN_RECOVERED_LSN;
 use pagefork_types::{Lsn, Result, TimelineId, codec, ensure};
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     RetentionRules,
-    block_reader::{BlockReader, ReadResult},
+    block_reader::{BlockReader, ReadPurpose, ReadResult},
     data_file::{DataFiles, FileWriter, Object},
     has_fault,
     lineage::Ancestry,
@@ -45,17 +47,46 @@ impl RetainedSet {
     pub fn check_read(&self, ancestry: &Ancestry, lsn: Lsn) -> Result<()> {
         let Some(step) = ancestry.find_step(TimelineId(self.lsn.0), lsn) else { return Ok(()) };
         let (timeline_id, lsn) = (step.timeline_id, step.max_lsn);
-        let index = find_partition_point(&self.intervals, |&(id, _)| id < timeline_id);
-        let interval = self.intervals.get(index).filter(|&&(id, _)| id == timeline_id);
-        let is_fork_point = lsn.0 <= timeline_id.0;
         ensure!(
-            interval.is_some_and(|&(_, min_lsn)| is_fork_point || lsn >= min_lsn)
-                || self.points.binary_search(&(timeline_id, lsn)).is_ok()
-                || has_fault!(SkipRetainedSetCheck),
+            self.contains_position(timeline_id, lsn) || has_fault!(SkipRetainedSetCheck),
             PositionNotRetained,
             "lsn={lsn} of timeline_id={timeline_id} is no longer retained"
         );
         Ok(())
+    }
+
+    fn find_min_lsn(&self, timeline_id: TimelineId) -> Option<Lsn> {
+        let index = find_partition_point(&self.intervals, |&(id, _)| id < timeline_id);
+        self.intervals.get(index).filter(|&&(id, _)| id == timeline_id).map(|&(_, lsn)| lsn)
+    }
+
+    fn contains_position(&self, timeline_id: TimelineId, lsn: Lsn) -> bool {
+        let is_fork_point = lsn.0 <= timeline_id.0;
+        self.find_min_lsn(timeline_id).is_some_and(|min_lsn| is_fork_point || lsn >= min_lsn)
+            || self.points.binary_search(&(timeline_id, lsn)).is_ok()
+    }
+
+    /// Returns the positions of `rules` that pass [`Self::check_read`].
+    fn intersect_rules(&self, rules: &RetentionRules) -> Self {
+        let is_intact = |intact_ids: &FxHashSet<_>, id: TimelineId, lsn| match id.0 > self.lsn.0 {
+            true => intact_ids.contains(&id),
+            false => self.contains_position(id, lsn),
+        };
+        // The timelines that are newer than this set, and whose fork points are intact.
+        let mut intact_ids = FxHashSet::default();
+        for link in rules.list_links().filter(|link| link.id.0 > self.lsn.0) {
+            if link.parent_id.is_none_or(|id| is_intact(&intact_ids, id, link.fork_lsn)) {
+                intact_ids.insert(link.id);
+            }
+        }
+        let Self { lsn, intervals, points, .. } = &*rules.retained_set;
+        let intervals =
+            intervals.iter().filter_map(|&(id, min_lsn)| match intact_ids.contains(&id) {
+                true => Some((id, min_lsn)),
+                false => Some((id, min_lsn.max(self.find_min_lsn(id)?))),
+            });
+        let points = points.iter().copied().filter(|&(id, lsn)| is_intact(&intact_ids, id, lsn));
+        Self { lsn: *lsn, intervals: intervals.collect(), points: points.collect(), charge: None }
     }
 }
 
@@ -69,11 +100,24 @@ pub(crate) struct StoredRetainedSet {
 }
 
 impl StoredRetainedSet {
-    pub fn write_set(file: &mut FileWriter, rules: &RetentionRules) -> Self {
+    /// Writes the successor of `previous`. It admits no position that `previous` refuses.
+    pub fn write_set(
+        files: &DataFiles,
+        file: &mut FileWriter,
+        previous: Option<&Self>,
+        rules: &RetentionRules,
+    ) -> Result<Self> {
+        // Only a forced recovery makes the catalog retain a position again.
+        let set = match previous.filter(|_| rules.retained_set.lsn >= MIN_RECOVERED_LSN) {
+            None => rules.retained_set.clone(),
+            Some(previous) => previous
+                .load_set(files, &mut BlockReader::new(files, ReadPurpose::Scan))?
+                .intersect_rules(rules)
+                .share(&files.metadata_memory),
+        };
         file.begin_object();
-        let root = file.append_block(&codec::encode(&*rules.retained_set));
-        let set = rules.retained_set.clone().into();
-        Self { object: file.finish_object(root), version: rules.get_version(), set }
+        let root = file.append_block(&codec::encode(&*set));
+        Ok(Self { object: file.finish_object(root), version: rules.get_version(), set: set.into() })
     }
 
     /// Returns whether the set mostly lists positions that `rules` no longer retains.

@@ -111,6 +111,11 @@ impl RetentionRules {
         Some(self.timelines[find_timeline(&self.timeline_ids, id)?].link)
     }
 
+    /// Returns the links in ID order, so a parent precedes its children.
+    pub(crate) fn list_links(&self) -> impl Iterator<Item = TimelineLink> {
+        self.timelines.iter().map(|timeline| timeline.link)
+    }
+
     pub(crate) fn is_garbage_timeline(&self, id: TimelineId) -> bool {
         id.0 <= self.retained_set.lsn.0 && find_timeline(&self.timeline_ids, id).is_none()
     }

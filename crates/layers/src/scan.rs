@@ -251,9 +251,11 @@ impl Job for Scrub {
         let Some((scan, history)) = &mut self.scan else {
             let mut reader = BlockReader::new(&self.files, ReadPurpose::Scan);
             if let Some(StoredRetainedSet { object, .. }) = self.retained_set.take() {
+                self.files.reopen_file(object.location.file_id)?;
                 reader.read_block(&self.files, &object, object.location.root)?;
             }
             if let Some(layer) = self.layers.pop() {
+                self.files.reopen_file(layer.object.location.file_id)?;
                 layer.read_links(&self.files, &mut reader)?;
                 let scan = PageScan::new(self.files.clone(), &[Layer::File(layer)])?;
                 self.scan = Some((scan, PageHistory::default()));

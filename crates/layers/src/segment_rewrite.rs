@@ -167,8 +167,12 @@ impl SegmentRewrite {
                 let rules = rules.as_ref().filter(|rules| {
                     self.has_dropped_garbage || stored_set.is_some_and(|set| set.is_outdated(rules))
                 });
-                self.new_retained_set =
-                    rules.map(|rules| StoredRetainedSet::write_set(file, rules));
+                let previous = self.stack.retained_set.as_ref();
+                self.new_retained_set = rules
+                    .map(|rules| {
+                        StoredRetainedSet::write_set(&segment.files, file, previous, rules)
+                    })
+                    .transpose()?;
             }
             Task::Relocate(object) => {
                 if self.copied_bytes == 0 {

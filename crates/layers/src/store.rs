@@ -144,6 +144,11 @@ impl Store {
         self.manifest.lock().release_quarantined_files();
     }
 
+    /// Reads the manifest as a restart would. Fails with `Corrupt`, and replaces it, if it is damaged. Blocks.
+    pub fn scrub_manifest(&self) -> Result<()> {
+        self.manifest.lock().scrub_files()
+    }
+
     pub fn get_segment(&self, key: SegmentKey) -> Option<Arc<Segment>> {
         self.segments.read().get(&key).cloned()
     }

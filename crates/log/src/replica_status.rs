@@ -117,6 +117,8 @@ fn count_replicas(
         let complete_count = serving_ids.iter().filter(|&&id| is_complete(id)).count();
         counts.total_count += 1;
         counts.degraded_count += u64::from(complete_count < serving_ids.len());
+        let min_count = serving_ids.len().saturating_sub(1).clamp(1, MIN_DURABLE_REPLICA_COUNT);
+        counts.critical_count += u64::from(complete_count < min_count);
         let is_fenced = |&id: &NodeId| statuses.get(&(id, key)).is_some_and(|it| it.is_fenced);
         counts.diverged_count += u64::from(segment.replicas.iter().any(is_fenced));
         counts.moving_count += u64::from(settings.plan_placement_change(key, segment).is_some());

@@ -37,6 +37,8 @@ pub struct SegmentCounts {
     pub total_count: u64,
     /// Segments with a serving replica that does not respond, awaits a copy, is damaged or has diverged.
     pub degraded_count: u64,
+    /// Segments that have no complete replica, or only one of three or more.
+    pub critical_count: u64,
     /// Segments with a replica that holds records which the log did not write.
     pub diverged_count: u64,
     /// Segments that are not yet on the nodes that should hold them.
@@ -52,8 +54,8 @@ pub struct ReplicaCounts {
     pub required_count: u64,
 }
 
-/// Verifies the checksum of every block in the segment's layer files. A failure with `Corrupt` also
-/// starts a repair.
+/// Verifies the node's manifest, and every block in the segment's layer files. A failure with `Corrupt`
+/// also starts a repair.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ScrubSegment {
     pub segment: SegmentKey,

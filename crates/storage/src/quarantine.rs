@@ -12,7 +12,8 @@ use crate::node::Node;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Node {
-    /// The files' segments are unknown, so every segment of the cluster must have all its replicas.
+    /// The files' segments are unknown, so every segment of the cluster must be safe without them. The
+    /// repair of this node is not awaited, because it may need their space.
     async fn release_quarantined_files(&self) -> Result<()> {
         let store = self.store.clone();
         let map = self.cluster.get_map();
@@ -27,10 +28,10 @@ impl Node {
                 )
             })??;
             ensure!(
-                counts.degraded_count == 0,
+                counts.critical_count == 0,
                 Unavailable,
-                "{} segments of partition {partition_id} lack a replica",
-                counts.degraded_count
+                "{} segments of partition {partition_id} have too few complete replicas",
+                counts.critical_count
             );
         }
         self.environment.run_blocking(move || store.release_quarantined_files()).await;

@@ -29,6 +29,8 @@ const MAX_QUEUED_REPAIRS: usize = 65_536;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 /// A damaged segment that could not be repaired waits this many times `retry_interval`.
 const DAMAGE_RETRY_FACTOR: u32 = 10;
+/// The manifest describes every segment, so it is not read again for each one that is scrubbed.
+const MIN_MANIFEST_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Repairs {
     pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
@@ -40,6 +42,7 @@ pub(crate) struct Repairs {
     /// The segments whose repair is queued or running.
     active_segments: Mutex<BTreeSet<SegmentKey>>,
     slots: Semaphore,
+    manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
     rpc: RpcClient,
 }
@@ -51,6 +54,7 @@ impl Repairs {
             min_copy_lsns: Mutex::default(),
             pacer: Pacer::new(config.repair_bytes_per_second),
             active_segments: Mutex::default(),
+            manifest_scrub_time: Default::default(),
             slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
         }
@@ -208,11 +212,23 @@ impl Node {
         Ok(import)
     }
 
+    pub async fn scrub_manifest(&self) -> Result<()> {
+        let mut scrub_time = self.repairs.manifest_scrub_time.lock().await;
+        if scrub_time.is_some_and(|time| time.elapsed() < MIN_MANIFEST_SCRUB_INTERVAL) {
+            return Ok(());
+        }
+        let store = self.store.clone();
+        let result = self.environment.run_blocking(move || store.scrub_manifest()).await;
+        *scrub_time = Some(time::Instant::now());
+        result.inspect_err(|error| tracing::error!(%error, "the scrub of the manifest failed"))
+    }
+
     /// Finds the corrupt blocks that no read touches.
     pub async fn run_scrubs(self: Arc<Self>) {
         let pacer = Pacer::new(self.config.scrub_bytes_per_second);
         loop {
             time::sleep(self.config.scrub_interval).await;
+            let _ = self.scrub_manifest().await;
             let keys: Vec<_> =
                 self.store.list_segments().iter().map(|segment| segment.key).collect();
             for key in keys {

@@ -20,6 +20,7 @@ const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(3);
 impl Node {
     pub async fn scrub_segment(self: Arc<Self>, request: ScrubSegment) -> Result<()> {
         let key = request.segment;
+        self.scrub_manifest().await?;
         // `compute_digests` reports a missing segment, after it has waited for it.
         let Some(segment) = self.store.get_segment(key) else { return Ok(()) };
         let result = self.run_repair_job(key, segment.create_scrub()).await;
@@ -38,6 +39,7 @@ impl Node {
             ranges.len()
         );
         let segment = self.wait_for_replica(key, wait_lsn).await?;
+        segment.check_fence()?;
         let scan = ChangeScan::new(&segment, ranges.clone());
         let list_pages = self.run_repair_job(key, scan).await?.into_page_lister();
 

@@ -133,3 +133,45 @@ fn open_a_version_1_manifest() {
         }
     }
 }
+
+#[test]
+fn keep_the_layer_files_of_a_version_1_log_that_is_missing_or_ends_in_damage() {
+    for log_bytes in [None, Some([7; 20])] {
+        let (_, mut replica) = create_store();
+        let file_system = replica.disk.get_file_system();
+        let format = MetadataFormat { magic: *b"PFLAYERS", version: 1 };
+        let snapshot = (1u64, Vec::<u8>::new());
+        format.write_file(&*file_system, "/layers/manifest".as_ref(), &snapshot).unwrap();
+        if let Some(bytes) = log_bytes {
+            let path = "/layers/0000000000000001.log".as_ref();
+            file_system
+                .create_file(path, IoMode::Buffered)
+                .unwrap()
+                .write_all_at(&bytes, 0)
+                .unwrap();
+        }
+        let layer_files = list_files(&replica, ".layers");
+        replica.restart_store(true).unwrap();
+        replica.store.release_resources();
+        assert_eq!(list_files(&replica, ".layers"), layer_files);
+    }
+}
+
+#[test]
+fn count_an_uncounted_record_that_a_start_on_a_full_disk_adopts() {
+    let (mut model, mut replica) = create_store();
+    let file_system = replica.disk.get_file_system();
+    let (count_path, _) = list_files(&replica, ".count").remove(0);
+    let old_count = file_system.read_file(&count_path).unwrap().unwrap();
+    model.edit_pages(ROOT_ID, 0..4);
+    replica.flush_all(&model).unwrap();
+    let count_file = file_system.open_file(&count_path, IoMode::Buffered).unwrap();
+    count_file.write_all_at(&old_count, 0).unwrap();
+    replica.disk.set_capacity(replica.disk.get_used_bytes());
+    replica.restart_store(false).unwrap();
+
+    let (log_path, length) =
+        list_files(&replica, ".log").into_iter().max_by_key(|file| file.1).unwrap();
+    replica.disk.flip_bit(&log_path, length * 8 - 1);
+    assert_eq!(replica.restart_store(false).map_err(|error| error.code), Err(ErrorCode::Corrupt));
+}

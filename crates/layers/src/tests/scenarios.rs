@@ -1,6 +1,6 @@
 //! Specific failures, and bounds on cost, at the default sizes.
 
-use pagefork_protocol::storage::{ForkPointPage, ReadPages};
+use pagefork_protocol::storage::{ForkPointPage, MIN_RECOVERED_LSN, ReadPages};
 use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::{
     ErrorCode, Lsn, PageNumber, SegmentIndex, TenantId, TenantLayout, TimelineId,
@@ -293,10 +293,10 @@ fn remove_unused_files_of_an_idle_store_whose_disk_failed_at_its_start() {
     let (model, mut replica) = create_tenant(20);
     replica.flush_all(&model).unwrap();
     replica.collect_all(&model).unwrap();
-    replica.disk.flip_bit("/layers/manifest".as_ref(), 0);
+    let guard = replica.store.list_segments()[0].try_lock().unwrap();
+    replica.store.remove_segments(vec![guard]).unwrap();
     replica.disk.set_error_probability(DiskOperation::Write, 1.0);
     replica.restart_store(true).unwrap();
-    replica.store.release_quarantined_files();
     let has_data_file = || {
         let files = replica.disk.list_files();
         files
@@ -425,4 +425,52 @@ fn keep_runs_cached_through_a_flush_and_a_merge() {
     // Loads the new layer's index.
     count_disk_reads(&model, position, 1);
     assert_eq!(count_disk_reads(&model, position, 0), 0);
+}
+
+#[test]
+fn refuse_collected_positions_that_a_forced_recovery_retains_again() {
+    for (is_purged, is_detached) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut model, mut replica) = create_tenant(20);
+        let child_id = fork_at_head(&mut model, ROOT_ID);
+        let collected_position = model.edit_pages(child_id, 0..20);
+        let (_, head_lsn) = model.edit_pages(child_id, 0..20);
+        let mut lost_snapshot = model.create_snapshot();
+        lost_snapshot.timelines[1].retained_from = Some(head_lsn);
+        lost_snapshot.timelines.truncate(if is_purged { 1 } else { 2 });
+        replica.catch_up(&model);
+        run_job(replica.create_rewrite(Some(0), Some(lost_snapshot))).unwrap();
+
+        let revived_id = model.fork_timeline(collected_position);
+        let intact_id = fork_at_head(&mut model, ROOT_ID);
+        model.edit_pages(intact_id, 0..20);
+        model.edit_pages(intact_id, 0..20);
+        replica.catch_up(&model);
+        run_job(replica.create_rewrite(None, None)).unwrap();
+        drop_history(&mut model, intact_id);
+        let mut snapshot = model.create_snapshot();
+        snapshot.lsn = MIN_RECOVERED_LSN;
+        if is_detached {
+            let (store, rules) = (replica.store.clone(), replica.create_rules(snapshot));
+            let segment = store.list_segments().remove(0);
+            let merge = DetachedMerge::new(store.clone(), segment.clone(), 0, Some(rules), true);
+            let request = RewriteRequest {
+                merged_layers: run_job(merge.unwrap()).unwrap().into_result(),
+                segment: segment.try_lock().unwrap(),
+                merge_from: None,
+                rules: None,
+                is_collecting: false,
+            };
+            run_job(Rewrite::new(store, vec![request], Default::default())).unwrap();
+        } else {
+            run_job(replica.create_rewrite(Some(0), Some(snapshot))).unwrap();
+        }
+        replica.restart_store(false).unwrap();
+        for position in [collected_position, model.get_head(revived_id)] {
+            let result = replica.read_pages(&model, &model.create_reads(position)[0]);
+            assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::PositionNotRetained));
+        }
+        for timeline_id in [ROOT_ID, intact_id] {
+            replica.check_position(&model, model.get_head(timeline_id)).unwrap();
+        }
+    }
 }

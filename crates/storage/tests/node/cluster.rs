@@ -52,6 +52,11 @@ pub struct LogState {
     pub replacement_delay: Duration,
     /// A response to `ListReplacedSegments` has listed a segment.
     pub has_listed_replacement: bool,
+    /// `ApproveRemovals` approves no segment, as while a listed replica is incomplete.
+    pub refuses_removals: bool,
+    /// Delays the response to `ApproveRemovals`.
+    pub approval_delay: Duration,
+    pub approval_request_count: usize,
 }
 
 type SharedLog = Arc<Mutex<LogState>>;
@@ -127,7 +132,14 @@ fn create_log_router(log: &SharedLog) -> Router {
         time::sleep(delay).await;
         Ok(segments)
     });
-    router.add_route((), async |(), ApproveRemovals { copies, .. }| {
+    router.add_route(log.clone(), async |log, ApproveRemovals { mut copies, .. }| {
+        let delay = {
+            let mut log = log.lock();
+            log.approval_request_count += 1;
+            copies.retain(|(key, _)| !log.refuses_removals && log.replaced_segments.contains(key));
+            log.approval_delay
+        };
+        time::sleep(delay).await;
         Ok(copies.into_iter().map(|(key, _)| key).collect())
     });
     router.add_route((), async |(), ListReplicas { .. }| Ok(STORAGE_NODE_IDS.into()));

@@ -13,7 +13,7 @@ use crate::{
     repair::{corrupt_data_file, write_to_both_nodes},
 };
 
-/// Returns once node 0 has received the log's permission to remove its only segment.
+/// Returns once node 0 has asked for the log's permission to remove its only segment.
 async fn begin_removal(cluster: &TestCluster, inject_fault: impl FnOnce()) {
     cluster.overwrite_pages(1, 0..10);
     cluster.deliver_records(0, 1).await;
@@ -23,6 +23,34 @@ async fn begin_removal(cluster: &TestCluster, inject_fault: impl FnOnce()) {
     cluster.log.lock().replaced_segments.insert(key);
     wait_until("the node asks the log", async || cluster.log.lock().has_listed_replacement).await;
     time::sleep(Duration::from_millis(200)).await;
+}
+
+#[test]
+fn keep_an_unlisted_segment_until_its_removal_is_approved() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        begin_removal(&cluster, || cluster.log.lock().refuses_removals = true).await;
+        wait_until("five refusals", async || cluster.log.lock().approval_request_count > 5).await;
+        cluster.restart_node(0).await;
+        cluster.check_retained_positions(0, 1).await;
+        cluster.log.lock().refuses_removals = false;
+        wait_until("the files are deleted", async || cluster.list_data_files(0).is_empty()).await;
+    });
+}
+
+#[test]
+fn ignore_an_approval_that_arrives_after_a_report_of_the_segment() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let delay = cluster.config.retention_timeout;
+        begin_removal(&cluster, || cluster.log.lock().approval_delay = delay).await;
+        assert_eq!(cluster.log.lock().approval_request_count, 1);
+        cluster.log.lock().replaced_segments.clear();
+        assert!(cluster.list_statuses(0, 1).await[0].durable_lsn > Lsn::ZERO);
+        time::sleep(10 * delay).await;
+        cluster.restart_node(0).await;
+        cluster.check_retained_positions(0, 1).await;
+    });
 }
 
 #[test]
