@@ -83,6 +83,11 @@ impl Catalog {
             }
             Command::SetRulesVersion(version) => self.raise_rules_version(version, effects),
             Command::AdvanceTime => {}
+            Command::ResolveDeletion { tenant_id, directory_version, is_live } => {
+                self.modify_tenant(tenant_id, effects, |tenant, _| {
+                    tenant.resolve_deletion(directory_version, is_live)
+                });
+            }
             Command::Configure(settings) => self.settings = settings.into(),
             Command::ChangePlacement { segment, epoch, change } => {
                 self.modify_tenant(segment.tenant_id, effects, |tenant, _| {
@@ -257,6 +262,12 @@ impl Catalog {
 
     pub fn list_tenants_to_measure(&self) -> OrdSet<TenantId> {
         self.tenants_to_measure.clone()
+    }
+
+    /// Returns the tenants that await `Command::ResolveDeletion`, each with its `directory_version`.
+    pub fn list_unconfirmed_deletions(&self) -> impl Iterator<Item = (TenantId, u64)> {
+        let tenants = self.tenants.iter();
+        tenants.filter_map(|(&id, tenant)| Some((id, tenant.get_unconfirmed_deletion()?)))
     }
 
     pub fn get_settings(&self) -> &PartitionSettings {

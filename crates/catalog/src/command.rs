@@ -39,6 +39,13 @@ pub enum Command {
     /// Applies to the commands and deadlines that follow. It never lowers the version.
     SetRulesVersion(RulesVersion),
     Record(RecordCommand),
+    /// Applies the controller's answer for a deletion that a forced recovery has left unconfirmed.
+    /// Ignored unless the tenant still has `directory_version`.
+    ResolveDeletion {
+        tenant_id: TenantId,
+        directory_version: u64,
+        is_live: bool,
+    },
 }
 
 /// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,
@@ -105,6 +112,7 @@ impl Command {
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
                 Self::AdvanceTime
                 | Self::SetRulesVersion(_)
+                | Self::ResolveDeletion { .. }
                 | Self::Configure(_)
                 | Self::ChangePlacement { .. } => 0,
             }

@@ -23,6 +23,7 @@ mod placement;
 mod preconditions;
 mod quotas;
 mod recovery;
+mod recovery_tail;
 mod replaced_timelines;
 mod retention;
 mod segments;

@@ -9,7 +9,8 @@ use pagefork_types::{Lsn, Timestamp};
 
 use crate::{
     RulesVersion, Tenant,
-    tenant::ApplyContext,
+    deadlines::Deadline,
+    tenant::{ApplyContext, Lifecycle},
     timelines::{BranchState, ForkPoint},
 };
 
@@ -17,7 +18,16 @@ impl Tenant {
     /// LSNs continue from `time` in microseconds, which exceeds every LSN of a lost entry, also of one
     /// that followed an earlier recovery from the same copy.
     pub(crate) fn start_new_history(&mut self, time: Timestamp, context: &mut ApplyContext) {
+        let surviving_lsn = self.last_lsn;
         self.last_lsn = self.last_lsn.max(Lsn(time.0));
+        let mut common_lsn = surviving_lsn;
+        if context.rules_version >= RulesVersion::V2 {
+            common_lsn = self.find_common_lsn(time).min(surviving_lsn);
+            if let Lifecycle::Restorable { until } = self.lifecycle {
+                self.deadlines.remove(&(until, Deadline::PurgeTenant));
+            }
+        }
+        let tail = self.replay_tail(common_lsn, surviving_lsn, context);
         self.retention.skip_versions(time.0);
         self.is_token_generation_latest = false;
         self.mark_all_segments_changed();
@@ -39,14 +49,37 @@ impl Tenant {
                 self.purge_branch(timeline_id, context);
                 continue;
             }
+            let (head_timeline_id, lsn) = tail.map_position(timeline_id, timeline.get_head_lsn());
             let head = ForkPoint {
-                timeline_id: Some(timeline_id),
-                lsn: timeline.get_head_lsn(),
+                timeline_id: Some(head_timeline_id),
+                lsn,
                 attributes: timeline.get_head_attributes(),
             };
             let new_timeline_id = self.create_timeline(head, context);
             self.purge_branch(timeline_id, context);
             self.attach_branch(new_timeline_id, branch.clone());
+        }
+        for timeline_id in tail.list_copy_ids() {
+            self.remove_unread_timelines(timeline_id, context);
+        }
+    }
+
+    /// Returns the `directory_version` of a deletion that a lost entry may have undone.
+    pub(crate) fn get_unconfirmed_deletion(&self) -> Option<u64> {
+        let Lifecycle::Restorable { until } = self.lifecycle else { return None };
+        (!self.deadlines.contains(&(until, Deadline::PurgeTenant)))
+            .then_some(self.directory_version)
+    }
+
+    pub(crate) fn resolve_deletion(&mut self, directory_version: u64, is_live: bool) {
+        if let Lifecycle::Restorable { until } = self.lifecycle
+            && self.get_unconfirmed_deletion() == Some(directory_version)
+        {
+            if is_live {
+                self.lifecycle = Lifecycle::Live;
+            } else {
+                self.deadlines.insert((until, Deadline::PurgeTenant));
+            }
         }
     }
 }

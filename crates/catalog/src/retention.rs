@@ -318,7 +318,8 @@ impl Tenant {
                     .get(&lease.timeline_id)
                     .is_some_and(|timeline| timeline.branch.is_some())
             })
-            .map(|lease| (lease.timeline_id, lease.lsn));
+            .map(|lease| (lease.timeline_id, lease.lsn))
+            .chain(self.list_replay_bases());
         let mut snapshot = RetentionSnapshot {
             version: self.retention.version,
             lsn: self.last_lsn,

@@ -154,6 +154,19 @@ impl Tenant {
         }
     }
 
+    /// Removes the backlog's records after `lsn`, and returns each segment's in order.
+    pub(crate) fn take_records_after(&mut self, lsn: Lsn) -> Vec<Arc<SegmentRecord>> {
+        let segments = self.segments.by_index.values();
+        let records: Vec<_> = segments.flat_map(|it| it.list_records_after(lsn)).cloned().collect();
+        for record in records.iter().rev() {
+            let segment = &mut self.segments.by_index[&record.segment.index];
+            segment.backlog.remove(&record.lsn);
+            segment.last_write_lsn = record.previous_lsn;
+            self.segments.backlog_bytes -= record.get_size_bytes() as u64;
+        }
+        records
+    }
+
     pub(crate) fn trim_backlog(&mut self, point: TrimPoint) {
         let segment = self.segments.by_index.get_mut(&point.segment.index);
         let Some(segment) = segment.filter(|it| it.placement_epoch == point.epoch) else { return };

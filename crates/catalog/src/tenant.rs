@@ -53,7 +53,7 @@ pub struct Tenant {
     pub(crate) storage: StorageAccount,
     pub(crate) lifecycle: Lifecycle,
     /// Orders the controller's deletions and restores.
-    directory_version: u64,
+    pub(crate) directory_version: u64,
 
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
@@ -92,6 +92,7 @@ pub struct Tenant {
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Lifecycle {
     Live,
+    /// It has a `Deadline::PurgeTenant`, unless a forced recovery has left the deletion unconfirmed.
     Restorable {
         until: Timestamp,
     },
@@ -401,7 +402,8 @@ impl Tenant {
             self.directory_version = directory_version;
             if purge || self.settings.retention_seconds == 0 {
                 self.lifecycle = Lifecycle::Purged;
-            } else if self.lifecycle == Lifecycle::Live {
+            } else if self.lifecycle == Lifecycle::Live || self.get_unconfirmed_deletion().is_some()
+            {
                 let until = now + self.get_retention_period();
                 self.lifecycle = Lifecycle::Restorable { until };
                 self.deadlines.insert((until, Deadline::PurgeTenant));

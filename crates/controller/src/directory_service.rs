@@ -7,9 +7,9 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges, DirectoryEntry,
-        DirectoryRequestKey, ListTenants, PurgeTenant, ResolveTenant, RestoreTenant,
-        WatchDirectory,
+        CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
+        DirectoryEntry, DirectoryRequestKey, ListTenants, PurgeTenant, ResolveTenant,
+        RestoreTenant, WatchDirectory,
     },
     record::{AppendRecord, RecordOutcome},
     tenant::Principal,
@@ -81,6 +81,10 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
             controller.read_directory().await?.list_tenants(request)
         },
     );
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
+        let CheckTenantsAreLive { tenant_ids } = request;
+        Ok(controller.read_directory().await?.check_tenants_are_live(tenant_ids))
+    });
     router.add_route(controller.clone(), Controller::watch_directory);
 }
 

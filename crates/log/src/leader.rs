@@ -1,10 +1,11 @@
 //! The background work of a partition's leader. It starts with each term and ends with it.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use futures_util::future::join_all;
 use pagefork_catalog::{Command, PartitionSettings};
 use pagefork_membership::NodeContext;
-use pagefork_protocol::cluster::ClusterMap;
+use pagefork_protocol::{cluster::ClusterMap, directory::CheckTenantsAreLive};
 use pagefork_types::PartitionId;
 use tokio::time;
 
@@ -18,6 +19,7 @@ use crate::{
 
 /// The precision of TTLs and lock leases.
 const TIMER_INTERVAL: Duration = Duration::from_millis(100);
+const DELETION_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// The share of a node's memory budget that the backlogs of its partitions may use.
 const BACKLOG_BUDGET_DIVISOR: u64 = 2;
 
@@ -37,6 +39,7 @@ pub(crate) async fn run_leader_terms(
             biased;
             _ = leadership.wait_for(|new_term| new_term.is_none() || *new_term != term) => {}
             () = install_settings(&partition, partition_id, &context) => {}
+            () = resolve_deletions(&partition, &context) => {}
             () = run_timers(&partition) => {}
             () = run_usage_updates(&partition, &context.cluster) => {}
             () = run_delivery(&partition, delivery, &context.cluster, partition_id, &config) => {}
@@ -60,6 +63,29 @@ async fn run_timers(partition: &Partition) {
         {
             time::sleep(TIMER_INTERVAL).await;
         }
+    }
+}
+
+/// Asks the controller about the deletions whose undelete a forced recovery may have lost. A recovery
+/// precedes the term, so no later deletion is unconfirmed. Never returns.
+async fn resolve_deletions(partition: &Partition, context: &NodeContext) {
+    loop {
+        let versions: BTreeMap<_, _> =
+            partition.machine.0.read().catalog.list_unconfirmed_deletions().collect();
+        if versions.is_empty() {
+            return std::future::pending().await;
+        }
+        let request = CheckTenantsAreLive { tenant_ids: versions.keys().copied().collect() };
+        let propose_answer = |(tenant_id, is_live)| {
+            let directory_version = *versions.get(&tenant_id)?;
+            let command = Command::ResolveDeletion { tenant_id, directory_version, is_live };
+            Some(partition.group.propose(command))
+        };
+        match context.cluster.query_controller(&request).await {
+            Ok(answers) => drop(join_all(answers.into_iter().filter_map(propose_answer)).await),
+            Err(error) => tracing::warn!(%error, "cannot confirm the deletions of tenants"),
+        }
+        time::sleep(DELETION_RETRY_DELAY).await;
     }
 }
 

@@ -101,6 +101,13 @@ pub struct ListTenants {
 }
 define_request!(114, ListTenants => Vec<DirectoryEntry>);
 
+/// Returns whether each tenant is live. Omits the tenants that have a change in progress.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckTenantsAreLive {
+    pub tenant_ids: Vec<TenantId>,
+}
+define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
+
 /// Returns the names that changed after `known_version`, oldest change first, so that a query node
 /// can mirror the directory and resolve names while the controller is down. Waits for at most the
 /// heartbeat interval if there are none.

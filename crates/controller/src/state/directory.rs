@@ -147,6 +147,14 @@ impl Directory {
         })
     }
 
+    /// Omits the tenants that have an operation in progress. Visits every live tenant.
+    pub fn check_tenants_are_live(&self, tenant_ids: Vec<TenantId>) -> Vec<(TenantId, bool)> {
+        let live_ids = BTreeSet::from_iter(self.live_tenants.values().map(|entry| entry.id));
+        let changing_ids = BTreeSet::from_iter(self.operations.values().map(|it| it.entry.id));
+        let stable_ids = tenant_ids.into_iter().filter(|id| !changing_ids.contains(id));
+        stable_ids.map(|id| (id, live_ids.contains(&id))).collect()
+    }
+
     pub fn get_outcome(&self, request_key: DirectoryRequestKey) -> Option<Result<DirectoryEntry>> {
         self.outcomes.get(&request_key)?.clone()
     }

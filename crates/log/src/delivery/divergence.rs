@@ -6,11 +6,14 @@
 
 use pagefork_catalog::Catalog;
 use pagefork_membership::Cluster;
-use pagefork_protocol::storage::{FenceSegments, MIN_RECOVERED_LSN, SegmentStatus};
-use pagefork_types::{Lsn, SegmentKey};
+use pagefork_protocol::{
+    storage::{FenceSegments, MIN_RECOVERED_LSN, SegmentStatus},
+    tenant::Principal,
+};
+use pagefork_types::{Lsn, NodeId, Result, SegmentKey, ensure};
 
 use super::Delivery;
-use crate::partition::Partition;
+use crate::partition::{Partition, PartitionMachine};
 
 /// Returns whether the replica's last record contradicts `catalog`. A record that is newer than
 /// `catalog` does, so the result is final only if leadership was confirmed after `status` was received.
@@ -32,6 +35,40 @@ pub(crate) fn is_diverged(catalog: &Catalog, key: SegmentKey, status: &SegmentSt
             let next_lsn = next_record.map_or(tenant.get_last_lsn(), |record| record.lsn);
             next_lsn < status.applied_lsn.max(MIN_RECOVERED_LSN)
         }
+    }
+}
+
+impl Delivery {
+    pub(super) fn record_fence(&self, key: SegmentKey, node_id: NodeId, is_fenced: bool) {
+        if is_fenced {
+            self.fenced_replicas.write().insert((key, node_id));
+        } else if self.fenced_replicas.read().contains(&(key, node_id)) {
+            self.fenced_replicas.write().remove(&(key, node_id));
+        }
+    }
+}
+
+impl PartitionMachine {
+    /// Fails if most replicas of a live tenant's segment are fenced. This log has then lost entries, and
+    /// pages that any tenant wrote through it would contradict the complete log once that returns.
+    pub fn check_divergence(&self) -> Result<()> {
+        let state = self.0.read();
+        let Some(leader) = &state.leader else { return Ok(()) };
+        let fenced_replicas = leader.delivery.fenced_replicas.read();
+        for &(key, _) in fenced_replicas.iter() {
+            let Some(segment) = state.catalog.get_segment(key) else { continue };
+            let node_ids = segment.list_serving_replicas();
+            let fenced_ids = node_ids.iter().filter(|&&id| fenced_replicas.contains(&(key, id)));
+            ensure!(
+                2 * fenced_ids.count() <= node_ids.len()
+                    || state.catalog.find_tenant(key.tenant_id, Principal::Admin).is_err(),
+                Unavailable,
+                "the partition accepts no commit, because segment {key} has diverged from its log; \
+                 restore the log's current disks, or delete the tenant with tenant_id={}",
+                key.tenant_id
+            );
+        }
+        Ok(())
     }
 }
 

@@ -2,18 +2,23 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use pagefork_log::GetPartitionStatistics;
+use futures_util::future::join_all;
+use pagefork_log::{GetPartitionStatistics, LogConfig, start_log_node};
 use pagefork_node::start_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, RemoveNode},
-    retention::ListReplicas,
+    directory::{DeleteTenant, RestoreTenant},
+    record::MAX_RECORD_PAGE_BYTES,
+    retention::{GetRetention, ListReplicas, Retention},
     storage::{
         GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment, SegmentStatus,
         SegmentStatusResponse,
     },
-    verification::{CountSegments, ScrubSegment, SegmentCounts},
+    tenant::Position,
+    verification::{ComputeDigests, CountSegments, ScrubSegment, SegmentCounts},
 };
-use pagefork_simulated_platform::{DiskCopy, Simulation, run_simulation};
+use pagefork_simulated_platform::{DiskCopy, DiskOperation, Simulation, run_simulation};
+use pagefork_storage::admin::CompactEverything;
 use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
 use tokio::{
     sync::watch,
@@ -21,8 +26,8 @@ use tokio::{
 };
 
 use crate::{
-    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
-    tenant::{TestTenant, create_client},
+    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode, create_request},
+    tenant::{TestTenant, create_client, generate_page},
 };
 
 /// Covers a flush, the trim of the backlog and several sweeps.
@@ -96,6 +101,206 @@ impl Fixture {
         self.nodes.wait_until_serving().await;
         self.tenant.client = create_client(&self.nodes.query_host, self.nodes.cluster.clone());
     }
+
+    /// Continues the log from the first node's copy, and empties the other log disks.
+    async fn force_recovery(&mut self, copies: &[DiskCopy]) {
+        self.nodes.log_nodes.iter().for_each(|node| node.host.get_disk().wipe_content());
+        self.nodes.log_nodes[0].host.get_disk().restore_copy(&copies[0]);
+        for node in &self.nodes.log_nodes {
+            node.host.get_disk().lose_power();
+            let (environment, config) = (node.host.start_process(), node.config.clone());
+            let log_config = LogConfig {
+                adjust_replication: Arc::new(|config| config.force_recovery = Some(Vec::new())),
+                ..LogConfig::default()
+            };
+            node.host.spawn_task(async move {
+                let listener = environment.network.listen(&config.descriptor.address).await;
+                start_node(environment, listener.unwrap(), config, async move |context, router| {
+                    start_log_node(context, log_config, router).await.map(drop)
+                })
+                .await
+                .unwrap();
+            });
+        }
+        self.nodes.wait_until_serving().await;
+        self.tenant.client = create_client(&self.nodes.query_host, self.nodes.cluster.clone());
+    }
+
+    /// Asserts the version of each of the branch's first pages.
+    async fn check_versions(&self, branch_name: &str, expected_versions: &[u32]) {
+        let mut address = self.tenant.get_main_address();
+        address.name = branch_name.to_owned();
+        let snapshot = self.tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        for (page_number, &version) in (0..).zip(expected_versions) {
+            let page = snapshot.read_page_uncached(page_number).await.unwrap();
+            assert!(
+                page == generate_page(page_number, version),
+                "{branch_name}: page_number={page_number}"
+            );
+        }
+    }
+}
+
+#[test]
+fn recover_from_a_log_whose_last_entries_were_superseded() {
+    for lost_commit_count in 0..6 {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            let common_disks = fixture.copy_log_disks();
+            // No storage node receives these records, as if their entries were never committed.
+            fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+            fixture.tenant.fork_branch("early").await.unwrap();
+            fixture.tenant.write_pages(0..1, 1).await.unwrap();
+            fixture.tenant.fork_branch("late").await.unwrap();
+            fixture.tenant.write_pages(1..2, 2).await.unwrap();
+            let staged_page_count = (MAX_RECORD_PAGE_BYTES / 4096) as u32;
+            fixture.tenant.write_pages(16..16 + staged_page_count, 4).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+            let surviving_disks = fixture.copy_log_disks();
+
+            fixture.restore_log_disks(&common_disks).await;
+            fixture.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
+            for index in 0..lost_commit_count {
+                fixture.tenant.write_pages(1..3, 10 + index).await.unwrap();
+            }
+            // The second recovery starts from the same copy as the first.
+            for _ in 0..2 {
+                time::sleep(SETTLING_DURATION).await;
+                fixture.force_recovery(&surviving_disks).await;
+                fixture.check_versions("main", &[1, 2, 0, 0]).await;
+                fixture.tenant.write_pages(3..4, 3).await.unwrap();
+                time::sleep(SETTLING_DURATION).await;
+                for node in &fixture.nodes.storage_nodes {
+                    let node_id = fixture.find_node_id(node).await;
+                    fixture.nodes.cluster.send_to_node(node_id, &CompactEverything).await.unwrap();
+                }
+                fixture.check_versions("main", &[1, 2, 0, 3]).await;
+                fixture.check_versions("early", &[0, 0, 0, 0]).await;
+                fixture.check_versions("late", &[1, 0, 0, 0]).await;
+                fixture.tenant.verify_pages().await;
+                assert_eq!(fixture.count_segments().await.degraded_count, 0);
+            }
+        });
+    }
+}
+
+#[test]
+fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
+    for is_restored in [true, false] {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            let mut request = create_request(2, "deleted");
+            request.settings.retention_seconds = 10;
+            let tenant_id = fixture.nodes.submit_request(&request).await.unwrap().id;
+            let deletion =
+                DeleteTenant { request_key: 3, name: request.name.clone(), purge: false };
+            fixture.nodes.submit_request(&deletion).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+            let log_disks = fixture.copy_log_disks();
+            if is_restored {
+                let restore = RestoreTenant { request_key: 4, name: request.name, tenant_id: None };
+                fixture.nodes.submit_request(&restore).await.unwrap();
+            }
+            time::sleep(SETTLING_DURATION).await;
+            fixture.force_recovery(&log_disks).await;
+            time::sleep(SETTLING_DURATION).await;
+            assert_eq!(fixture.nodes.is_live_in_partition(tenant_id).await, is_restored);
+            let request = GetRetention { tenants: vec![(tenant_id, 0)] };
+            let response =
+                fixture.nodes.cluster.query_partition(tenant_id.get_partition_id(), &request);
+            assert_eq!(matches!(response.await.unwrap()[0], Retention::TenantPurged), !is_restored);
+        });
+    }
+}
+
+#[test]
+fn refuse_commits_of_other_tenants_on_a_log_that_has_lost_entries() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let partition_id = fixture.segment.tenant_id.get_partition_id();
+        let tenants =
+            join_all((2..34).map(|index| TestTenant::create(&fixture.nodes, index))).await;
+        let mut other_tenant = (tenants.into_iter())
+            .find(|tenant| tenant.get_main_address().tenant_id.get_partition_id() == partition_id)
+            .unwrap();
+        other_tenant.write_pages(0..1, 1).await.unwrap();
+        let log_disks = fixture.copy_log_disks();
+        fixture.tenant.write_pages(0..1, 1).await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        fixture.restore_log_disks(&log_disks).await;
+        time::sleep(SETTLING_DURATION).await;
+        let error = other_tenant.write_pages(0..1, 2).await.unwrap_err();
+        assert!(error.message.contains("diverged"), "{error}");
+        other_tenant.verify_pages().await;
+
+        let deletion = DeleteTenant { request_key: 99, name: "tenant-1".to_owned(), purge: false };
+        fixture.nodes.submit_request(&deletion).await.unwrap();
+        other_tenant.write_pages(0..1, 3).await.unwrap();
+    });
+}
+
+#[test]
+fn repair_a_full_disk_with_a_corrupt_manifest() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let (node, peers) = fixture.nodes.storage_nodes.split_first().unwrap();
+        let disk = node.host.get_disk();
+        disk.flip_bit("/data/layers/manifest".as_ref(), 100);
+        disk.set_capacity(disk.get_used_bytes() + 16 * 1024);
+        node.start_process();
+        time::sleep(2 * SETTLING_DURATION).await;
+        assert_eq!(fixture.count_segments().await.degraded_count, 0);
+        peers.iter().for_each(|peer| peer.host.crash_process());
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn delete_quarantined_files_without_a_manifest_write() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let node = &fixture.nodes.storage_nodes[0];
+        let (disk, layer_file) = (node.host.get_disk(), list_layer_files(node).remove(0));
+        disk.flip_bit("/data/layers/manifest".as_ref(), 100);
+        node.start_process().await.unwrap();
+        disk.set_error_probability(DiskOperation::Sync, 1.0);
+        let is_deleted = async || !list_layer_files(node).contains(&layer_file);
+        wait_until("the quarantined file is deleted", is_deleted).await;
+    });
+}
+
+#[test]
+fn find_and_repair_damage_that_only_a_restart_would_read() {
+    for suffix in ["manifest", ".log", ".count", ".layers"] {
+        run_simulation(1, async |simulation| {
+            let fixture = Fixture::start(&simulation).await;
+            let (node, peers) = fixture.nodes.storage_nodes.split_first().unwrap();
+            let (disk, node_id) = (node.host.get_disk(), fixture.find_node_id(node).await);
+            let request = ScrubSegment { segment: fixture.segment };
+            for is_removed in [false, true] {
+                // A node reads its manifest at most once a second.
+                time::sleep(Duration::from_secs(1)).await;
+                let (path, _) = (disk.list_files().into_iter())
+                    .find(|(path, _)| {
+                        path.starts_with("/data/layers") && path.to_string_lossy().ends_with(suffix)
+                    })
+                    .unwrap();
+                if is_removed {
+                    disk.get_file_system().remove_file(&path).unwrap();
+                } else {
+                    disk.flip_bit(&path, 70);
+                }
+                let result = fixture.nodes.cluster.send_to_node(node_id, &request).await;
+                assert!(result.is_err(), "path={path:?} is_removed={is_removed}");
+                time::sleep(SETTLING_DURATION).await;
+                fixture.nodes.cluster.send_to_node(node_id, &request).await.unwrap();
+            }
+            peers.iter().for_each(|peer| peer.host.crash_process());
+            disk.lose_power();
+            node.start_process().await.unwrap();
+            fixture.tenant.verify_pages().await;
+        });
+    }
 }
 
 #[test]
@@ -149,6 +354,13 @@ fn report_a_log_that_reuses_lsns_and_keep_both_histories() {
             let snapshot = fixture.tenant.open_head().await.unwrap();
             let error = snapshot.read_page_uncached(0).await.unwrap_err();
             assert!(error.message.contains("diverged"), "{error}");
+            let request = ComputeDigests {
+                segment: fixture.segment,
+                wait_lsn: Lsn::ZERO,
+                ranges: Vec::new(),
+            };
+            let node_id = fixture.find_node_id(&storage_nodes[0]).await;
+            fixture.nodes.cluster.send_to_node(node_id, &request).await.unwrap_err();
             assert!(storage_nodes.iter().map(list_layer_files).eq(layer_files));
             let partition_id = fixture.segment.tenant_id.get_partition_id();
             let request = GetPartitionStatistics { partition_id };

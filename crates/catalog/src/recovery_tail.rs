@@ -1,0 +1,176 @@
+//! Moves a tenant's latest records to new LSNs and timelines in a forced recovery.
+//!
+//! The surviving log may end in entries that a later leader superseded. Storage nodes then hold other
+//! records, and other timelines, under the same LSNs. Nothing shows which entries those are, so the *tail*,
+//! everything after the *common LSN*, is replayed from the backlog.
+//!
+//! Invariant: after the recovery, no branch reads an earlier timeline past the common LSN.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pagefork_protocol::storage::{MIN_RECOVERED_LSN, SegmentChange};
+use pagefork_types::{Lsn, StageId, TimelineId, Timestamp};
+
+use crate::{
+    Tenant,
+    tenant::ApplyContext,
+    timelines::{BranchState, ForkPoint},
+};
+
+pub(crate) struct ReplayedTail {
+    common_lsn: Lsn,
+    /// Added to each LSN after `common_lsn`.
+    lsn_offset: u64,
+    /// The copy of each timeline that the tail created or wrote. A copy has no branch.
+    copy_ids: BTreeMap<TimelineId, TimelineId>,
+}
+
+impl ReplayedTail {
+    fn map_lsn(&self, lsn: Lsn) -> Lsn {
+        if lsn > self.common_lsn { Lsn(lsn.0 + self.lsn_offset) } else { lsn }
+    }
+
+    /// Returns the position that has the content which the surviving log gives `lsn` of `timeline_id`.
+    pub fn map_position(&self, timeline_id: TimelineId, lsn: Lsn) -> (TimelineId, Lsn) {
+        match self.copy_ids.get(&timeline_id) {
+            Some(&id) if lsn.max(Lsn(timeline_id.0)) > self.common_lsn => (id, self.map_lsn(lsn)),
+            _ => (timeline_id, lsn.min(self.common_lsn)),
+        }
+    }
+
+    pub fn list_copy_ids(&self) -> impl Iterator<Item = TimelineId> {
+        self.copy_ids.values().copied()
+    }
+}
+
+impl Tenant {
+    /// Returns the last trimmed LSN, which is committed because only committed records are delivered, or a
+    /// later one if storage nodes may no longer hold what a replay from there builds on.
+    pub(crate) fn find_common_lsn(&self, time: Timestamp) -> Lsn {
+        if self.settings.is_restoring {
+            return Lsn::MAX;
+        }
+        let retention_micros = self.get_retention_period().as_micros() as u64;
+        let expired_lsn =
+            self.time_index.find_lsn(Timestamp(time.0.saturating_sub(retention_micros)));
+        // Of a purged timeline, only the fork points are retained. One with a TTL may have been purged.
+        let purged_timelines = self.timelines.values().filter(|timeline| {
+            timeline.child_count > 0
+                && (timeline.branch.as_ref())
+                    .is_none_or(|branch| matches!(branch.state, BranchState::Expiring { .. }))
+        });
+        let mut common_lsn = (self.list_segments().map(|(_, segment)| segment.trimmed_lsn))
+            .chain(expired_lsn)
+            .chain(purged_timelines.map(|timeline| timeline.get_head_lsn()))
+            .fold(self.retention.get_cutoff_lsn(), Lsn::max);
+        // A commit consumes its stage, so it can be replayed only together with every chunk.
+        let staged_commits: BTreeMap<_, _> = (self.list_segments())
+            .flat_map(|(_, segment)| segment.list_records_after(common_lsn))
+            .filter_map(|record| Some((record.lsn, get_committed_stage(&record.change)?)))
+            .collect();
+        for (lsn, stage_id) in staged_commits {
+            if stage_id.0 <= common_lsn.0 {
+                common_lsn = lsn;
+            }
+        }
+        common_lsn
+    }
+
+    /// Replays the LSNs after `common_lsn` up to `surviving_lsn`, past the tenant's last LSN.
+    pub(crate) fn replay_tail(
+        &mut self,
+        common_lsn: Lsn,
+        surviving_lsn: Lsn,
+        context: &mut ApplyContext,
+    ) -> ReplayedTail {
+        let mut tail = ReplayedTail { common_lsn, lsn_offset: 0, copy_ids: BTreeMap::new() };
+        let timelines = self.timelines.clone();
+        for (&id, timeline) in timelines.range(..=TimelineId(common_lsn.0)) {
+            if timeline.get_head_lsn() > common_lsn {
+                tail.copy_ids.insert(id, self.create_copy(id, (Some(id), common_lsn), context));
+            }
+        }
+        tail.lsn_offset = self.last_lsn.0 - common_lsn.0;
+        for (&id, timeline) in timelines.range(TimelineId(common_lsn.0 + 1)..) {
+            let link = timeline.link;
+            let parent = link.parent_id.map(|id| tail.map_position(id, link.fork_lsn));
+            let base = parent.map_or((None, link.fork_lsn), |(id, lsn)| (Some(id), lsn));
+            self.last_lsn = Lsn(id.0 + tail.lsn_offset - 1);
+            tail.copy_ids.insert(id, self.create_copy(id, base, context));
+        }
+        self.replay_records(&tail, Lsn(surviving_lsn.0 + tail.lsn_offset), context);
+        tail
+    }
+
+    /// Creates a timeline at the next LSN, and charges it with the bytes that `original_id` wrote.
+    fn create_copy(
+        &mut self,
+        original_id: TimelineId,
+        (timeline_id, lsn): (Option<TimelineId>, Lsn),
+        context: &mut ApplyContext,
+    ) -> TimelineId {
+        let id =
+            self.create_timeline(ForkPoint { timeline_id, lsn, ..Default::default() }, context);
+        let original = self.get_timeline_mut(original_id).get_commits_mut();
+        let written_bytes = std::mem::take(&mut original.written_bytes);
+        let commits = self.get_timeline_mut(id).get_commits_mut();
+        (commits.written_bytes, commits.written_pages) = (written_bytes, None);
+        id
+    }
+
+    /// `end_lsn` is the last of the tail's new LSNs.
+    fn replay_records(&mut self, tail: &ReplayedTail, end_lsn: Lsn, context: &mut ApplyContext) {
+        let records = self.take_records_after(tail.common_lsn);
+        let committed_stages: BTreeSet<_> = (records.iter())
+            .filter_map(|record| Some((record.segment.index, get_committed_stage(&record.change)?)))
+            .collect();
+        for record in records {
+            let (index, lsn) = (record.segment.index, tail.map_lsn(record.lsn));
+            let map_stage = |id: StageId| match committed_stages.contains(&(index, id)) {
+                true => StageId(id.0 + tail.lsn_offset),
+                false => id,
+            };
+            let mut change = record.change.clone();
+            match &mut change {
+                SegmentChange::Commit { timeline, stage_id, .. } => {
+                    *stage_id = stage_id.map(map_stage);
+                    if let Some(&id) = tail.copy_ids.get(&timeline.id) {
+                        let copy = self.get_timeline_mut(id);
+                        (*timeline, copy.get_commits_mut().head_lsn) = (copy.link, lsn);
+                    } else {
+                        // The timeline was removed, but the record may be the one that creates the segment.
+                        let stage_id = stage_id.unwrap_or(StageId(lsn.0));
+                        change = SegmentChange::AbortStage { stage_id };
+                    }
+                }
+                SegmentChange::StageChunk { stage_id, .. } => *stage_id = map_stage(*stage_id),
+                SegmentChange::AbortStage { .. } => {}
+            }
+            self.last_lsn = lsn;
+            self.append_segment_record(index, change, context);
+        }
+        self.last_lsn = end_lsn;
+        // A replica may have received chunks under a stage's former ID, and not its commit.
+        for (index, stage_id) in committed_stages {
+            self.allocate_lsn();
+            self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
+        }
+    }
+
+    /// Returns the fork points of the copies, on which another recovery from the same log builds. Only a
+    /// recovery creates a timeline whose ID, a time in microseconds, is not before its `created_at`, and
+    /// of those, a copy has no attributes.
+    pub(crate) fn list_replay_bases(&self) -> impl Iterator<Item = (TimelineId, Lsn)> {
+        (self.timelines.range(TimelineId(MIN_RECOVERED_LSN.0)..))
+            .filter(|(id, timeline)| timeline.branch.is_none() && id.0 >= timeline.created_at.0)
+            .filter(|(_, timeline)| timeline.fork_attributes == Default::default())
+            .filter_map(|(_, timeline)| Some((timeline.link.parent_id?, timeline.link.fork_lsn)))
+    }
+}
+
+fn get_committed_stage(change: &SegmentChange) -> Option<StageId> {
+    match change {
+        SegmentChange::Commit { stage_id, .. } => *stage_id,
+        _ => None,
+    }
+}
