@@ -6,6 +6,7 @@
 
 mod cluster;
 mod faults;
+mod fence_check;
 mod final_checks;
 mod membership_changes;
 mod model;
@@ -17,6 +18,7 @@ mod scripts;
 mod seed_range;
 mod workload;
 
+pub use fence_check::create_fence_check;
 pub use runner::{RunReport, SeedResult, run_seed};
 pub use scenario::Mode;
 pub use seed_range::{run_seed_in_process, run_seeds};

@@ -6,8 +6,8 @@ use std::{
 
 use clap::Parser;
 use pagefork_simulated_platform::get_current_elapsed_time;
-use pagefork_simulator::{Mode, run_seed, run_seeds};
-use tracing_subscriber::{EnvFilter, filter::LevelFilter, fmt::format::Writer};
+use pagefork_simulator::{Mode, create_fence_check, run_seed, run_seeds};
+use tracing_subscriber::{EnvFilter, filter::LevelFilter, fmt::format::Writer, prelude::*};
 
 const PROGRESS_INTERVAL_SEEDS: u64 = 100;
 
@@ -34,12 +34,12 @@ fn format_virtual_time(writer: &mut Writer) -> fmt::Result {
 /// Returns whether the seed passed.
 fn replay_seed(mode: Mode, seed: u64, print_json: bool) -> bool {
     let filter = EnvFilter::builder().with_default_directive(LevelFilter::OFF.into());
-    tracing_subscriber::fmt()
-        .with_env_filter(filter.from_env_lossy())
+    let log_layer = tracing_subscriber::fmt::layer()
         .with_timer(format_virtual_time as fn(&mut Writer) -> fmt::Result)
         .with_writer(std::io::stderr)
         .with_ansi(false)
-        .init();
+        .with_filter(filter.from_env_lossy());
+    tracing_subscriber::registry().with(log_layer).with(create_fence_check()).init();
     let result = run_seed(mode, seed);
     match &result {
         _ if print_json => println!("{}", serde_json::json!(result)),

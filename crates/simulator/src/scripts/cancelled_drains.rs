@@ -1,7 +1,7 @@
 //! Scripts that move a segment away from a storage node and back, while the node deletes its copy.
 //!
 //! Repair soon replaces one lost copy, so reads would not show it. These scripts check the invariant
-//! itself: when no move is in progress, each listed replica holds the segment.
+//! itself: when no move is in progress, each listed replica holds the segment durably.
 
 use std::time::Duration;
 
@@ -129,8 +129,8 @@ impl<'b> ScriptRunner<'_, 'b> {
             let get_status = || self.cluster.send_to_node(node_id, &request);
             let status = wait_until("a replica reports its status", get_status).await.statuses[0];
             assert!(
-                status.applied_lsn > Lsn::ZERO || self.list_replicas(segment).await != replica_ids,
-                "segment {segment} moved to replicas={replica_ids:?}, but node_id={node_id} has no copy"
+                status.durable_lsn > Lsn::ZERO || self.list_replicas(segment).await != replica_ids,
+                "segment {segment} moved to replicas={replica_ids:?}, but node_id={node_id} has no durable copy"
             );
         }
     }
