@@ -150,3 +150,41 @@ For seed 9777 we first blamed the 5 s that the client waits after a failed reque
 The grace period would have to stop while the log has no leader, or else the check must observe the lease's own request. The check was left as it is.
 
 At 770d83c, seeds 0 to 10,009 of `faults` and 0 to 503 of `model` pass. Other changes have altered every seed's schedule, so that does not show the second failure gone.
+
+## Scripts for the bugs that random faults missed
+
+Model testers lost data on real clusters in ways that 10,000 seeds had not shown. The simulator had no stale DNS, no second machine and no
+delay beyond a run's 90 s. The other bugs need five or more ordered steps on particular nodes.
+
+| Option | Verdict |
+|---|---|
+| More kinds of random fault (reasoned) | Changes the workload of every existing seed, and still leaves the order to chance |
+| Shorter deduplication windows in tests (reasoned) | The windows are rules of the state machines, so the test would run other rules than the product |
+| A mode with one script per seed, whose steps wait for the state that they need | Chosen. The outage ends with the script, not at a fixed time |
+
+The script for delayed requests pauses every node for its two periods of 10 minutes, so they cost little CPU time. A script runs without random faults,
+because it chooses the disks that lose data. Combinations of the two are untested, and so is a delayed copy that passes through a relay.
+
+Each patch takes one fix out. The counts are failing seeds among the two of its script that `cargo test` runs.
+
+| Planted bug | Failing seeds | Symptom |
+|---|---|---|
+| `handshake-ignores-address` | 2 | A group never has a leader again. The seeds end before the script's disk loss |
+| `other-role-answers-as-leader` | 2 | `InvalidArgument` for a valid request |
+| `former-membership-elects-leader` | 2 | A tenant cannot be created, because its ID is assigned twice. Later seeds lose a tenant |
+| `earlier-machine-votes` | 2 | A diverged segment, and a lost tenant |
+| `removed-segment-reports-durable` | 1 | A listed replica has no durable copy |
+| `move-counts-unflushed-replica` | 1 | The same |
+| `report-ignores-placement-epoch` | 2 | The same |
+| `log-applies-expired-request` | 2 | A branch's successor is deleted |
+| `controller-applies-expired-request` | 2 | A tenant's successor is purged |
+
+Wrong guess: that more load would help the two drain scripts. Their first versions, always beside the workers, each found their bug in 1 of 10 seeds. With
+mostly idle segments, faster sweeps, retuned delays and a fourth round, each found it in 7 of 10. The changes were not measured separately.
+
+## Two more checks
+
+- **Panics.** Any panic was excused once its process had seen a disk error. No node stops by a panic on purpose: it returns the error, and
+  stops a replica or its start. So the exemption was deleted instead of narrowed. `faults` seeds 0 to 599 pass without it.
+- **Divergence.** A false fence failed a seed only if it lasted until the final checks, and a restart clears one. Polling would change every
+  seed's schedule, so the check observes the storage node's log event. The planted bug `false-divergence` tests it.
