@@ -18,10 +18,12 @@
  * @property {number} tenant_id
  * @property {number} timeline_id
  * @property {string | null} parent
+ * @property {number | null} parent_id
  * @property {number} fork_lsn
  * @property {number} head_lsn
  * @property {number} logical_bytes
  * @property {boolean} protected
+ * @property {boolean} may_delete
  * @property {string} created_at
  * @property {string | null} expires_at
  * @property {string} url

@@ -9,6 +9,7 @@ import {
   createErrorMessage,
   createName,
   createTable,
+  setChildren,
   showNotification,
 } from "./components.js";
 import { formatBytes, formatCount, formatTime } from "./format.js";
@@ -21,7 +22,7 @@ import { formatBytes, formatCount, formatTime } from "./format.js";
 /** @typedef {{event: string, lsn: number, previous_lsn: number | null, time: string | null}} HistoryEntry */
 
 const MAX_SHOWN_ANCESTORS = 8;
-const MAX_HISTORY_ENTRIES = 50;
+const HISTORY_PAGE_LIMIT = 50;
 const HISTORY_COLUMNS = [
   { title: "Event" },
   { title: "LSN", className: "number" },
@@ -112,18 +113,39 @@ function createHistoryRow({ event, lsn, previous_lsn, time }) {
  * Returns a section that loads the newest entries of the branch's history each time it is opened.
  * @param {string} tenant @param {Branch} branch @param {AbortSignal} signal
  */
-export function createHistory(tenant, { name, tenant_id }, signal) {
+export function createHistory(tenant, branch, signal) {
   const summary = createElement("summary", "", "History");
   const section = createElement("details", "", summary);
-  const path = `${formatBranchPath(tenant, name, "history")}?limit=${MAX_HISTORY_ENTRIES}`;
-  section.ontoggle = async () => {
+  /** @param {Element} content @param {HistoryEntry[]} newerEntries @param {string} cursor */
+  const loadPage = async (content, newerEntries, cursor) => {
+    try {
+      const page = await fetchHistoryPage(tenant, branch, cursor, signal);
+      const entries = [...newerEntries, ...page.entries];
+      const loadNextPage = () => loadPage(content, entries, page.next_cursor);
+      setChildren(
+        content,
+        createTable("History", HISTORY_COLUMNS, entries.map(createHistoryRow)),
+        page.next_cursor && createButton("Load older entries", loadNextPage),
+      );
+    } catch (error) {
+      setChildren(content, createErrorMessage(error));
+    }
+  };
+  section.ontoggle = () => {
     if (!section.open) return;
-    const content = await sendRequest(path, { signal, precondition: { tenant_id } }).then(
-      ({ entries }) => createTable("History", HISTORY_COLUMNS, entries.map(createHistoryRow)),
-      createErrorMessage,
-    );
-    while (summary.nextSibling) summary.nextSibling.remove();
-    section.append(content);
+    summary.nextSibling?.remove();
+    loadPage(section.appendChild(createElement("div", "")), [], "");
   };
   return section;
+}
+
+/** @param {string} tenant @param {Branch} branch @param {string} cursor @param {AbortSignal} signal */
+async function fetchHistoryPage(tenant, { name, tenant_id, timeline_id }, cursor, signal) {
+  const options = { signal, precondition: { tenant_id } };
+  const query = new URLSearchParams({ limit: String(HISTORY_PAGE_LIMIT), cursor });
+  const page = await sendRequest(`${formatBranchPath(tenant, name, "history")}?${query}`, options);
+  if ((await sendRequest(formatBranchPath(tenant, name), options)).timeline_id !== timeline_id) {
+    throw new Error("The branch was reset or created again. Refresh the list.");
+  }
+  return page;
 }

@@ -29,13 +29,16 @@ function createPrecondition({ tenant_id, timeline_id }) {
 
 /** @param {string} placeholder @param {string} hint */
 function createTtlFields(placeholder, hint) {
-  const ttl = createInput({ type: "number", min: "1", placeholder });
+  // An input of type number drops typed letters, which turns `7d` into 7.
+  const title = "A whole number without a unit";
+  const ttl = createInput({ inputMode: "numeric", pattern: "[1-9][0-9]{0,8}", title, placeholder });
   const options = Object.entries(TTL_UNITS).map(
     ([unit, seconds]) => new Option(unit, String(seconds), false, unit === "hours"),
   );
   const unit = createElement("select", "", ...options);
   const fields = [createField("TTL", ttl, hint), createField("Unit", unit)];
   return {
+    input: ttl,
     element: createElement("div", "field-pair", ...fields),
     getSeconds: () => (ttl.value ? Number(ttl.value) * Number(unit.value) : undefined),
   };
@@ -100,13 +103,12 @@ export async function showForkDialog(tenant, parent, signal) {
 }
 
 /**
- * Resolves to undefined if the parent's name may now belong to an unrelated branch. IDs are log
- * positions: the parent is older than the branch, and has reached the fork point or was reset since.
+ * Resolves to undefined if the parent has lost its name.
  * @param {string} tenant @param {Branch} branch @param {AbortSignal} signal
  */
 async function findParent(tenant, branch, signal) {
   const parent = branch.parent ? await findBranch(tenant, branch.parent, signal) : undefined;
-  return parent && parent.id < branch.id && parent.head_lsn >= branch.fork_lsn ? parent : undefined;
+  return parent?.id === branch.parent_id ? parent : undefined;
 }
 
 /**
@@ -137,8 +139,24 @@ export async function showResetDialog(tenant, branch, signal) {
   ]);
   const source = createInput({ required: true, value: parent?.name ?? "" });
   let isSourceEdited = false;
+  /** @type {Promise<Branch | undefined>} The branch that had the name when it was typed. */
+  let typedSource;
   source.oninput = () => {
     isSourceEdited = true;
+    typedSource = findBranch(tenant, source.value.trim(), signal);
+    // `resolveSource` reports the error.
+    typedSource.catch(() => {});
+  };
+  const resolveSource = async () => {
+    const name = source.value.trim();
+    const advice = "Type the source again.";
+    const sourceBranch = isSourceEdited
+      ? await typedSource.catch((error) => Promise.reject(new Error(`${error.message} ${advice}`)))
+      : [parent, branch].find((candidate) => candidate?.name === source.value);
+    if (!sourceBranch || (isSourceEdited && sourceBranch.name !== name)) {
+      throw new Error(`Branch "${name}" does not exist. ${advice}`);
+    }
+    return sourceBranch;
   };
   const { elements, getPosition } = createPositionFields((isHead) => {
     if (!isSourceEdited) source.value = isHead ? (parent?.name ?? "") : branch.name;
@@ -163,16 +181,20 @@ export async function showResetDialog(tenant, branch, signal) {
     ],
     submitLabel: "Reset",
     isDestructive: true,
-    createRequest: () => ({
-      path: formatBranchPath(tenant, branch.name, "reset"),
-      method: "POST",
-      precondition: {
-        ...createPrecondition(branch),
-        source_timeline_id: source.value.trim() === parent?.name ? parent.timeline_id : undefined,
-        restorable,
-      },
-      body: { source: source.value.trim(), ...getPosition() },
-    }),
+    createRequest: async () => {
+      const position = getPosition();
+      const { name, timeline_id } = await resolveSource();
+      return {
+        path: formatBranchPath(tenant, branch.name, "reset"),
+        method: "POST",
+        precondition: {
+          ...createPrecondition(branch),
+          source_timeline_id: timeline_id,
+          restorable,
+        },
+        body: { source: name, ...position },
+      };
+    },
   });
 }
 
@@ -198,13 +220,29 @@ export async function showDeleteDialog(tenant, branch, signal) {
 
 /** @type {BranchDialog} */
 export function showTtlDialog(tenant, branch) {
-  const ttl = createTtlFields("None", "From now. The branch is then deleted permanently.");
+  const placeholder = branch.expires_at ? "" : "None";
+  const ttl = createTtlFields(placeholder, "From now. The branch is then deleted permanently.");
+  ttl.input.required = branch.expires_at !== null;
+  const modes = createElement(
+    "select",
+    "",
+    new Option("After a new period", "set"),
+    new Option("Never", "remove"),
+  );
+  modes.onchange = () => {
+    ttl.input.disabled = modes.value === "remove";
+    ttl.input.value = "";
+  };
+  ttl.input.autofocus = true;
   return showDialog({
     title: ["Change the TTL of ", createName(branch.name)],
-    content: [
-      createParagraph("Leave it empty to keep the branch until you delete it."),
-      ttl.element,
-    ],
+    content: branch.expires_at
+      ? [
+          createParagraph(`It now expires at ${formatTime(branch.expires_at)}.`),
+          createField("Expires", modes),
+          ttl.element,
+        ]
+      : [createParagraph("Leave it empty to keep the branch until you delete it."), ttl.element],
     submitLabel: "Change TTL",
     createRequest: () => ({
       path: formatBranchPath(tenant, branch.name),

@@ -1,7 +1,7 @@
 // Orders branches as a tree, without recursion and without the DOM.
 //
-// A branch's `parent` is a name as of its fork or last reset, so it can name a deleted branch or a
-// newer one with the same name, and resets can form a cycle. Each branch appears exactly once.
+// A branch's parent may be deleted, and a reset followed by an undelete can form a cycle. Each branch
+// appears exactly once.
 
 /**
  * @typedef {import("./api.js").Branch} Branch
@@ -34,15 +34,17 @@ export class BranchTree {
   setBranches(/** @type {Iterable<Branch>} */ branches) {
     this.#nodes = new Map();
     this.#orderedNodes = [];
+    /** @type {Map<number | null, TreeNode>} */
+    const nodesById = new Map();
     for (const branch of branches) {
       const node = { branch, parent: undefined, children: [], depth: -1, descendantCount: 0 };
       this.#nodes.set(branch.name, node);
+      nodesById.set(branch.id, node);
     }
     const roots = [];
     for (const node of this.#nodes.values()) {
-      const parent = this.#nodes.get(node.branch.parent ?? "");
-      // IDs are log positions, so a parent's ID precedes the ID of every timeline forked from it.
-      if (parent && parent !== node && parent.branch.id < node.branch.timeline_id) {
+      const parent = nodesById.get(node.branch.parent_id);
+      if (parent) {
         node.parent = parent;
         parent.children.push(node);
       } else {

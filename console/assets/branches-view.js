@@ -38,21 +38,13 @@ const MAX_INDENTED_DEPTH = 6;
 /** A held arrow key sends no request for the rows that it passes. */
 const DETAILS_DELAY_MILLIS = 200;
 
-/** @type {Record<string, Action[]>} */
-const ACTIONS_BY_ACCESS = {
-  tenant: ["fork", "reset", "protect", "expire", "delete"],
-  fork: ["fork", "expire", "delete"],
-  write: [],
-  read: [],
-};
-
 /** @param {import("./api.js").Identity} identity @param {Branch} branch @returns {Action[]} */
 function listPermittedActions({ access, branch_id }, branch) {
-  // Such a token sees only the parent that it may fork, and the forks that it created.
-  if (access === "fork" && branch_id !== undefined) {
-    return branch.id === branch_id ? ["fork"] : ["expire", "delete"];
-  }
-  return ACTIONS_BY_ACCESS[access ?? "tenant"];
+  if ((access ?? "tenant") === "tenant") return ["fork", "reset", "protect", "expire", "delete"];
+  /** @type {Action[]} */
+  const actions = branch.may_delete ? ["expire", "delete"] : [];
+  const mayFork = access === "fork" && (branch_id ?? branch.id) === branch.id;
+  return mayFork ? ["fork", ...actions] : actions;
 }
 
 const DIALOGS = {
@@ -71,7 +63,8 @@ export class BranchesView {
   /** @type {WeakSet<Branch>} Found to be deleted. Their rows stay, so the selection does too. */
   #missingBranches = new WeakSet();
   #detailsTimer = 0;
-  #isActionRunning = false;
+  /** @type {{name: string, controller: AbortController} | undefined} */
+  #runningAction;
   #tenant;
   #identity;
   #signal;
@@ -206,7 +199,7 @@ export class BranchesView {
       if (this.#signal.aborted || location.hash !== oldHash) return;
       history.replaceState(null, "", formatRoute("tenants", this.#tenant, "branches", name));
       // The list's copy stays if this fails, and an action reports the error.
-      if (!this.#isActionRunning) this.#refreshBranch(name).catch(() => {});
+      if (!this.#runningAction) this.#refreshBranch(name).catch(() => {});
     }, DETAILS_DELAY_MILLIS);
   }
 
@@ -230,6 +223,7 @@ export class BranchesView {
 
   #showDetails() {
     const entry = this.#panel.getSelectedRow();
+    if (this.#runningAction?.name !== entry?.name) this.#cancelAction();
     const branch = entry && !this.#missingBranches.has(entry) && entry;
     const ancestorNames = branch ? this.#tree.listAncestorNames(branch.name) : [];
     const branchJson = JSON.stringify([branch, ancestorNames]);
@@ -262,17 +256,26 @@ export class BranchesView {
     else showNotification(createName(parent ?? ""), " is not above this branch in the tree.");
   }
 
+  /** Keeps a dialog that is still loading from opening. */
+  #cancelAction() {
+    this.#runningAction?.controller.abort();
+    this.#runningAction = undefined;
+  }
+
   /** @param {Action} action @param {Branch} shownBranch */
   async #runAction(action, { name, id, tenant_id }) {
-    if (this.#isActionRunning) return;
-    this.#isActionRunning = true;
+    this.#cancelAction();
+    const controller = new AbortController();
+    const signal = AbortSignal.any([this.#signal, controller.signal]);
+    this.#runningAction = { name, controller };
     try {
       const branch = await this.#refreshBranch(name);
+      signal.throwIfAborted();
       if (!branch) return this.#panel.focusRows();
       if (branch.id !== id || branch.tenant_id !== tenant_id) {
         return showNotification(createName(name), " is now another branch. Check its details.");
       }
-      const result = await DIALOGS[action].showDialog(this.#tenant, branch, this.#signal);
+      const result = await DIALOGS[action].showDialog(this.#tenant, branch, signal);
       if (result === undefined) return;
       const changedName = result?.name ?? name;
       this.#panel.updateEntry(changedName, result ?? undefined);
@@ -280,9 +283,9 @@ export class BranchesView {
       this.#panel.focusRows();
       showNotification(DIALOGS[action].resultText, createName(changedName));
     } catch (error) {
-      if (!this.#signal.aborted) showNotification(/** @type {Error} */ (error).message);
+      if (!signal.aborted) showNotification(/** @type {Error} */ (error).message);
     } finally {
-      this.#isActionRunning = false;
+      if (this.#runningAction?.controller === controller) this.#runningAction = undefined;
     }
   }
 }

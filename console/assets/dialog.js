@@ -7,14 +7,31 @@ import { createButton, createElement, createErrorMessage, showNotification } fro
 
 /**
  * @typedef {import("./components.js").Child} Child
+ * @typedef {{path: string} & import("./api.js").RequestOptions} DialogRequest
  *
  * @typedef {object} DialogOptions
  * @property {Child[]} title
  * @property {Child[]} content
  * @property {string} submitLabel
  * @property {boolean} [isDestructive] The focus then starts on Cancel.
- * @property {() => {path: string} & import("./api.js").RequestOptions} createRequest
+ * @property {() => DialogRequest | Promise<DialogRequest>} createRequest
  */
+
+/** @type {Element | null} The dialog that was open at the first click of a double click. */
+let firstClickDialog = null;
+
+/** The second click must not reach an element that a closing or opening dialog put under the pointer. */
+function filterRepeatedClick(/** @type {MouseEvent} */ event) {
+  const dialog = document.querySelector("dialog[open]");
+  if (event.detail === 1 && event.type === "mousedown") firstClickDialog = dialog;
+  if (event.detail > 1 && dialog !== firstClickDialog) {
+    event.preventDefault();
+    event.stopPropagation();
+  }
+}
+
+document.addEventListener("mousedown", filterRepeatedClick, { capture: true });
+document.addEventListener("click", filterRepeatedClick, { capture: true });
 
 /** `crypto.randomUUID` is absent without TLS. */
 function createIdempotencyKey() {
@@ -52,6 +69,17 @@ export function showDialog({ title, content, submitLabel, isDestructive, createR
     cancelButton.disabled = value;
     submitButton.ariaDisabled = String(value);
   };
+  const submitRequest = async () => {
+    const request = await createRequest();
+    const requestText = JSON.stringify(request);
+    const idempotencyKey = idempotencyKeys.get(requestText) ?? createIdempotencyKey();
+    return sendRequest(request.path, { ...request, idempotencyKey }).catch((error) => {
+      if (error instanceof ApiError && error.code === "outcome_unknown") {
+        idempotencyKeys.set(requestText, idempotencyKey);
+      }
+      throw error;
+    });
+  };
   return new Promise((resolve) => {
     dialog.oncancel = (event) => {
       if (isSending) event.preventDefault();
@@ -63,18 +91,12 @@ export function showDialog({ title, content, submitLabel, isDestructive, createR
     form.onsubmit = async (event) => {
       event.preventDefault();
       if (isSending) return;
-      const request = createRequest();
-      const requestText = JSON.stringify(request);
-      const idempotencyKey = idempotencyKeys.get(requestText) ?? createIdempotencyKey();
       setSending(true);
       try {
-        const body = await sendRequest(request.path, { ...request, idempotencyKey });
+        const body = await submitRequest();
         dialog.close();
         resolve(body);
       } catch (error) {
-        if (error instanceof ApiError && error.code === "outcome_unknown") {
-          idempotencyKeys.set(requestText, idempotencyKey);
-        }
         errorSlot.replaceChildren(createErrorMessage(error));
         setSending(false);
         // A second Escape or a navigation closes a dialog even during its request.

@@ -2,9 +2,12 @@ import assert from "node:assert/strict";
 import { declareBrowserTest } from "./fixture.js";
 import {
   adminToken,
+  assertSubmissionRefused,
   callApi,
   createBranch,
   createTenant,
+  executeSql,
+  getBranch,
   listRowNames,
   openDialog,
   selectBranch,
@@ -13,18 +16,6 @@ import {
   waitForSelection,
   waitForStatus,
 } from "./support.js";
-
-/** @param {string} tenant @param {string} name */
-function getBranch(tenant, name) {
-  return callApi("GET", `/v1/tenants/${tenant}/branches/${encodeURIComponent(name)}`);
-}
-
-/** @param {string} tenant @param {string} branch @param {string} sql */
-async function executeSql(tenant, branch, sql) {
-  const requests = [{ type: "execute", stmt: { sql } }, { type: "close" }];
-  const { results } = await callApi("POST", `/db/${tenant}/${branch}/v2/pipeline`, { requests });
-  return results[0].response.result.rows[0]?.[0].value;
-}
 
 declareBrowserTest("fork at the head, an LSN and a time", async (page) => {
   const token = await createTenant("forks");
@@ -172,30 +163,26 @@ declareBrowserTest("list each branch once despite a cycle and a reused name", as
   await createTenant("shapes");
   for (const [name, parent] of [
     ["a", "main"],
-    ["b", "a"],
+    ["middle", "a"],
+    ["b", "middle"],
     ["reused", "main"],
     ["orphan", "reused"],
   ]) {
     await createBranch("shapes", name, { parent });
   }
+  await callApi("DELETE", "/v1/tenants/shapes/branches/middle");
   await callApi("POST", "/v1/tenants/shapes/branches/a/reset", { source: "b" });
+  await callApi("POST", "/v1/tenants/shapes/branches/middle/undelete");
   await callApi("DELETE", "/v1/tenants/shapes/branches/reused");
   await createBranch("shapes", "reused");
   await signIn(page, adminToken, "#/tenants/shapes/branches");
-  await waitForStatus(page, "5 branches");
-  assert.deepEqual(await listRowNames(page), ["main", "reused", "orphan", "a", "b"]);
+  await waitForStatus(page, "6 branches");
+  assert.deepEqual(await listRowNames(page), ["main", "reused", "orphan", "a", "middle", "b"]);
   const levels = await page
     .getByRole("treeitem")
     .evaluateAll((rows) => rows.map((row) => row.ariaLevel));
-  assert.deepEqual(levels, ["1", "2", "1", "1", "2"]);
+  assert.deepEqual(levels, ["1", "2", "1", "1", "2", "3"]);
 });
-
-/** @param {import("playwright-core").Page} page @param {RegExp} expectedMessage */
-async function assertSubmissionRefused(page, expectedMessage) {
-  await page.locator("dialog [type=submit]").click();
-  assert.match(await page.getByRole("alert").innerText(), expectedMessage);
-  await page.getByRole("button", { name: "Cancel" }).click();
-}
 
 declareBrowserTest("offer no action on a branch that the search hides", async (page) => {
   const token = await createTenant("hidden");
@@ -235,6 +222,7 @@ declareBrowserTest("change only the branch that a dialog describes", async (page
   await callApi("PATCH", "/v1/tenants/reuse/branches/dev", { ttl_seconds: 3600 });
   await assertSubmissionRefused(page, /it has a TTL/);
   await openDialog(page, "Expiry");
+  await page.getByRole("dialog").getByLabel("Expires").selectOption("Never");
   await submitDialog(page);
   assert.equal((await getBranch("reuse", "dev")).expires_at, null);
   await callApi("PATCH", "/v1/tenants/reuse", { retention_seconds: 0 });

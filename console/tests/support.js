@@ -143,3 +143,22 @@ export async function submitDialog(page) {
   await page.locator("dialog [type=submit]").click();
   await page.locator("dialog").waitFor({ state: "detached" });
 }
+
+/** @param {string} tenant @param {string} name */
+export function getBranch(tenant, name) {
+  return callApi("GET", `/v1/tenants/${tenant}/branches/${encodeURIComponent(name)}`);
+}
+
+/** @param {string} tenant @param {string} branch @param {string} sql */
+export async function executeSql(tenant, branch, sql) {
+  const requests = [{ type: "execute", stmt: { sql } }, { type: "close" }];
+  const { results } = await callApi("POST", `/db/${tenant}/${branch}/v2/pipeline`, { requests });
+  return results[0].response.result.rows[0]?.[0].value;
+}
+
+/** @param {Page} page @param {RegExp} expectedMessage */
+export async function assertSubmissionRefused(page, expectedMessage) {
+  await page.locator("dialog [type=submit]").click();
+  assert.match(await page.getByRole("alert").innerText(), expectedMessage);
+  await page.getByRole("button", { name: "Cancel" }).click();
+}

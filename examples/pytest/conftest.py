@@ -17,9 +17,11 @@ import pytest
 FORK_TTL_SECONDS = 3600
 
 
-def send_request(method: str, path: str, body: dict[str, object] | None = None) -> bytes:
+def send_request(
+    method: str, path: str, body: dict[str, object] | None = None, precondition: str = ""
+) -> bytes:
     url = f"{os.environ['PAGEFORK_URL']}/v1/tenants/{os.environ['PAGEFORK_TENANT']}/{path}"
-    headers = {"Authorization": f"Bearer {os.environ['PAGEFORK_TOKEN']}"}
+    headers = {"Authorization": f"Bearer {os.environ['PAGEFORK_TOKEN']}", "Pagefork-If": precondition}
     request = Request(url, json.dumps(body or {}).encode(), headers, method=method)
     with urlopen(request, timeout=60) as response:
         return bytes(response.read())
@@ -32,4 +34,6 @@ def database() -> Iterator[sqlite3.Connection]:
     connection = libsql.connect(fork["url"], auth_token=os.environ["PAGEFORK_TOKEN"])
     yield connection
     connection.close()
-    send_request("DELETE", f"branches/{quote(fork['name'], safe='')}")
+    # The name may have passed to another branch.
+    precondition = f"tenant_id={fork['tenant_id']}&branch_id={fork['id']}"
+    send_request("DELETE", f"branches/{quote(fork['name'], safe='')}", precondition=precondition)

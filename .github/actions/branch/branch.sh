@@ -28,13 +28,15 @@ read_field() {
   jq --raw-output ".$1 // empty" "$response_file"
 }
 
-# Takes a method, a path below the tenant, and a body. Returns 1 if the branch or parent is missing.
+# Takes a method, a path below the tenant, a body and a precondition. Returns 1 if the branch or parent
+# is missing.
 send_request() {
   local status url
   url="${PAGEFORK_URL%/}/v1/tenants/$(encode_segment "$PAGEFORK_TENANT")/$2"
   # The token passes through standard input, because other users can read a process's arguments.
   status=$(curl --silent --show-error --path-as-is --max-time 30 --retry 5 --request "$1" \
     --header @- --header "Idempotency-Key: $(od -An -N16 -tx8 /dev/urandom | tr -d ' ')" \
+    --header "Pagefork-If: ${4:-}" \
     --data-raw "${3:-}" --output "$response_file" --write-out '%{http_code}' \
     --url "$url" <<<"Authorization: Bearer ${PAGEFORK_TOKEN//[[:space:]]/}") ||
     exit_with_error "cannot reach Pagefork; check the input url"
@@ -43,32 +45,53 @@ send_request() {
   exit_with_error "$(read_field message) (HTTP $status)"
 }
 
+# Sets `precondition`, which ties later requests to the branch of the last response and to its TTL.
 require_ttl() {
   [[ -n $(read_field expires_at) ]] ||
     exit_with_error "branch $PAGEFORK_BRANCH has no TTL, so this action did not create it"
+  precondition="tenant_id=$(read_field tenant_id)&branch_id=$(read_field id)&has_ttl=true"
 }
 
+# Returns 1 if the branch is missing.
+find_branch() {
+  send_request GET "branches/$(encode_segment "$PAGEFORK_BRANCH")" && require_ttl
+}
+
+# Takes a name and a precondition.
 delete_branch() {
-  local path
-  path="branches/$(encode_segment "$PAGEFORK_BRANCH")"
-  send_request GET "$path" || return 0
+  send_request DELETE "branches/$(encode_segment "$1")" "" "$2" || return 0
+}
+
+# Takes a name. The server generates one in place of an empty name.
+fork_parent() {
+  local body
+  [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
+    exit_with_error "the input ttl-seconds must be a positive integer"
+  body=$(jq --null-input --arg name "$1" --arg parent "$PAGEFORK_PARENT" \
+    --argjson ttl "$PAGEFORK_TTL_SECONDS" \
+    '{$parent, ttl_seconds: $ttl} + if $name == "" then {} else {$name, if_not_exists: true} end')
+  send_request POST branches "$body" || exit_with_error "$(read_field message)"
   require_ttl
-  send_request DELETE "$path" || return 0
+}
+
+# The deletion is permanent, so a trial fork first shows that the server accepts the inputs.
+delete_replaceable_branch() {
+  find_branch || return 0
+  local branch_precondition=$precondition
+  [[ $PAGEFORK_BRANCH != "$PAGEFORK_PARENT" ]] ||
+    exit_with_error "the inputs branch and parent must differ"
+  fork_parent ""
+  delete_branch "$(read_field name)" "$precondition"
+  delete_branch "$PAGEFORK_BRANCH" "$branch_precondition"
 }
 
 create_branch() {
   local body url token
-  [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
-    exit_with_error "the input ttl-seconds must be a positive integer"
-  body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "$PAGEFORK_PARENT" \
-    --argjson ttl "$PAGEFORK_TTL_SECONDS" \
-    '{name: $name, parent: $parent, ttl_seconds: $ttl, if_not_exists: true}')
-  send_request POST branches "$body" || exit_with_error "$(read_field message)"
-  require_ttl
+  fork_parent "$PAGEFORK_BRANCH"
   url=$(read_field url)
 
   body=$(jq --null-input --arg branch "$PAGEFORK_BRANCH" '{access: "write", branch: $branch}')
-  send_request POST tokens "$body" || exit_with_error "$(read_field message)"
+  send_request POST tokens "$body" "$precondition" || exit_with_error "$(read_field message)"
   token=$(read_field token)
   printf '::add-mask::%s\n' "$token"
   # The server has accepted the name, so it holds no line break.
@@ -78,9 +101,9 @@ create_branch() {
 
 case $PAGEFORK_OPERATION in
 create) create_branch ;;
-delete) delete_branch ;;
+delete) if find_branch; then delete_branch "$PAGEFORK_BRANCH" "$precondition"; fi ;;
 recreate)
-  delete_branch
+  delete_replaceable_branch
   create_branch
   ;;
 *) exit_with_error "the input operation must be create, recreate or delete" ;;

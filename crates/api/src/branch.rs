@@ -88,13 +88,19 @@ pub struct Branch {
     pub tenant_id: u64,
     /// Changes with every reset.
     pub timeline_id: u64,
-    /// The branch that it was forked or last reset from, which may since have been deleted.
+    /// The name of the branch that it was forked or last reset from, as of that time. A reset from
+    /// itself or from a descendant does not count.
     pub parent: Option<String>,
+    /// The `id` of `parent`, which may have been deleted. `null` also if that is unknown.
+    pub parent_id: Option<u64>,
     pub fork_lsn: u64,
     /// The position of its last commit, or `fork_lsn` before the first.
     pub head_lsn: u64,
     pub logical_bytes: u64,
     pub protected: bool,
+    /// Whether the request's token may delete the branch and change its TTL, unless it is protected.
+    #[serde(default)]
+    pub may_delete: bool,
     #[schema(value_type = String, format = DateTime)]
     pub created_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]

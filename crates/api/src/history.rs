@@ -28,7 +28,7 @@ pub struct HistoryEntry {
     pub event: HistoryEvent,
     /// The position after the event.
     pub lsn: u64,
-    /// The branch's head before a commit: fork or reset here to undo it. May be `null` for the head.
+    /// A position just before a commit: fork or reset here to undo it. `null` for other events.
     pub previous_lsn: Option<u64>,
     /// At most a second late. `null` for a head older than the retention period.
     #[schema(value_type = Option<String>, format = DateTime)]

@@ -84,6 +84,11 @@ pub struct DeleteOptions {
 #[serde(default, deny_unknown_fields)]
 pub struct Precondition {
     pub tenant_id: Option<u64>,
+    /// The `id` of the live branch that the request changes, or creates a token for.
+    pub branch_id: Option<u64>,
+    /// That branch has a TTL.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_ttl: bool,
     /// That of the live branch that the request changes.
     pub timeline_id: Option<u64>,
     /// That of a fork's parent or of a reset's source.

@@ -97,9 +97,11 @@ pub async fn restore_backup(
 }
 
 fn concerns_all_tenants(error: &ApiError) -> bool {
-    matches!(error, ApiError::Connect { .. } | ApiError::InvalidResponse(_))
-        || matches!(
-            error.get_code(),
-            Some("unauthenticated" | "permission_denied" | "unavailable" | "route_not_found")
-        )
+    matches!(
+        error,
+        ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. }
+    ) || matches!(
+        error.get_code(),
+        Some("unauthenticated" | "permission_denied" | "unavailable" | "route_not_found")
+    )
 }

@@ -16,7 +16,7 @@ use pagefork_types::{
 };
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     branches::create_unprotected_state,
     tenant::{ApplyContext, validate_settings},
     timelines::{Branch, BranchState, ForkPoint, Timeline},
@@ -126,6 +126,7 @@ impl Tenant {
                 id: BranchId(timeline_id.0),
                 name: format!("{PLACEHOLDER_PREFIX}{timeline_id}").into(),
                 parent_name: None,
+                parent_id: None,
                 creator: None,
                 created_at: context.now,
                 state: BranchState::Permanent,
@@ -167,6 +168,7 @@ impl Tenant {
                 id: BranchId(timeline_id.0),
                 name: name.into(),
                 parent_name: description.parent_name.as_deref().map(ArcStr::from),
+                parent_id: None,
                 creator: None,
                 created_at: description.created_at,
                 state,
@@ -206,6 +208,9 @@ impl Tenant {
             "a timeline of the restore is incomplete"
         );
         self.settings = TenantSettings { is_restoring: false, ..settings };
+        if context.rules_version >= RulesVersion::V2 {
+            self.infer_parent_ids();
+        }
         // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
         // ones too, must not become valid, so a restored tenant accepts only its own generation.
         self.token_generation = (1 << 14) + (mix_bits(context.now.0) >> 49) as u16;

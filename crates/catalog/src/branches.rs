@@ -1,5 +1,7 @@
 //! The records that fork, update, reset, delete and restore branches.
 
+mod parents;
+
 use std::time::Duration;
 
 use arcstr::ArcStr;
@@ -48,6 +50,7 @@ impl Tenant {
             id: BranchId(timeline_id.0),
             name: MAIN_BRANCH.into(),
             parent_name: None,
+            parent_id: None,
             creator: None,
             created_at: context.now,
             state: BranchState::Protected,
@@ -67,6 +70,15 @@ impl Tenant {
             fork.ttl_seconds.or(self.settings.default_ttl_seconds),
             context.now,
         )?;
+        if fork.if_not_exists
+            && context.rules_version >= RulesVersion::V2
+            && let Some(name) = &fork.name
+            && let Ok((timeline, branch)) = self.find_branch(principal, name, Permission::Delete)
+            && branch.parent_name.as_deref() == Some(&fork.parent)
+        {
+            // A renewal does not need the parent, which may have been deleted.
+            return self.renew_existing_fork(principal, timeline.link.id, &fork, context.now);
+        }
         let (parent_timeline, parent) =
             self.find_branch(principal, &fork.parent, Permission::Fork)?;
         let name: ArcStr = fork
@@ -85,12 +97,14 @@ impl Tenant {
             context.rules_version,
         )?;
         let parent_name = Some(parent.name.clone());
+        let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id);
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id);
         let branch = Branch {
             id: BranchId(timeline_id.0),
             name,
             parent_name,
+            parent_id,
             creator,
             created_at: context.now,
             state,
@@ -189,8 +203,10 @@ impl Tenant {
             self.resolve_position(source_timeline, position, context.now, context.rules_version)?;
 
         let (replaced_timeline_id, mut branch) = (timeline.link.id, branch.clone());
-        if source != name {
+        let records_parent_id = context.rules_version >= RulesVersion::V2;
+        if source != name && !(records_parent_id && self.has_ancestor(source_branch, branch.id)) {
             branch.parent_name = Some(source_branch.name.clone());
+            branch.parent_id = records_parent_id.then_some(source_branch.id);
         }
         let mut restorable_until = context.now + self.get_retention_period();
         if let BranchState::Expiring { expires_at, .. } = branch.state

@@ -21,11 +21,10 @@ impl Tenant {
                 PostgresTag::from(attributes.engine_tag).schema_change_count.into()
             }
         };
-        let describe_commit = |lsn, previous: Option<(Lsn, TimelineAttributes)>| {
+        let describe_commit = |lsn, (previous_lsn, previous_attributes)| {
             let attributes = (self.retention.find_next_commit(link.id, lsn))
                 .map_or(timeline.get_head_attributes(), |(_, (_, attributes))| attributes);
-            let is_schema_change = previous
-                .is_some_and(|(_, previous)| get_schema_id(previous) != get_schema_id(attributes));
+            let is_schema_change = get_schema_id(previous_attributes) != get_schema_id(attributes);
             HistoryEntry {
                 event: if is_schema_change {
                     HistoryEvent::SchemaChange
@@ -33,7 +32,7 @@ impl Tenant {
                     HistoryEvent::Commit
                 },
                 lsn,
-                previous_lsn: previous.map(|(lsn, _)| lsn),
+                previous_lsn: Some(previous_lsn),
                 time: (lsn > self.retention.get_cutoff_lsn())
                     .then(|| self.time_index.find_time(lsn))
                     .flatten(),
@@ -55,8 +54,10 @@ impl Tenant {
             time: Some(timeline.created_at),
             logical_bytes: self.get_logical_bytes(timeline.fork_attributes),
         };
-        let entries = (is_head_unlisted.then_some((head_lsn, None)).into_iter())
-            .chain(commits.map(|(lsn, previous)| (lsn, Some(previous))))
+        // Every position from the preceding commit up to `head_lsn - 1` has the same data.
+        let unlisted_head = is_head_unlisted
+            .then(|| (head_lsn, (Lsn(head_lsn.0 - 1), timeline.get_head_attributes())));
+        let entries = (unlisted_head.into_iter().chain(commits))
             .map(|(lsn, previous)| describe_commit(lsn, previous))
             .chain(Some(start).filter(|start| start.lsn < before_lsn));
         Ok(entries.take(request.limit.min(MAX_LIST_LENGTH) as usize).collect())

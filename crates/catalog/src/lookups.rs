@@ -62,7 +62,14 @@ impl Tenant {
     }
 
     pub fn get_branch(&self, principal: Principal, name: &str) -> Result<BranchInfo> {
-        Ok(self.describe_branch(self.find_branch(principal, name, Permission::Describe)?.0.link.id))
+        let (timeline, _) = self.find_branch(principal, name, Permission::Describe)?;
+        Ok(self.describe_branch_to(principal, timeline.link.id))
+    }
+
+    fn describe_branch_to(&self, principal: Principal, timeline_id: TimelineId) -> BranchInfo {
+        let (_, branch) = self.get_named_timeline(timeline_id);
+        let is_deletion_denied = !has_permission(principal, branch, Permission::Delete);
+        BranchInfo { is_deletion_denied, ..self.describe_branch(timeline_id) }
     }
 
     /// For a narrowly scoped token, this visits every branch.
@@ -82,7 +89,7 @@ impl Tenant {
                 )
             })
             .take(limit.min(MAX_LIST_LENGTH) as usize)
-            .map(|(_, &timeline_id)| self.describe_branch(timeline_id))
+            .map(|(_, &timeline_id)| self.describe_branch_to(principal, timeline_id))
             .collect()
     }
 

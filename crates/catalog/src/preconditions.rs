@@ -1,7 +1,7 @@
 //! Checks that a record's branch names still denote what its client saw.
 
 use pagefork_protocol::{
-    record::{BranchPrecondition, Record},
+    record::{BranchCondition, BranchPrecondition, Record, check_branch_id, check_has_ttl},
     tenant::Principal,
 };
 use pagefork_types::{Result, ensure, error};
@@ -15,6 +15,7 @@ impl Tenant {
         precondition: BranchPrecondition,
         record: &Record,
     ) -> Result<()> {
+        let record = record.strip_precondition();
         let (changed_name, source_name) = match record {
             Record::Fork(fork) => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
@@ -49,21 +50,34 @@ impl Tenant {
                 timeline.link.id
             );
         }
-        if precondition.is_restorable {
-            let (_, branch) = find_branch(changed_name, "restorable")?;
-            let obstacle = match (record, branch.state) {
-                (Record::PurgeBranch { .. } | Record::DeleteBranch { purge: true, .. }, _) => {
-                    "the request purges it"
-                }
-                (_, BranchState::Expiring { .. }) => "it has a TTL",
-                _ if self.settings.retention_seconds == 0 => "the tenant has retention_seconds=0",
-                _ => return Ok(()),
-            };
-            return Err(error!(
-                PreconditionFailed,
-                "branch {:?} would not stay restorable, because {obstacle}; nothing was changed",
-                branch.name
-            ));
+        match precondition.condition {
+            BranchCondition::None => {}
+            BranchCondition::HasId(expected_id) => {
+                let (_, branch) = find_branch(changed_name, "branch_id")?;
+                check_branch_id(&branch.name, branch.id, expected_id)?;
+            }
+            BranchCondition::HasTtl => {
+                let (_, branch) = find_branch(changed_name, "has_ttl")?;
+                check_has_ttl(&branch.name, branch.state.get_purge_time())?;
+            }
+            BranchCondition::IsRestorable => {
+                let (_, branch) = find_branch(changed_name, "restorable")?;
+                let obstacle = match (record, branch.state) {
+                    (Record::PurgeBranch { .. } | Record::DeleteBranch { purge: true, .. }, _) => {
+                        "the request purges it"
+                    }
+                    (_, BranchState::Expiring { .. }) => "it has a TTL",
+                    _ if self.settings.retention_seconds == 0 => {
+                        "the tenant has retention_seconds=0"
+                    }
+                    _ => return Ok(()),
+                };
+                return Err(error!(
+                    PreconditionFailed,
+                    "branch {:?} would not stay restorable, because {obstacle}; nothing was changed",
+                    branch.name
+                ));
+            }
         }
         Ok(())
     }

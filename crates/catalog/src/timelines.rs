@@ -101,6 +101,9 @@ pub(crate) struct Branch {
     pub id: BranchId,
     pub name: ArcStr,
     pub parent_name: Option<ArcStr>,
+    /// See `BranchInfo::parent_id`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub parent_id: Option<BranchId>,
     pub creator: Option<TokenId>,
     pub created_at: Timestamp,
     pub state: BranchState,
@@ -245,6 +248,8 @@ impl Tenant {
             created_at: branch.created_at,
             expires_at: branch.state.get_purge_time().filter(|_| branch.state.is_live()),
             protected: matches!(branch.state, BranchState::Protected),
+            parent_id: branch.parent_id,
+            is_deletion_denied: false,
         }
     }
 

@@ -29,6 +29,8 @@ pub enum RulesVersion {
     /// - No position from before a fork's creation resolves, except its fork point.
     /// - A rotation of the tokens skips the generations that lost entries may have used.
     /// - A repeated `PinAction::Create` keeps the pin's position.
+    /// - A branch records its parent's ID, and a reset from a descendant keeps the parent.
+    /// - A fork with `if_not_exists` renews an existing branch whose parent is deleted.
     V2,
 }
 
@@ -55,7 +57,10 @@ impl Catalog {
 
     pub(crate) fn raise_rules_version(&mut self, version: RulesVersion, effects: &mut Effects) {
         if self.rules_version < RulesVersion::V2 && version >= RulesVersion::V2 {
-            self.modify_all_tenants(effects, |tenant, _| tenant.extend_replaced_timelines());
+            self.modify_all_tenants(effects, |tenant, _| {
+                tenant.extend_replaced_timelines();
+                tenant.infer_parent_ids();
+            });
         }
         self.rules_version = self.rules_version.max(version);
     }

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use pagefork_types::{
-    Lsn, PageBatch, PageRange, PartitionId, StageId, TenantId, TenantLayout, TimelineId, Timestamp,
-    TokenId,
+    BranchId, Lsn, PageBatch, PageRange, PartitionId, Result, StageId, TenantId, TenantLayout,
+    TimelineId, Timestamp, TokenId, ensure,
 };
 use serde::{Deserialize, Serialize};
 
@@ -144,7 +144,8 @@ pub enum Record {
     RestoreBackup(RestoreStep),
 
     /// Applies a `Fork`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
-    /// precondition holds, and is otherwise rejected with `PreconditionFailed`.
+    /// precondition holds, and is otherwise rejected with `PreconditionFailed`. Nesting combines
+    /// several preconditions.
     Conditional(Box<(BranchPrecondition, Record)>),
     /// Outcome: `Branch`.
     Fork(Fork),
@@ -171,14 +172,48 @@ pub struct BranchPrecondition {
     pub timeline_id: Option<TimelineId>,
     /// The timeline of a fork's parent or of a reset's source.
     pub source_timeline_id: Option<TimelineId>,
+    pub condition: BranchCondition,
+}
+
+/// A condition on the live branch that a record changes. Format version 1 has a `bool` in its place,
+/// which is encoded like the first two variants.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum BranchCondition {
+    #[default]
+    None,
     /// The data that a deletion or reset removes stays restorable for a nonzero retention period.
-    pub is_restorable: bool,
+    IsRestorable,
+    HasTtl,
+    HasId(BranchId),
+}
+
+pub fn check_branch_id(name: &str, branch_id: BranchId, expected_id: BranchId) -> Result<()> {
+    ensure!(
+        branch_id == expected_id,
+        PreconditionFailed,
+        "branch {name:?} was created again meanwhile: it has id={branch_id}, expected {expected_id}; \
+         nothing was changed"
+    );
+    Ok(())
+}
+
+pub fn check_has_ttl(name: &str, expires_at: Option<Timestamp>) -> Result<()> {
+    ensure!(
+        expires_at.is_some(),
+        PreconditionFailed,
+        "branch {name:?} has no TTL; nothing was changed"
+    );
+    Ok(())
 }
 
 impl Record {
     /// Returns the record that takes effect.
     pub fn strip_precondition(&self) -> &Self {
-        if let Self::Conditional(conditional) = self { &conditional.1 } else { self }
+        if let Self::Conditional(conditional) = self {
+            conditional.1.strip_precondition()
+        } else {
+            self
+        }
     }
 
     /// Returns whether the record counts against `branch_ops_per_second`.

@@ -132,7 +132,8 @@ pub struct BranchInfo {
     pub name: String,
     pub engine: Engine,
     pub timeline_id: TimelineId,
-    /// The name of the branch that it was forked or last reset from, as of that time.
+    /// The name of the branch that it was forked or last reset from, as of that time. A reset from
+    /// itself or from a descendant does not count.
     pub parent: Option<String>,
     /// `Lsn::ZERO` for a tenant's first timeline.
     pub fork_lsn: Lsn,
@@ -143,6 +144,12 @@ pub struct BranchInfo {
     pub created_at: Timestamp,
     pub expires_at: Option<Timestamp>,
     pub protected: bool,
+    /// `None` also if `parent` could not be identified after an upgrade or a restore from a backup.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub parent_id: Option<BranchId>,
+    /// Whether the request's principal lacks the permission to delete it or change its TTL.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub is_deletion_denied: bool,
 }
 
 /// A deleted branch, or a timeline that a reset replaced, while it can be restored.

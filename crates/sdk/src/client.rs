@@ -45,8 +45,14 @@ impl RawResponse {
         if self.status.is_success() {
             return Ok(self);
         }
-        let ErrorBody { code, message } = self.parse_json()?;
-        Err(ApiError::Response { status: self.status.as_u16(), code, message })
+        let status = self.status.as_u16();
+        Err(match self.parse_json() {
+            Ok(ErrorBody { code, message }) => ApiError::Response { status, code, message },
+            Err(_) if matches!(status, 429 | 500..) => {
+                ApiError::Proxy { status, body: quote_body(&self.body) }
+            }
+            Err(error) => error,
+        })
     }
 
     pub fn parse_json<T: DeserializeOwned>(&self) -> Result<T> {
@@ -67,9 +73,13 @@ pub fn parse_json_body<T: DeserializeOwned>(status: StatusCode, body: &[u8]) -> 
         Err(_) => serde_json::from_slice(body),
     };
     result.map_err(|cause| {
-        let prefix = String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BODY_BYTES)]);
+        let prefix = quote_body(body);
         ApiError::InvalidResponse(format!("HTTP {status} with body {prefix:?}: {cause}"))
     })
+}
+
+fn quote_body(body: &[u8]) -> String {
+    String::from_utf8_lossy(&body[..body.len().min(MAX_QUOTED_BODY_BYTES)]).into_owned()
 }
 
 impl ApiClient {

@@ -21,6 +21,9 @@ pub enum ApiError {
     /// The server answered with a status other than 2xx.
     #[error("{message} (HTTP {status}, {code})")]
     Response { status: u16, code: String, message: String },
+    /// A status of 429 or 5xx without the API's error body. The proxy may have forwarded the request.
+    #[error("a proxy answered HTTP {status} with body {body:?}")]
+    Proxy { status: u16, body: String },
     /// A statement failed.
     #[error(transparent)]
     Sql(#[from] SqlError),
@@ -29,7 +32,7 @@ pub enum ApiError {
 impl ApiError {
     pub fn get_status(&self) -> Option<u16> {
         match self {
-            Self::Response { status, .. } => Some(*status),
+            Self::Response { status, .. } | Self::Proxy { status, .. } => Some(*status),
             _ => None,
         }
     }
@@ -47,7 +50,10 @@ impl ApiError {
     pub fn may_be_applied(&self) -> bool {
         match self {
             Self::InvalidRequest(_) | Self::Connect { .. } => false,
-            Self::Transport(_) | Self::Timeout(_) | Self::InvalidResponse(_) => true,
+            Self::Transport(_)
+            | Self::Timeout(_)
+            | Self::InvalidResponse(_)
+            | Self::Proxy { .. } => true,
             Self::Response { .. } | Self::Sql(_) => {
                 self.get_code().is_some_and(|code| {
                     // A proxy may have repeated the request.

@@ -162,3 +162,23 @@ fn resolve_a_timestamp_to_an_lsn_that_can_be_requested() {
     let snapshot = fixture.open_snapshot("a", Position::Timestamp(time)).unwrap();
     assert_eq!(fixture.open_snapshot("a", Position::Lsn(snapshot.lsn)), Ok(snapshot));
 }
+
+#[test]
+fn infer_the_parents_of_branches_from_version_1() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    let [reset_id, deleted_id, _] = ["a", "deleted", "purged"].map(|name| {
+        let parent_id = fixture.fork_branch(name, "main").unwrap().id;
+        fixture.fork_branch(&format!("{name}-child"), name).unwrap();
+        parent_id
+    });
+    reset_branch(&mut fixture);
+    fixture.advance_time(2 * RETENTION);
+    for (name, purge) in [("deleted", false), ("purged", true)] {
+        fixture.delete_branch(name, purge).unwrap();
+        fixture.fork_branch(name, "main").unwrap();
+    }
+    fixture.set_rules(RulesVersion::V2);
+    let parent_ids = ["a-child", "deleted-child", "purged-child"]
+        .map(|name| fixture.get_tenant().get_branch(fixture.principal, name).unwrap().parent_id);
+    assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
+}

@@ -194,7 +194,12 @@ impl SingleBranchCommand {
                     Ok((page.entries, page.next_cursor))
                 });
                 let fields = ["time", "event", "lsn", "previous_lsn", "logical_bytes"];
-                return Ok(output.print_list(&entries.await?, &fields)?);
+                let entries = entries.await?;
+                // The oldest entry is the creation, fork or reset, which has no `previous_lsn`.
+                if entries.last().is_some_and(|entry| entry.previous_lsn.is_some()) {
+                    eprintln!("note: --limit={limit} omits older entries");
+                }
+                return Ok(output.print_list(&entries, &fields)?);
             }
             Self::Update { tenant, branch, ttl, no_ttl, protected } => {
                 let request =

@@ -3,6 +3,7 @@
 //! Invariants:
 //! - The command never receives the caller's token.
 //! - The fork has a TTL from its creation on, so it expires if this process is killed.
+//! - No request affects another branch with the fork's name, or the fork while it has no TTL.
 
 use std::{
     ffi::OsString,
@@ -24,11 +25,14 @@ use tokio::{
     time::{self, Instant},
 };
 
-use super::{branch::PositionOptions, duration::parse_seconds};
+use super::{
+    branch::PositionOptions, confirmation::restrict_to_temporary_fork, duration::parse_seconds,
+};
 
 /// Outlasts a change of leader, or a burst above the tenant's quota.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
+const MIN_RENEWAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RENEWALS_PER_TTL: u32 = 3;
 /// As a shell reports them.
 const NOT_EXECUTABLE_EXIT_CODE: u8 = 126;
@@ -63,6 +67,7 @@ impl RunCommand {
         let fork =
             send_with_retries(client, async |it| it.create_branch(&self.tenant, &request).await)
                 .await?;
+        let client = &restrict_to_temporary_fork(client, &fork);
         let result = tokio::select! {
             result = self.run_child(client, &fork) => result,
             never = self.renew_fork(client, &fork.name) => match never {},
@@ -70,10 +75,8 @@ impl RunCommand {
         let delete_fork =
             async |it: &ApiClient| it.delete_branch(&self.tenant, &fork.name, false).await;
         if let Err(error) = send_with_retries(client, delete_fork).await {
-            eprintln!(
-                "warning: cannot delete branch {}, which expires by itself: {error}",
-                fork.name
-            );
+            let remark = if is_transient(&error) { ", which expires by itself" } else { "" };
+            eprintln!("warning: cannot delete branch {}{remark}: {error}", fork.name);
         }
         result
     }
@@ -131,14 +134,42 @@ impl RunCommand {
     async fn renew_fork(&self, client: &ApiClient, name: &str) -> std::convert::Infallible {
         let interval = Duration::from_secs(self.ttl) / RENEWALS_PER_TTL;
         let request = UpdateBranchRequest { ttl_seconds: Some(Some(self.ttl)), protected: None };
-        loop {
-            time::sleep(interval).await;
-            let renew = async |it: &ApiClient| it.update_branch(&self.tenant, name, &request).await;
-            if let Err(error) = send_with_retries(client, renew).await {
-                eprintln!("warning: cannot renew the TTL of branch {name}: {error}");
+        let client = &client.with_timeout(interval.max(MIN_RENEWAL_TIMEOUT));
+        let renew = async |it: &ApiClient| it.update_branch(&self.tenant, name, &request).await;
+        renew_periodically(client, name, interval, renew).await
+    }
+}
+
+/// Does not wait for the next `interval` after a transient failure, because the fork could expire first.
+async fn renew_periodically<T>(
+    client: &ApiClient,
+    name: &str,
+    interval: Duration,
+    send_renewal: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
+) -> std::convert::Infallible {
+    let mut renewal_time = Instant::now() + interval;
+    loop {
+        time::sleep_until(renewal_time).await;
+        // The TTL may count from the first attempt, even if only the last one gets a response.
+        renewal_time = Instant::now() + interval;
+        if let Err(error) = send_with_retries(client, &send_renewal).await {
+            eprintln!("warning: cannot renew the TTL of branch {name}: {error}");
+            if is_transient(&error) {
+                renewal_time = Instant::now() + RETRY_DELAY;
             }
         }
     }
+}
+
+fn is_transient(error: &ApiError) -> bool {
+    matches!(error.get_status(), Some(429 | 502..=504))
+        || matches!(
+            error,
+            ApiError::Connect { .. }
+                | ApiError::Transport(_)
+                | ApiError::Timeout(_)
+                | ApiError::Proxy { .. }
+        )
 }
 
 /// Repeats a request that was refused for the moment or whose outcome is unknown. It applies once.
@@ -147,10 +178,8 @@ async fn send_with_retries<T>(
     send_request: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
 ) -> Result<T, ApiError> {
     let client = client.with_idempotency_key(&format!("{:x}", rand::random::<u128>()))?;
-    let (client, deadline) = (client.with_timeout(RETRY_TIMEOUT), Instant::now() + RETRY_TIMEOUT);
-    let is_transient = |error: &ApiError| {
-        matches!(error.get_status(), Some(429 | 503)) || matches!(error, ApiError::Transport(_))
-    };
+    let client = client.with_timeout(client.get_timeout().min(RETRY_TIMEOUT));
+    let deadline = Instant::now() + RETRY_TIMEOUT;
     loop {
         match send_request(&client).await {
             Err(error) if is_transient(&error) && Instant::now() < deadline => {
@@ -173,6 +202,23 @@ fn add_token_to_url(url: &str, token: &str) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn renew_as_soon_as_the_node_accepts_connections() {
+        let client = ApiClient::new("http://127.0.0.1", "").unwrap();
+        let (ttl, is_renewed) = (Duration::from_secs(300), std::cell::Cell::new(false));
+        let restart_time = Instant::now() + ttl - 2 * RETRY_DELAY;
+        let send_renewal = async |_: &ApiClient| {
+            if Instant::now() < restart_time {
+                return Err(ApiError::Connect { url: String::new(), cause: "refused".into() });
+            }
+            is_renewed.set(true);
+            Ok(())
+        };
+        let renewals = renew_periodically(&client, "fork", ttl / RENEWALS_PER_TTL, send_renewal);
+        time::timeout(ttl, renewals).await.unwrap_err();
+        assert!(is_renewed.get());
+    }
 
     #[test]
     fn add_token_for_each_engine() {

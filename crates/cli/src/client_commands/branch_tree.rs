@@ -1,5 +1,5 @@
-//! `branch tree`. A branch's `parent` is a name as of its fork or last reset, so it can name a deleted
-//! branch or a newer one with the same name, and resets can form a cycle. Each branch appears once.
+//! `branch tree`. A branch's parent may be deleted, and a reset followed by an undelete can form a cycle.
+//! Each branch appears once.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -26,6 +26,7 @@ pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
     if output.is_json {
         return output.print_json(&entries);
     }
+    let branch_ids: HashSet<_> = branches.iter().map(|branch| Some(branch.id)).collect();
     let mut indentation = Vec::new();
     for TreeEntry { branch, depth, is_last_child } in entries {
         indentation.truncate(depth.saturating_sub(1));
@@ -33,7 +34,8 @@ pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
         match (depth, &branch.parent) {
             (0, None) => writeln!(output.writer, "{name}")?,
             (0, Some(parent)) => {
-                writeln!(output.writer, "{name} (from a former {})", escape_text(parent))?;
+                let prefix = if branch_ids.contains(&branch.parent_id) { "" } else { "a former " };
+                writeln!(output.writer, "{name} (from {prefix}{})", escape_text(parent))?;
             }
             _ => {
                 let (connector, child_indentation) =
@@ -47,13 +49,8 @@ pub fn print_tree(branches: &[Branch], output: &mut Output) -> io::Result<()> {
 }
 
 fn order_depth_first(branches: &[Branch]) -> Vec<TreeEntry<'_>> {
-    let branches_by_name: HashMap<_, _> =
-        branches.iter().map(|branch| (&branch.name, branch)).collect();
-    // IDs are log positions, so a parent's ID precedes the ID of every timeline forked from it.
-    let find_parent = |branch: &Branch| {
-        let parent = branches_by_name.get(branch.parent.as_ref()?)?;
-        (parent.id < branch.timeline_id).then_some(parent.id)
-    };
+    let branch_ids: HashSet<_> = branches.iter().map(|branch| branch.id).collect();
+    let find_parent = |branch: &Branch| branch.parent_id.filter(|id| branch_ids.contains(id));
     let mut children_by_parent = HashMap::<u64, Vec<&Branch>>::new();
     for branch in branches {
         if let Some(parent_id) = find_parent(branch) {

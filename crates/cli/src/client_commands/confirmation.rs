@@ -30,6 +30,16 @@ pub fn restrict_to_tenant(client: &ApiClient, tenant_id: u64) -> ApiClient {
         .with_precondition(&Precondition { tenant_id: Some(tenant_id), ..Precondition::default() })
 }
 
+/// Returns a client that acts only on `fork`, and only while that has a TTL.
+pub fn restrict_to_temporary_fork(client: &ApiClient, fork: &Branch) -> ApiClient {
+    client.with_precondition(&Precondition {
+        tenant_id: Some(fork.tenant_id),
+        branch_id: Some(fork.id),
+        has_ttl: true,
+        ..Precondition::default()
+    })
+}
+
 /// Returns the precondition for removing the data of `branch`.
 pub async fn create_removal_precondition(
     client: &ApiClient,
@@ -43,8 +53,8 @@ pub async fn create_removal_precondition(
     Precondition {
         tenant_id: Some(branch.tenant_id),
         timeline_id: Some(branch.timeline_id),
-        source_timeline_id: None,
         restorable: !purge && branch.expires_at.is_none() && has_retention().await,
+        ..Precondition::default()
     }
 }
 

@@ -4,6 +4,10 @@ use jiff::{Span, SpanRelativeTo, Timestamp};
 
 /// Parses whole seconds (`90`) or a duration with units (`15m`, `1h30m`, `7d`).
 pub fn parse_seconds(text: &str) -> Result<u64, String> {
+    // jiff reads a comma before a digit as a decimal separator, which makes `3,000s` three seconds.
+    if text.split(',').skip(1).any(|rest| rest.starts_with(|next: char| next.is_ascii_digit())) {
+        return Err("a number must not contain a comma; write 3000s or 1.5h".into());
+    }
     let parse_span = || {
         let span: Span = text.parse().ok()?;
         let duration = span.to_duration(SpanRelativeTo::days_are_24_hours()).ok()?;
@@ -52,6 +56,15 @@ mod tests {
                 "text={text:?}"
             );
         }
+    }
+
+    #[test]
+    fn refuse_a_comma_in_a_number() {
+        for text in ["3,000s", "1,000 hours", "1,5h"] {
+            assert!(parse_seconds(text).is_err(), "text={text:?}");
+        }
+        assert!(parse_time("1,500 minutes ago").is_err());
+        assert_eq!(parse_seconds("1h, 30m"), Ok(5400));
     }
 
     #[test]

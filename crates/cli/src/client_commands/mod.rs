@@ -17,6 +17,7 @@ mod postgres_splitter;
 mod postgres_sql;
 mod sql;
 mod sql_output;
+mod sql_progress;
 mod tenant;
 mod token;
 mod transfer;
@@ -259,7 +260,11 @@ fn get_advice(error: &ApiError) -> Option<&'static str> {
         (ApiError::Connect { .. }, _) => {
             "start a cluster with `pagefork up`, or set PAGEFORK_URL to a running query node"
         }
-        (ApiError::InvalidResponse(_), _) | (_, "route_not_found") => {
+        (ApiError::InvalidResponse(_), _) => {
+            "check that PAGEFORK_URL is the base URL of a query node; if it is, the request may have \
+             been applied"
+        }
+        (_, "route_not_found") => {
             "check that PAGEFORK_URL is the base URL of a query node, and that no name is empty"
         }
         _ if error.may_be_applied() => {

@@ -13,7 +13,9 @@ use pagefork_transfer::write_output_file;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::{fs::File, process::Command};
 
-use super::{branch::PositionOptions, postgres_sql::convert_error};
+use super::{
+    branch::PositionOptions, confirmation::restrict_to_temporary_fork, postgres_sql::convert_error,
+};
 
 /// Removes the temporary fork of an export that was killed.
 const FORK_TTL_SECONDS: u64 = 24 * 60 * 60;
@@ -67,7 +69,8 @@ pub async fn run_at_position(
     let fork = client.create_branch(tenant, &request).await;
     let fork = fork.context("cannot fork at the position")?;
     let result = export(ExportSource { url: &fork.url, is_temporary_fork: true }).await;
-    let deletion = client.delete_branch(tenant, &fork.name, true).await;
+    let deletion =
+        restrict_to_temporary_fork(client, &fork).delete_branch(tenant, &fork.name, true).await;
     result
         .and(deletion.with_context(|| format!("cannot delete the temporary fork {:?}", fork.name)))
 }

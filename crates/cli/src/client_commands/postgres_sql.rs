@@ -6,10 +6,15 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
 use pagefork_sdk::{ApiClient, Column, Value};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio_postgres::{Client, SimpleQueryMessage, types::Type};
+use tokio_postgres::{
+    Client, SimpleQueryMessage,
+    error::{Severity, SqlState},
+    types::Type,
+};
 
 use super::{
     postgres_splitter::PostgresSplitter, sql::INPUT_CHUNK_BYTES, sql_output::ResultPrinter,
+    sql_progress::ScriptProgress,
 };
 
 /// The two times are equal only in a transaction's first statement.
@@ -25,24 +30,23 @@ pub async fn run_script(
 ) -> Result<()> {
     let client = api_client.connect_postgres(url).await.map_err(convert_error)?;
     let (mut splitter, mut chunk) = (PostgresSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
+    let mut progress = ScriptProgress::default();
     loop {
         let length = input.read(&mut chunk).await.context("cannot read standard input")?;
         splitter.add_input(&chunk[..length]);
         while let Some(statement) = splitter.take_statement()? {
             (run_statement(&client, &statement.sql, printer).await)
                 .with_context(|| format!("line {}", statement.line_number))?;
+            progress.record_success(&statement.sql);
         }
         printer.flush_output()?;
         if length == 0 {
             break;
         }
     }
-    let messages = client.simple_query(SELECT_IF_IN_TRANSACTION).await.map_err(convert_error)?;
-    ensure!(
-        !messages.iter().any(|message| matches!(message, SimpleQueryMessage::Row(_))),
-        "the input ended inside a transaction, which was rolled back; end it with COMMIT"
-    );
-    Ok(())
+    let messages = client.simple_query(SELECT_IF_IN_TRANSACTION).await.map_err(convert_error);
+    let is_row = |message: &_| matches!(message, SimpleQueryMessage::Row(_));
+    progress.check_final_state(messages.map(|messages| !messages.iter().any(is_row)))
 }
 
 async fn run_statement(client: &Client, sql: &str, printer: &mut ResultPrinter<'_>) -> Result<()> {
@@ -59,7 +63,7 @@ async fn run_statement(client: &Client, sql: &str, printer: &mut ResultPrinter<'
     let get_type = |index| Some(description.as_ref()?.columns().get::<usize>(index)?.type_());
     let mut messages = pin!(client.simple_query_raw(sql).await.map_err(convert_error)?);
     let mut has_columns = false;
-    while let Some(message) = messages.try_next().await.map_err(convert_error)? {
+    while let Some(message) = messages.try_next().await.map_err(convert_statement_error)? {
         match message {
             SimpleQueryMessage::RowDescription(columns) => {
                 has_columns = true;
@@ -94,6 +98,24 @@ fn parse_value(text: Option<&str>, value_type: Option<&Type>) -> Value {
         _ => None,
     };
     number.unwrap_or_else(|| Value::Text(text.to_owned()))
+}
+
+/// For a statement that was sent. The end of the session leaves its outcome unknown.
+fn convert_statement_error(error: tokio_postgres::Error) -> anyhow::Error {
+    let may_be_applied = error.as_db_error().is_none_or(|error| {
+        matches!(error.parsed_severity(), Some(Severity::Fatal | Severity::Panic))
+            || [
+                SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+                SqlState::T_R_STATEMENT_COMPLETION_UNKNOWN,
+            ]
+            .contains(error.code())
+    });
+    let code = error.code().map_or_else(String::new, |code| format!(" (SQLSTATE {})", code.code()));
+    let hint = match may_be_applied {
+        true => "\nhint: the statement may have been applied; check before repeating it",
+        false => "",
+    };
+    anyhow!("{:#}{code}{hint}", convert_error(error))
 }
 
 pub fn convert_error(error: tokio_postgres::Error) -> anyhow::Error {

@@ -14,7 +14,9 @@ use pagefork_sdk::{
 use pagefork_transfer::sql_splitter::{ScriptStatement, StatementSplitter};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
-use super::{output::Output, postgres_sql, sql_output::ResultPrinter};
+use super::{
+    output::Output, postgres_sql, sql_output::ResultPrinter, sql_progress::ScriptProgress,
+};
 
 pub const EXAMPLES: &str = "\
 Outside BEGIN and COMMIT, each statement commits by itself.
@@ -76,16 +78,14 @@ impl SqlCommand {
             Some(lsn) => statement_client.open_stream_at(&self.tenant, &self.branch, lsn),
             None => statement_client.open_stream(&self.tenant, &self.branch),
         };
-        let result = run_script(input, &mut stream, &mut printer).await;
+        let mut progress = ScriptProgress::default();
+        let result = run_script(input, &mut stream, &mut printer, &mut progress).await;
         let print_result = printer.finish_output();
 
         // Closing rolls back an open transaction, which would otherwise hold the branch's lock.
         stream.set_client(&client.with_timeout(CLOSE_TIMEOUT));
         match result {
-            Ok(()) => ensure!(
-                close_stream(&mut stream).await?,
-                "the input ended inside a transaction, which was rolled back; end it with COMMIT"
-            ),
+            Ok(()) => progress.check_final_state(close_stream(&mut stream).await)?,
             Err(error) => {
                 let has_stream = stream.get_baton().is_some();
                 let had_transaction =
@@ -120,6 +120,7 @@ async fn run_script(
     mut input: impl AsyncRead + Unpin,
     stream: &mut SqlStream,
     printer: &mut ResultPrinter<'_>,
+    progress: &mut ScriptProgress,
 ) -> Result<()> {
     let (mut splitter, mut chunk) = (StatementSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
     loop {
@@ -134,7 +135,7 @@ async fn run_script(
                 split_result?;
                 break;
             }
-            run_batch(batch, stream, printer).await?;
+            run_batch(batch, stream, printer, progress).await?;
             split_result?;
         }
         printer.flush_output()?;
@@ -148,10 +149,12 @@ async fn run_batch(
     statements: Vec<ScriptStatement>,
     stream: &mut SqlStream,
     printer: &mut ResultPrinter<'_>,
+    progress: &mut ScriptProgress,
 ) -> Result<()> {
     let line_numbers: Vec<_> = statements.iter().map(|statement| statement.line_number).collect();
     let batch = Batch::from_statements(statements.into_iter().map(|statement| statement.sql));
-    let mut cursor = stream.open_cursor(&batch).await?;
+    let mut cursor = (stream.open_cursor(&batch).await)
+        .map_err(|error| progress.describe_request_error(error.into(), line_numbers[0]))?;
     let (mut completed_count, mut failure) = (0, None);
     while let Some(entry) = cursor.read_entry().await? {
         match entry {
@@ -165,7 +168,10 @@ async fn run_batch(
         }
     }
     match (failure, line_numbers.get(completed_count)) {
-        (None, None) => Ok(()),
+        (None, None) => {
+            batch.steps.iter().for_each(|step| progress.record_success(&step.statement.sql));
+            Ok(())
+        }
         (Some(error), Some(line_number)) => {
             Err(ApiError::from(error)).context(format!("line {line_number}"))
         }

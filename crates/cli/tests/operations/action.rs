@@ -4,8 +4,12 @@ use std::{collections::HashMap, fs};
 
 use pagefork_sdk::{CreateBranchRequest, Method};
 use pagefork_test_support::{assert_contains, capture_output};
+use tokio::net::TcpListener;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    proxies::{ProxyFault, start_proxy},
+};
 
 /// Returns the step's outputs, or its log if it fails.
 async fn run_action(
@@ -14,19 +18,31 @@ async fn run_action(
     operation: &str,
     branch: &str,
 ) -> Result<HashMap<String, String>, String> {
+    run_action_with_inputs(
+        fixture,
+        &[("token", token), ("operation", operation), ("branch", branch)],
+    )
+    .await
+}
+
+async fn run_action_with_inputs(
+    fixture: &Fixture,
+    overrides: &[(&str, &str)],
+) -> Result<HashMap<String, String>, String> {
     let action_path = format!("{REPOSITORY_PATH}/.github/actions/branch");
     let definition = fs::read_to_string(format!("{action_path}/action.yml")).unwrap();
     let script = definition.lines().find_map(|line| line.trim().strip_prefix("run: ")).unwrap();
     assert!(!script.contains("${{"), "an expression in a script lets an input inject commands");
-    let inputs = HashMap::from([
+    let mut inputs = HashMap::from([
         ("url", fixture.admin.get_url()),
-        ("token", token),
+        ("token", &fixture.tenant_token),
         ("tenant", "acme"),
-        ("branch", branch),
+        ("branch", "pr-1"),
         ("parent", "main"),
         ("ttl-seconds", "3600"),
-        ("operation", operation),
+        ("operation", "create"),
     ]);
+    inputs.extend(overrides.iter().copied());
     let variables = definition.lines().filter_map(|line| {
         let (name, input) = line.trim().strip_suffix(" }}")?.split_once(": ${{ inputs.")?;
         Some((name, inputs[input]))
@@ -40,7 +56,11 @@ async fn run_action(
         .env("GITHUB_ACTION_PATH", &action_path)
         .env("GITHUB_OUTPUT", output_file.path());
     let result = capture_output(command.current_dir(&directory)).await;
-    assert_eq!(fs::read_dir(&directory).unwrap().count(), 0, "branch={branch:?} ran as a command");
+    assert_eq!(
+        fs::read_dir(&directory).unwrap().count(),
+        0,
+        "one of {overrides:?} ran as a command"
+    );
     let log = result?;
     let outputs = fs::read_to_string(&output_file).unwrap();
     let outputs: HashMap<String, String> =
@@ -102,4 +122,39 @@ async fn refuse_permanent_branch_and_report_errors() {
         assert_eq!(log.lines().count(), 1, "{log}");
     }
     assert_eq!(fixture.list_branch_names(false).await, ["main", "staging"]);
+}
+
+#[tokio::test]
+async fn refuse_a_permanent_successor_of_the_branch() {
+    let fixture = &Fixture::start().await;
+    for (operation, suffix) in [("delete", "/pr-1"), ("recreate", "/pr-1"), ("create", "/tokens")] {
+        run_action_with_inputs(fixture, &[]).await.unwrap();
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (url, _server) = start_proxy(fixture, ProxyFault::ReplaceBranch(suffix), listener);
+        let result =
+            run_action_with_inputs(fixture, &[("url", &url), ("operation", operation)]).await;
+        assert_contains(&result.unwrap_err(), "HTTP 412");
+        fixture.admin.delete_branch("acme", "pr-1", true).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn keep_the_branch_when_its_replacement_is_refused() {
+    let fixture = &Fixture::start().await;
+    run_action_with_inputs(fixture, &[("branch", "base")]).await.unwrap();
+    run_action_with_inputs(fixture, &[("parent", "base")]).await.unwrap();
+    fixture.admin.delete_branch("acme", "base", false).await.unwrap();
+    let get_branch = async || fixture.admin.get_branch("acme", "pr-1").await.unwrap();
+    let original_branch = get_branch().await;
+    for input in [
+        ("parent", "base"),
+        ("parent", "pr-1"),
+        ("ttl-seconds", "7d"),
+        ("ttl-seconds", "9999999999"),
+    ] {
+        run_action_with_inputs(fixture, &[("operation", "recreate"), input]).await.unwrap_err();
+        assert_eq!(get_branch().await, original_branch, "{input:?}");
+    }
+    run_action_with_inputs(fixture, &[("parent", "base"), ("ttl-seconds", "7200")]).await.unwrap();
+    assert!(get_branch().await.expires_at > original_branch.expires_at);
 }

@@ -1,5 +1,5 @@
 use pagefork_sdk::{ApiClient, CreateTenantRequest, CreateTokenRequest, TokenAccess};
-use pagefork_test_support::{TestCluster, create_client_command, use_single_nodes};
+use pagefork_test_support::{TestCluster, capture_output, create_client_command, use_single_nodes};
 use tokio::process::Command;
 
 pub const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
@@ -37,6 +37,15 @@ impl Fixture {
         let mut command = create_client_command(program, self.admin.get_url(), token);
         command.args(arguments);
         command
+    }
+
+    /// Runs a shell script with the admin token in a temporary directory, and stops at an error.
+    pub async fn run_script(&self, script: &str) -> Result<String, String> {
+        let script = format!("PATH=$(dirname \"$0\"):$PATH\n{script}");
+        let (token, directory) =
+            (self.cluster.get_description().admin_token, tempfile::tempdir().unwrap());
+        let mut command = self.create_command("bash", &token, &["-e", "-c", &script, BINARY_PATH]);
+        capture_output(command.current_dir(&directory)).await
     }
 
     pub async fn list_branch_names(&self, deleted: bool) -> Vec<String> {

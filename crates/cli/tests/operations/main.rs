@@ -2,8 +2,10 @@
 
 mod action;
 mod alerts;
+mod branch_identity;
 mod branch_run;
 mod commands;
 mod examples;
 mod fixture;
 mod proxies;
+mod tutorial;

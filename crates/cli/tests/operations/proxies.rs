@@ -1,9 +1,14 @@
 //! The commands behind a proxy that repeats a request or loses a response.
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
+
 use axum::{
     Router,
     body::{Body, Bytes},
-    http::{HeaderMap, Method, Uri},
+    http::{HeaderMap, Method, StatusCode, Uri},
 };
 use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest};
 use pagefork_test_support::{assert_contains, capture_output, create_client_command};
@@ -13,9 +18,52 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::fixture::{BINARY_PATH, Fixture};
 
 #[derive(Clone, Copy, PartialEq)]
-enum ProxyFault {
+pub enum ProxyFault {
     RepeatRequests,
     LoseCommitResponse,
+    /// Replaces the response to the first request whose path has this suffix by an HTML page.
+    ReplaceResponse(&'static str, StatusCode),
+    /// Replaces the branch `pr-1` by a permanent one before the first change whose path has this suffix.
+    ReplaceBranch(&'static str),
+}
+
+/// Returns the URL and the task of a proxy that has `fault`.
+pub fn start_proxy(
+    fixture: &Fixture,
+    fault: ProxyFault,
+    listener: TcpListener,
+) -> (String, AbortOnDropHandle<std::io::Result<()>>) {
+    let is_fault_pending = Arc::new(AtomicBool::new(true));
+    let client = fixture.admin.clone();
+    let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
+        let headers = headers.iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
+        let (headers, path) = (Vec::from_iter(headers), uri.to_string());
+        if fault == ProxyFault::RepeatRequests {
+            client.send_raw(method.clone(), &path, &headers, body.clone()).await.unwrap();
+        }
+        let take_fault =
+            |suffix| path.ends_with(suffix) && is_fault_pending.swap(false, Ordering::SeqCst);
+        if matches!(fault, ProxyFault::ReplaceBranch(suffix) if !method.is_safe() && take_fault(suffix))
+        {
+            client.delete_branch("acme", "pr-1", false).await.unwrap();
+            client.create_branch("acme", &CreateBranchRequest::new("pr-1", "main")).await.unwrap();
+        }
+        let has_commit = String::from_utf8_lossy(&body).contains("COMMIT");
+        let response = client.send_raw(method, &path, &headers, body).await.unwrap();
+        if let ProxyFault::ReplaceResponse(suffix, status) = fault
+            && take_fault(suffix)
+        {
+            return (status, Body::from("<h1>Error</h1>"));
+        }
+        let chunk = match fault == ProxyFault::LoseCommitResponse && has_commit {
+            true => Err("the response is lost"),
+            false => Ok(response.body),
+        };
+        (response.status, Body::from_stream(futures_util::stream::iter([chunk])))
+    };
+    let url = format!("http://{}", listener.local_addr().unwrap());
+    let server = axum::serve(listener, Router::new().fallback(forward_request));
+    (url, AbortOnDropHandle::new(tokio::spawn(server.into_future())))
 }
 
 /// Runs a command with the admin token through a proxy that has `fault`.
@@ -24,25 +72,8 @@ async fn run_behind_proxy(
     fault: ProxyFault,
     arguments: &[&str],
 ) -> Result<String, String> {
-    let client = fixture.admin.clone();
-    let forward_request = move |method: Method, uri: Uri, headers: HeaderMap, body: Bytes| async move {
-        let headers = headers.iter().map(|(name, value)| (name.as_str(), value.to_str().unwrap()));
-        let (headers, path) = (Vec::from_iter(headers), uri.to_string());
-        if fault == ProxyFault::RepeatRequests {
-            client.send_raw(method.clone(), &path, &headers, body.clone()).await.unwrap();
-        }
-        let has_commit = String::from_utf8_lossy(&body).contains("COMMIT");
-        let response = client.send_raw(method, &path, &headers, body).await.unwrap();
-        let chunk = match fault == ProxyFault::LoseCommitResponse && has_commit {
-            true => Err("the response is lost"),
-            false => Ok(response.body),
-        };
-        (response.status, Body::from_stream(futures_util::stream::iter([chunk])))
-    };
-    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("http://{}", listener.local_addr().unwrap());
-    let server = axum::serve(listener, Router::new().fallback(forward_request));
-    let _server = AbortOnDropHandle::new(tokio::spawn(server.into_future()));
+    let (url, _server) =
+        start_proxy(fixture, fault, TcpListener::bind("127.0.0.1:0").await.unwrap());
     let token = fixture.cluster.get_description().admin_token;
     capture_output(create_client_command(BINARY_PATH, &url, &token).args(arguments)).await
 }
@@ -77,4 +108,30 @@ async fn report_an_unknown_outcome_when_the_response_to_a_commit_is_lost() {
     assert_eq!(fixture.count_users("main").await, 1101);
     assert_contains(&output, "may have been applied");
     assert!(!output.contains("rolled back"), "{output}");
+}
+
+#[tokio::test]
+async fn interpret_the_error_page_of_a_proxy() {
+    let fixture = Fixture::start().await;
+    let fault = ProxyFault::ReplaceResponse("/branches", StatusCode::SERVICE_UNAVAILABLE);
+    run_behind_proxy(&fixture, fault, &["branch", "run", "acme", "--", "true"]).await.unwrap();
+    fixture.assert_no_change().await;
+    let fault = ProxyFault::ReplaceResponse("/cursor", StatusCode::BAD_GATEWAY);
+    let result =
+        run_behind_proxy(&fixture, fault, &["sql", "acme", "main", "DELETE FROM users"]).await;
+    assert_contains(&result.unwrap_err(), "hint: the request may have been applied");
+}
+
+#[tokio::test]
+async fn report_a_committed_script_as_successful_when_closing_fails() {
+    let fixture = Fixture::start().await;
+    let fault = ProxyFault::ReplaceResponse("/pipeline", StatusCode::SERVICE_UNAVAILABLE);
+    let run_sql =
+        async |sql| run_behind_proxy(&fixture, fault, &["sql", "acme", "main", sql]).await;
+    run_sql("INSERT INTO users VALUES ('')").await.unwrap();
+    run_sql("BEGIN; INSERT INTO users VALUES (''); COMMIT;").await.unwrap();
+    for sql in ["/* a */ BEGIN; DELETE FROM users", "SAVEPOINT a; DELETE FROM users"] {
+        assert_contains(&run_sql(sql).await.unwrap_err(), "may have been applied");
+    }
+    assert_eq!(fixture.count_users("main").await, 3);
 }

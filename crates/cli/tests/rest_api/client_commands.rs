@@ -129,9 +129,10 @@ async fn manage_branches() {
     run_json_command(fixture, "branch update acme a/1 --protected false").await;
     run_json_command(fixture, "branch delete acme a/1").await;
     run_json_command(fixture, "branch create acme a/1").await;
-    // `b` and `c` now name each other as parent, and `d` names a deleted branch's successor.
+    // `b` keeps its parent. That of `b` and `d` is deleted, and has a successor with its name.
     run_json_command(fixture, "branch reset acme b --source c").await;
-    let expected_tree = "main\n├── a/1\n└── e\nd (from a former a/1)\nb (from a former c)\n└── c\n";
+    let expected_tree =
+        "main\n├── a/1\n└── e\nb (from a former a/1)\n└── c\nd (from a former a/1)\n";
     assert_eq!(print_tree().await, expected_tree);
 
     assert_eq!(

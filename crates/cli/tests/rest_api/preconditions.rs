@@ -90,16 +90,59 @@ async fn spare_the_successor_of_a_tenant() {
         first.create_branch(TENANT, &CreateBranchRequest::new("work", "main")).await.unwrap();
     assert_eq!(successor.timeline_id, predecessor.timeline_id);
 
+    let restrict_to_tenant = |branch: &Branch| {
+        second.with_precondition(&Precondition { timeline_id: None, ..create_precondition(branch) })
+    };
     let client = second.with_precondition(&create_precondition(&predecessor));
     for result in [
         client.delete_branch(TENANT, "work", true).await,
-        client.delete_tenant(TENANT, false).await,
-        client.delete_tenant(TENANT, true).await,
+        restrict_to_tenant(&predecessor).delete_tenant(TENANT, false).await,
+        restrict_to_tenant(&predecessor).delete_tenant(TENANT, true).await,
     ] {
         assert_rejected(result, 412, "precondition_failed");
     }
     let client = second.with_precondition(&create_precondition(&successor));
     client.delete_branch(TENANT, "work", true).await.unwrap();
-    client.delete_tenant(TENANT, false).await.unwrap();
+    restrict_to_tenant(&successor).delete_tenant(TENANT, false).await.unwrap();
     assert_eq!(first.list_all_tenants(true).await.unwrap()[0].id, successor.tenant_id);
+}
+
+#[tokio::test]
+async fn check_branch_id_and_ttl() {
+    let fixture = Fixture::start().await;
+    let owner = &fixture.owners[0];
+    let id = fixture.fork_branch("work", "main").await.id;
+    let reset = ResetBranchRequest { source: "main".into(), ..Default::default() };
+    owner.reset_branch(TENANT, "work", &reset).await.unwrap();
+    for (method, path, body) in [
+        (Method::POST, "tokens", r#"{"access": "write", "branch": "work"}"#),
+        (Method::PATCH, "branches/work", r#"{"ttl_seconds": null}"#),
+        (Method::DELETE, "branches/work", ""),
+    ] {
+        let path = format!("/v1/tenants/{TENANT}/{path}");
+        let send_request = async |fields: String| {
+            let headers = [("Pagefork-If", fields.as_str())];
+            owner.send_raw(method.clone(), &path, &headers, body).await.unwrap().check_status()
+        };
+        for fields in [format!("branch_id={}", id + 1), format!("branch_id={id}&has_ttl=true")] {
+            assert_rejected(send_request(fields).await, 412, "precondition_failed");
+        }
+        send_request(format!("branch_id={id}")).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn refuse_a_field_that_does_not_apply() {
+    let fixture = Fixture::start().await;
+    for (method, path, body) in [
+        (Method::PUT, "/branches/main/database", ""),
+        (Method::POST, "/tokens", r#"{"access": "read"}"#),
+        (Method::DELETE, "", ""),
+    ] {
+        let (path, headers) =
+            (format!("/v1/tenants/{TENANT}{path}"), [("Pagefork-If", "restorable=true")]);
+        let response = fixture.admins[0].send_raw(method, &path, &headers, body).await.unwrap();
+        let error = response.check_status().unwrap_err();
+        assert!(error.to_string().contains("restorable does not apply"), "{path}: {error}");
+    }
 }

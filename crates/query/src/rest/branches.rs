@@ -265,6 +265,8 @@ fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> 
         tenant_id: info.tenant_id.0,
         timeline_id: info.timeline_id.0,
         parent: info.parent,
+        parent_id: info.parent_id.map(|id| id.0),
+        may_delete: !info.is_deletion_denied,
         fork_lsn: info.fork_lsn.0,
         head_lsn: info.head_lsn.0,
         logical_bytes: info.logical_bytes,

@@ -14,10 +14,10 @@ use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
     directory::check_tenant_id,
     lookup::{GetBranch, GetTenant, SegmentInfo},
-    record::{BranchPrecondition, Record, RecordOutcome},
+    record::{BranchCondition, BranchPrecondition, Record, RecordOutcome},
     tenant::{BranchInfo, Engine, TenantInfo},
 };
-use pagefork_types::{Result, TenantId, TimelineId, ensure, error, validate_branch_name};
+use pagefork_types::{BranchId, Result, TenantId, TimelineId, ensure, error, validate_branch_name};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{RestState, audit::AuditNote, error::RestError, idempotency};
@@ -101,6 +101,31 @@ fn parse_body<B: DeserializeOwned>(body: &[u8]) -> Result<B> {
         let cause = tracked_error.map_or_else(|| cause.to_string(), |cause| cause.to_string());
         error!(InvalidArgument, "invalid request body: {cause}")
     })
+}
+
+fn add_precondition(record: Record, precondition: Precondition) -> Record {
+    let Precondition {
+        tenant_id: _,
+        branch_id,
+        has_ttl,
+        timeline_id,
+        source_timeline_id,
+        restorable,
+    } = precondition;
+    let timeline_precondition = BranchPrecondition {
+        timeline_id: timeline_id.map(TimelineId),
+        source_timeline_id: source_timeline_id.map(TimelineId),
+        condition: if restorable { BranchCondition::IsRestorable } else { BranchCondition::None },
+    };
+    let conditions = [
+        has_ttl.then_some(BranchCondition::HasTtl),
+        branch_id.map(|id| BranchCondition::HasId(BranchId(id))),
+    ];
+    (conditions.into_iter().flatten())
+        .map(|condition| BranchPrecondition { condition, ..BranchPrecondition::default() })
+        .chain([timeline_precondition])
+        .filter(|precondition| *precondition != BranchPrecondition::default())
+        .fold(record, |record, precondition| Record::Conditional(Box::new((precondition, record))))
 }
 
 pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
@@ -192,11 +217,39 @@ impl RequestContext {
         self.state.authenticator.authenticate_admin(self.get_token(), tenant)
     }
 
-    pub fn get_precondition(&self) -> Result<Precondition> {
-        let Some(value) = self.headers.get(PRECONDITION_HEADER) else {
-            return Ok(Precondition::default());
-        };
-        parse_fields(value.as_bytes(), "Pagefork-If header")
+    /// Combines all `Pagefork-If` lines. A repeated field is an error.
+    fn get_precondition(&self) -> Result<Precondition> {
+        let values = self.headers.get_all(PRECONDITION_HEADER);
+        let lines: Vec<_> = values.iter().map(|value| value.as_bytes()).collect();
+        parse_fields(&lines.join(&b'&'), "Pagefork-If header")
+    }
+
+    /// For a change without a record. Fails if the precondition has a field other than `tenant_id` and
+    /// `supported_fields`.
+    pub fn restrict_precondition(&self, supported_fields: &[&str]) -> Result<Precondition> {
+        let precondition = self.get_precondition()?;
+        let Precondition {
+            tenant_id: _,
+            branch_id,
+            has_ttl,
+            timeline_id,
+            source_timeline_id,
+            restorable,
+        } = precondition;
+        for (field, is_present) in [
+            ("branch_id", branch_id.is_some()),
+            ("has_ttl", has_ttl),
+            ("timeline_id", timeline_id.is_some()),
+            ("source_timeline_id", source_timeline_id.is_some()),
+            ("restorable", restorable),
+        ] {
+            ensure!(
+                !is_present || supported_fields.contains(&field),
+                InvalidArgument,
+                "the precondition {field} does not apply to this request"
+            );
+        }
+        Ok(precondition)
     }
 
     /// See [`pagefork_auth::Authenticator::run_with_access`]. Also checks the precondition's `tenant_id`.
@@ -223,17 +276,7 @@ impl RequestContext {
 
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
-        let Precondition { timeline_id, source_timeline_id, restorable, .. } =
-            self.get_precondition()?;
-        let precondition = BranchPrecondition {
-            timeline_id: timeline_id.map(TimelineId),
-            source_timeline_id: source_timeline_id.map(TimelineId),
-            is_restorable: restorable,
-        };
-        let record = match precondition == BranchPrecondition::default() {
-            true => record,
-            false => Record::Conditional(Box::new((precondition, record))),
-        };
+        let record = add_precondition(record, self.get_precondition()?);
         let key = idempotency::create_record_key(&self.headers, &record)?;
         let (state, record) = (&self.state, &record);
         self.run_with_access(tenant, |access| async move {

@@ -133,7 +133,7 @@ pub(super) async fn delete_tenant(
 ) -> RestResult<StatusCode> {
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
-    let expected_id = context.get_precondition()?.tenant_id.map(TenantId);
+    let expected_id = context.restrict_precondition(&[])?.tenant_id.map(TenantId);
     let request_key =
         create_request_key(&context, &("delete", &name, query.purge, query.id, expected_id))?;
     let cluster = &context.state.cluster;
@@ -163,6 +163,7 @@ pub(super) async fn undelete_tenant(
 ) -> RestResult<Json<Tenant>> {
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
+    context.restrict_precondition(&[])?;
     let request_key = create_request_key(&context, &("undelete", &name, body.id))?;
     let request = RestoreTenant { request_key, name, tenant_id: body.id.map(TenantId) };
     let entry = context.state.cluster.submit_to_controller(&request).await?;

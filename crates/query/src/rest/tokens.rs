@@ -10,11 +10,12 @@ use pagefork_api::{CreateTokenRequest, Token, TokenAccess, TokenDescription};
 use pagefork_auth::{Access, TenantGrant};
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{
-    record::{Record, RecordOutcome},
+    record::{Record, RecordOutcome, check_branch_id, check_has_ttl},
     tenant::{Position, TokenCreators, TokenScope},
 };
 use pagefork_types::{
-    ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, error, validate_branch_name,
+    BranchId, ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, error,
+    validate_branch_name,
 };
 use serde_json::json;
 
@@ -63,6 +64,7 @@ pub(super) async fn create_token(
     validate_request(&body)?;
     let (access, scope, token_id, creators) =
         context.run_with_access(&tenant, |access| resolve_grant(&context, access, &body)).await?;
+    check_precondition(&context, access, &body, scope).await?;
     let Access { tenant_id, expires_at: creator_expires_at, .. } = access;
     let id = format_token_id(tenant_id, token_id);
     context.set_audit_detail(&json!({ "id": id, "request": body }));
@@ -96,6 +98,32 @@ fn validate_request(request: &CreateTokenRequest) -> Result<()> {
         InvalidArgument,
         "access=tenant covers every branch, so branch must be absent"
     );
+    Ok(())
+}
+
+/// Checks `Pagefork-If` against the branch that `scope` grants access to.
+async fn check_precondition(
+    context: &RequestContext,
+    access: Access,
+    request: &CreateTokenRequest,
+    scope: TokenScope,
+) -> Result<()> {
+    let branch_id = match scope {
+        TokenScope::Read(id) | TokenScope::Write(id) | TokenScope::Fork(id) => id,
+        TokenScope::Tenant => None,
+    };
+    let Some((name, branch_id)) = request.branch.as_deref().zip(branch_id) else {
+        return context.restrict_precondition(&[]).map(drop);
+    };
+    let precondition = context.restrict_precondition(&["branch_id", "has_ttl"])?;
+    if let Some(expected_id) = precondition.branch_id {
+        check_branch_id(name, branch_id, BranchId(expected_id))?;
+    }
+    if precondition.has_ttl {
+        let branch = context.fetch_branch(access, name).await?;
+        check_branch_id(name, branch.id, branch_id)?;
+        check_has_ttl(name, branch.expires_at)?;
+    }
     Ok(())
 }
 

@@ -50,6 +50,7 @@ async fn run_import(
         RestRequest::<(String, String), NoFields, ImportOptions>::from_request(request, &state)
             .await?;
     validate_branch_name(&name)?;
+    context.restrict_precondition(&[])?;
     let begin_import = |access| {
         let (engine, branch) = (&state.engine, create_address(access, &name));
         async move { Ok((access, engine.begin_import(&branch).await?)) }

@@ -1,0 +1,57 @@
+//! The manual's recipes for undoing a mistake, on databases less simple than the tutorial's.
+
+use crate::fixture::{Fixture, REPOSITORY_PATH};
+
+/// Runs the tutorial's shell block that contains `marker`.
+async fn run_tutorial_block(fixture: &Fixture, marker: &str) {
+    let page = std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/tutorial.md")).unwrap();
+    let mut blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
+    fixture.run_script(blocks.find(|block| block.contains(marker)).unwrap()).await.unwrap();
+}
+
+async fn execute_statements(fixture: &Fixture, script: &str) {
+    for sql in script.split_terminator(';') {
+        fixture.admin.execute_sql("acme", "main", sql).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn restore_a_table_after_later_commits_and_schema_changes() {
+    let fixture = Fixture::start().await;
+    execute_statements(&fixture, "DROP TABLE users; CREATE TABLE events (body); ANALYZE").await;
+    execute_statements(&fixture, &"INSERT INTO events VALUES (zeroblob(5000));".repeat(60)).await;
+    run_tutorial_block(&fixture, "pagefork branch reset").await;
+    assert_eq!(fixture.count_users("main").await, 1);
+}
+
+#[tokio::test]
+async fn copy_back_nul_characters_the_sequence_and_indexes() {
+    let fixture = Fixture::start().await;
+    let script =
+        "DROP TABLE users; CREATE TABLE users (id INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT);
+        CREATE INDEX users_name ON users (name);
+        INSERT INTO users (name) VALUES ('a' || char(0) || 'b'), (NULL), (''), ('deleted');
+        DELETE FROM users WHERE name = 'deleted'";
+    execute_statements(&fixture, script).await;
+    fixture.run_script("pagefork branch create acme rescued").await.unwrap();
+    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    for sql in [
+        "SELECT * FROM users",
+        "SELECT * FROM sqlite_sequence",
+        "SELECT sql FROM sqlite_schema ORDER BY name",
+    ] {
+        let read_rows =
+            async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
+        assert_eq!(read_rows("main").await, read_rows("rescued").await, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn undo_the_last_commit_at_its_previous_lsn() {
+    let fixture = Fixture::start().await;
+    execute_statements(&fixture, "INSERT INTO users VALUES ('Grace'); DELETE FROM users").await;
+    let script = "lsn=$(pagefork branch history acme main --json | jq '.[0].previous_lsn')
+        pagefork branch create acme rescued --lsn $lsn";
+    fixture.run_script(script).await.unwrap();
+    assert_eq!(fixture.count_users("rescued").await, 2);
+}
