@@ -136,7 +136,8 @@ impl Tenant {
                     *stage_id = stage_id.map(map_stage);
                     if let Some(&id) = tail.copy_ids.get(&timeline.id) {
                         let copy = self.get_timeline_mut(id);
-                        (*timeline, copy.get_commits_mut().head_lsn) = (copy.link, lsn);
+                        copy.get_commits_mut().head_lsn = lsn.max(copy.get_head_lsn());
+                        *timeline = copy.link;
                     } else {
                         // The timeline was removed, but the record may be the one that creates the segment.
                         let stage_id = stage_id.unwrap_or(StageId(lsn.0));

@@ -58,9 +58,13 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
     partition.group.confirm_leadership().await?;
     let later_catalog = partition.machine.0.read().catalog.clone();
     let settings = PartitionSettings::from_map(&map, request.partition_id);
+    let delivery = partition.machine.0.read().leader.as_ref().map(|it| it.delivery.clone());
     let count = move || {
-        for (&(_, key), status) in &mut statuses {
+        for (&(node_id, key), status) in &mut statuses {
             status.is_fenced = is_diverged(&later_catalog, key, status);
+            if let Some(delivery) = delivery.as_ref().filter(|_| status.is_fenced) {
+                delivery.record_fence(key, node_id, true);
+            }
         }
         count_replicas(&catalog, &settings, &statuses)
     };

@@ -39,7 +39,7 @@ pub(crate) fn is_diverged(catalog: &Catalog, key: SegmentKey, status: &SegmentSt
 }
 
 impl Delivery {
-    pub(super) fn record_fence(&self, key: SegmentKey, node_id: NodeId, is_fenced: bool) {
+    pub fn record_fence(&self, key: SegmentKey, node_id: NodeId, is_fenced: bool) {
         if is_fenced {
             self.fenced_replicas.write().insert((key, node_id));
         } else if self.fenced_replicas.read().contains(&(key, node_id)) {
@@ -90,6 +90,7 @@ pub(super) async fn run_fencing(partition: &Partition, delivery: &Delivery, clus
                 .collect();
             if !segments.is_empty() {
                 tracing::error!(%node_id, ?segments, "a storage node holds records that this log did not write");
+                segments.iter().for_each(|&key| delivery.record_fence(key, node_id, true));
                 // The next report shows whether the request arrived.
                 drop(cluster.send_to_node(node_id, &FenceSegments { segments }));
             }

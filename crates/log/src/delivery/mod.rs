@@ -46,7 +46,7 @@ pub(crate) struct Delivery {
     queues: RwLock<FxHashMap<NodeId, Arc<NodeQueue>>>,
     /// The storage nodes that last reported low disk space.
     low_space_nodes: RwLock<FxHashMap<NodeId, (DiskSpaceStatus, time::Instant)>>,
-    /// The replicas whose last report had `is_fenced`. Its lock is taken last.
+    /// The replicas whose divergence is confirmed. Its lock is taken last.
     fenced_replicas: RwLock<FxHashSet<(SegmentKey, NodeId)>>,
     queue_added: Notify,
     /// Set when a storage node restarts or becomes reachable again.

@@ -176,9 +176,10 @@ impl Sender {
                 catalog.get_segment(key).filter(|segment| segment.replicas.contains(&self.node_id));
             let is_diverged = is_diverged(catalog, key, &status);
             cursors.apply_status(key, Report { status, placement_epoch, is_diverged }, segment);
-            self.delivery.record_fence(key, self.node_id, status.is_fenced);
             if is_diverged && !status.is_fenced {
                 self.delivery.divergence_reported.notify_one();
+            } else {
+                self.delivery.record_fence(key, self.node_id, is_diverged);
             }
         }
         Ok(())

@@ -133,6 +133,7 @@ impl Fixture {
         let snapshot = self.tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
         for (page_number, &version) in (0..).zip(expected_versions) {
             let page = snapshot.read_page_uncached(page_number).await.unwrap();
+            assert!(page == snapshot.read_page(page_number).await.unwrap());
             assert!(
                 page == generate_page(page_number, version),
                 "{branch_name}: page_number={page_number}"
@@ -150,6 +151,9 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
             // No storage node receives these records, as if their entries were never committed.
             fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
             fixture.tenant.fork_branch("early").await.unwrap();
+            // The last segment's last record is not the timeline's.
+            fixture.tenant.page_count = 1 << 20;
+            fixture.tenant.write_pages(1_000_000..1_000_001, 1).await.unwrap();
             fixture.tenant.write_pages(0..1, 1).await.unwrap();
             fixture.tenant.fork_branch("late").await.unwrap();
             fixture.tenant.write_pages(1..2, 2).await.unwrap();
