@@ -1,12 +1,8 @@
-"""Helpers of the scripts for the command line and the CI action."""
+"""Helpers of the scripts for the command line."""
 
-import os
-import subprocess
 import time
 
-from harness import CHECKOUT, Cluster
-
-ACTION_SCRIPT = CHECKOUT / ".github/actions/branch/branch.sh"
+from harness import Cluster
 
 
 def create_slow_query(cluster: Cluster, duration_seconds: float) -> str:
@@ -21,20 +17,3 @@ def create_slow_query(cluster: Cluster, duration_seconds: float) -> str:
         cluster.execute_sql("acme", "main", format_query(1_000_000))
         durations.append(time.monotonic() - start_time)
     return format_query(int(1_000_000 * duration_seconds / min(durations)))
-
-
-def run_action(
-    cluster: Cluster, token: str, operation: str, branch: str, *, parent: str = "main", ttl_seconds: str = "604800", url: str = ""
-) -> subprocess.CompletedProcess[str]:
-    """Runs the action's script on the tenant acme, with the variables that action.yml sets."""
-    variables = {
-        "PAGEFORK_URL": url or cluster.url,
-        "PAGEFORK_TOKEN": token,
-        "PAGEFORK_TENANT": "acme",
-        "PAGEFORK_BRANCH": branch,
-        "PAGEFORK_PARENT": parent,
-        "PAGEFORK_TTL_SECONDS": ttl_seconds,
-        "PAGEFORK_OPERATION": operation,
-        "GITHUB_OUTPUT": str(cluster.directory / "action-output"),
-    }
-    return subprocess.run(["bash", ACTION_SCRIPT], env=os.environ | variables, capture_output=True, text=True, timeout=120)
