@@ -21,6 +21,8 @@ pub async fn run_sql_command(major_version: u8) -> TestResult {
     let error = run_sql(&["INSERT INTO items VALUES (2);\nSELECT 1 / 0; DELETE FROM items"]).await;
     assert_contains(&error.unwrap_err(), "line 2: ERROR: division by zero");
     assert_contains(&run_sql(&["BEGIN; DELETE FROM items"]).await.unwrap_err(), "rolled back");
+    let error = run_sql(&["SELECT pg_terminate_backend(pg_backend_pid()), pg_sleep(60)"]).await;
+    assert_contains(&error.unwrap_err(), "may have been applied");
     assert_contains(&run_sql(&["--lsn=1", "SELECT 1"]).await.unwrap_err(), "branch create");
     let table = run_sql(&["SELECT count(*) FROM items"]).await.unwrap();
     assert_eq!(Vec::from_iter(table.split_whitespace()), ["count", "2"]);
