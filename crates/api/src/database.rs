@@ -12,7 +12,7 @@ pub const DATABASE_CONTENT_TYPE: &str = "application/vnd.sqlite3";
 pub struct ImportOptions {
     /// The CRC-64/NVME of the body, as 16 hexadecimal digits. Nothing is committed if it differs.
     pub checksum: Option<String>,
-    /// Set by `pagefork import`, which has checked the sizes of long rows and erased the bytes after them.
+    /// Set by `pagefork import`, which has checked the sizes of long rows and erased the free space.
     #[serde(default)]
     pub inspected: bool,
 }

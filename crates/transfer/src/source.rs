@@ -278,7 +278,7 @@ impl DatabaseLock {
             return Ok(conflict.is_none());
         }
         match find_corruption(&self.0).map_err(convert_error)?.or(conflict) {
-            Some(text) if text.contains("index ") => bail!(
+            Some(text) if text.contains("missing from index ") => bail!(
                 "an index is corrupt, or was built by a SQLite whose functions differ from those of \
                  version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it: {text}",
                 rusqlite::version()
