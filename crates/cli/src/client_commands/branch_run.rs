@@ -207,7 +207,7 @@ mod tests {
     async fn renew_as_soon_as_the_node_accepts_connections() {
         let client = ApiClient::new("http://127.0.0.1", "").unwrap();
         let (ttl, is_renewed) = (Duration::from_secs(300), std::cell::Cell::new(false));
-        let restart_time = Instant::now() + ttl - 2 * RETRY_DELAY;
+        let restart_time = Instant::now() + ttl - 4 * RETRY_DELAY;
         let send_renewal = async |_: &ApiClient| {
             if Instant::now() < restart_time {
                 return Err(ApiError::Connect { url: String::new(), cause: "refused".into() });
@@ -216,7 +216,7 @@ mod tests {
             Ok(())
         };
         let renewals = renew_periodically(&client, "fork", ttl / RENEWALS_PER_TTL, send_renewal);
-        time::timeout(ttl, renewals).await.unwrap_err();
+        time::timeout(ttl - RETRY_DELAY, renewals).await.unwrap_err();
         assert!(is_renewed.get());
     }
 
