@@ -34,7 +34,7 @@ wait_until() {
 }
 
 start_cluster() {
-  "$PAGEFORK_BINARY" up --data-dir data --listen "${PAGEFORK_URL#*//}" "$@" &
+  "$PAGEFORK_BINARY" up --data-dir data --listen "${PAGEFORK_URL#*//}" &
   cluster_pid=$!
   wait_until test -f data/cluster.json
   PAGEFORK_TOKEN=$(<data/admin-token)
