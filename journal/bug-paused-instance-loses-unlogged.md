@@ -21,9 +21,8 @@ Ending the pause at every stop. A tenant could then run unthrottled by disconnec
 
 ## Test
 
-`unlogged::keep_rows_of_a_paused_instance` in `crates/cli/tests/postgres` stops a node whose instance is paused. It also passed
-without the fix, in 33 and 66 s, probably because its first pause ends within the 30 s that the node waits. It needs a larger CPU debt
-to detect a regression. The case that first showed the bug passes with the fix.
+`unlogged::keep_rows_of_a_paused_instance` in `crates/cli/tests/postgres` stops a node whose instance is paused. One pause lasts at most 30 s, so the
+test gives the shutdown 4,000 dirty pages, whose CPU time causes further pauses. Without the fix it finds 0 of 1,000 rows.
 
 ## Cost and limits
 

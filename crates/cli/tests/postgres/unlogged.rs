@@ -1,10 +1,10 @@
 //! Only a crash or a new timeline empties unlogged tables.
 
-use std::{fs, time::Duration};
+use std::fs;
 
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
-use rustix::process::{Resource, Rlimit, Signal, kill_process, prlimit};
+use rustix::process::{Resource, Rlimit, prlimit};
 
 use crate::{
     fixture::*,
@@ -108,7 +108,8 @@ pub async fn keep_rows_after_a_stop_during_the_start(major_version: u8) -> TestR
     Ok(())
 }
 
-/// At the lowest quota, the instance is paused for longer than a stopping node waits for it.
+/// A pause lasts at most as long as a stopping node waits. So the shutdown gets 4,000 dirty pages to
+/// write, whose CPU time would cause further pauses at the lowest quota.
 pub async fn keep_rows_of_a_paused_instance(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &["--postgres-no-cgroups"]).await?;
     let (cluster, node_id) = (&fixture.cluster, fixture.get_node_id(0));
@@ -121,21 +122,16 @@ pub async fn keep_rows_of_a_paused_instance(major_version: u8) -> TestResult {
             .await
             .unwrap();
     };
-    let sessions = futures_util::future::join_all((0..8).map(|_| fixture.connect(1, "main"))).await;
-    run_query(&sessions[0], CREATE_TABLE).await;
-    for session in sessions {
-        tokio::spawn(async move { session.simple_query("DO 'BEGIN LOOP END LOOP; END'").await });
-    }
+    let session = fixture.connect(1, "main").await;
+    run_query(&session, CREATE_TABLE).await;
+    let sql = "CREATE UNLOGGED TABLE pages WITH (fillfactor = 10, autovacuum_enabled = off)
+            AS SELECT ''::text AS content;
+        INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, 4000)";
+    run_query(&session, sql).await;
+    tokio::spawn(async move { session.simple_query("DO 'BEGIN LOOP END LOOP; END'").await });
     set_cpu_quota(1).await;
     let is_stopped = |pid| read_status_field(pid, "State:").as_deref() == Some("(stopped)");
     wait_until(async || fixture.list_sandboxes().into_iter().any(is_stopped), TEST_TIMEOUT).await;
-    // The backends run on while the node takes no sample, so the next one adds minutes of debt.
-    for _ in 0..10 {
-        for pid in fixture.list_sandboxes().into_iter().flat_map(list_children) {
-            let _ = kill_process(pid, Signal::CONT);
-        }
-        tokio::time::sleep(Duration::from_millis(100)).await;
-    }
     cluster.stop_node(node_id).await.unwrap();
     set_cpu_quota(8000).await;
     assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
