@@ -28,5 +28,4 @@ Reading ahead into a buffer only moves the threshold. `POLLRDHUP` does not fire 
 
 ## Cost and limits
 
-psql prints the notice during a stalled `COPY`. Noticing the disconnect takes two intervals. No probe can be sent while the
-backend blocks in the middle of a response message, so that case remains.
+psql prints the notice during a stalled `COPY`. Noticing the disconnect takes two intervals.

@@ -1,19 +1,27 @@
 -- For each partition bound and CHECK constraint of this database that may depend on libc or ICU, returns
--- a query that describes a row that violates it. The planner would skip such a row.
-WITH byte_orders (collations) AS (SELECT ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[]),
--- These can compare text although the column has no collation.
+-- a transaction that formats its check. Formatting locks the table, and the lock table cannot hold all.
+-- A check is a query that describes a row that violates the constraint. The planner would skip such a row.
+WITH RECURSIVE byte_orders (collations) AS (SELECT ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[]),
+containers (container_type, element_type) AS MATERIALIZED (
+    SELECT oid, greatest(typbasetype, typelem) FROM pg_type
+    UNION ALL SELECT unnest(ARRAY[rngtypid, rngmultitypid]), rngsubtype FROM pg_range
+    UNION ALL SELECT reltype, atttypid FROM pg_class JOIN pg_attribute ON attrelid = oid WHERE reltype <> 0),
+text_types (text_type) AS (
+    SELECT oid FROM pg_type WHERE typcollation <> 0 OR oid = 'jsonb'::regtype
+    UNION SELECT container_type FROM containers JOIN text_types ON element_type = text_type),
+-- These can compare text although the column has no collation. IS TRUE makes the planner hash text_types.
 container_columns (relation, column_number) AS NOT MATERIALIZED (
-    SELECT attrelid, attnum FROM pg_attribute JOIN pg_type ON pg_type.oid = atttypid
-    WHERE typtype IN ('c', 'd', 'r', 'm') OR typcategory = 'A' OR typname = 'jsonb'),
-constraints (relation, description, expression) AS (
-    SELECT oid, 'its partition bound', pg_get_partition_constraintdef(oid)
+    SELECT attrelid, attnum FROM pg_attribute WHERE attcollation = 0 AND (atttypid IN (TABLE text_types)) IS TRUE),
+constraints (relation, description, expression_sql) AS (
+    SELECT oid, 'its partition bound', format('pg_get_partition_constraintdef(%s)', oid)
     FROM pg_class, byte_orders
     WHERE relispartition AND EXISTS (
         SELECT FROM pg_partition_ancestors(oid) JOIN pg_partitioned_table ON partrelid = relid
         WHERE partexprs IS NOT NULL OR NOT partcollation::oid[] <@ collations OR EXISTS (
             SELECT FROM container_columns WHERE relation = partrelid AND column_number = ANY (partattrs)))
     UNION ALL
-    SELECT conrelid, format('constraint %I', conname), pg_get_expr(conbin, conrelid)
+    SELECT conrelid, format('constraint %I', conname),
+        format('SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid = %s', oid)
     FROM pg_constraint, byte_orders
     WHERE contype = 'c' AND convalidated AND conrelid <> 0
         AND (EXISTS (
@@ -21,13 +29,27 @@ constraints (relation, description, expression) AS (
             WHERE NOT string_to_array(trim(match[1]), ' ')::oid[] <@ collations)
             OR 0 = ANY (conkey)
             OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))
-        -- A constraint that depends on the time or on other rows can be violated on any machine.
+        -- A constraint that depends on the time, a setting or other rows can be violated on any machine.
         AND conbin::text NOT LIKE '%SQLVALUEFUNCTION%'
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'funcid ([0-9]+)', 'g') AS match
             JOIN pg_proc ON pg_proc.oid = match[1]::oid
+            WHERE provolatile <> 'i')
+        -- A cast through text names no function, but only its result type and its argument.
+        AND NOT EXISTS (
+            SELECT FROM regexp_matches(conbin::text, ':resulttype ([0-9]+) :resultcollid [0-9]+ :coerceformat', 'g') AS match
+            JOIN pg_type ON pg_type.oid = match[1]::oid JOIN pg_proc ON pg_proc.oid = typinput
+            WHERE provolatile <> 'i')
+        AND NOT EXISTS (
+            SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type ([1-9][0-9]*)', 'g') AS match
+            JOIN pg_type ON pg_type.oid = match[1]::oid JOIN pg_proc ON pg_proc.oid = typoutput
             WHERE provolatile <> 'i'))
-SELECT format('SELECT %L FROM ONLY %s WHERE NOT (%s) LIMIT 1',
-    format('a row of %s violates %s', relation::regclass, description), relation::regclass, expression)
+SELECT format('BEGIN; SELECT %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
+        WHERE expression IS NOT NULL; COMMIT',
+    -- A function may name objects of the schema that "$user" is for the table's owner.
+    format($$SELECT FROM set_config('search_path', replace(current_setting('search_path'), '"$user"', %L), true);
+        SELECT %L FROM ONLY %s WHERE NOT ($$,
+        relowner::regrole, format('a row of %s violates %s', relation::regclass, description), relation::regclass),
+    ') LIMIT 1', expression_sql)
 FROM constraints JOIN pg_class ON oid = relation
-WHERE relkind = 'r' AND relpersistence <> 't' AND expression IS NOT NULL
+WHERE relkind = 'r' AND relpersistence <> 't'

@@ -28,8 +28,6 @@ static const char *const READING_VOLATILE_FUNCTIONS[] = {
     "pg_stat_get_*", "pg_terminate_backend", "pg_xact_*", "query_to_xml*", "random*", "set_config",
     "setseed", "timeofday", "ts_rewrite", "ts_stat", "txid_status", "uuidv?", NULL,
 };
-/* initdb does not reach this ID, and later objects have higher ones. */
-enum { UNUSED_NAMESPACE_ID = FIRST_NORMAL_ID - 1 };
 
 static void refuse_write(const char *operation) {
     raise_error(READ_ONLY_SQL_TRANSACTION, "cannot execute %s with a read-only token", operation);
@@ -99,7 +97,9 @@ static void install_read_only_hooks(void) {
     object_access_hook = check_function_call;
     /*
      * With pg_temp first in search_path, even current_schema() creates the temporary schema. A session
-     * that already has an ID for it creates none.
+     * that already has an ID for it creates none. DISCARD locks the ID, so each session has its own.
+     * initdb does not reach these IDs, and later objects have higher ones.
      */
-    SetTempNamespaceState(UNUSED_NAMESPACE_ID, UNUSED_NAMESPACE_ID);
+    uint32_t unused_namespace_id = FIRST_NORMAL_ID - 1 - MyProcNumber;
+    SetTempNamespaceState(unused_namespace_id, unused_namespace_id);
 }

@@ -22,7 +22,7 @@ BEGIN
     WHERE datcollversion IS NOT NULL AND datname = current_database();
     -- An index's functions run as the table's owner, and may name objects without their schema. The
     -- superuser resolves no further name.
-    PERFORM {set_search_path};
+    PERFORM {apply_tenant_settings};
     FOREACH statement IN ARRAY statements LOOP
         EXECUTE statement;
         -- The lock table cannot hold the locks of all indexes.

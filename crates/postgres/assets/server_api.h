@@ -23,6 +23,17 @@ enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };
 enum { FIRST_GENERATED_ID = 10000, FIRST_NORMAL_ID = 16384 };
 /* catalog/pg_proc.h, nodes/parsenodes.h and storage/lockdefs.h */
 enum { PROVOLATILE_VOLATILE = 'v', RTE_RELATION = 0, ACCESS_SHARE_LOCK = 1, ROW_EXCLUSIVE_LOCK = 3 };
+/* utils/guc.h and libpq/pqcomm.c */
+enum { PGC_BACKEND = 4, MESSAGE_HEADER_BYTES = 5, SEND_BUFFER_BYTES = 8192 };
+
+/* libpq/libpq.h. It is copied, so it has all fields. */
+struct PQcommMethods {
+    void (*reset)(void);
+    int (*flush)(void), (*flush_if_writable)(void);
+    bool (*is_send_pending)(void);
+    int (*put_message)(char type, const char *body, size_t body_bytes);
+    void (*put_message_nonblocking)(char type, const char *body, size_t body_bytes);
+};
 
 /* nodes/pg_list.h */
 struct List {
@@ -74,7 +85,10 @@ extern bool errstart(int level, const char *domain);
 extern int errcode(int sqlstate);
 extern int errmsg_internal(const char *format, ...);
 extern void errfinish(const char *file_name, int line_number, const char *function_name);
-extern const char *GetConfigOption(const char *name, bool is_optional, bool is_restricted);
+extern void DefineCustomBoolVariable(const char *name, const char *summary, const char *description,
+                                     bool *value, bool default_value, int context, int flags,
+                                     void *check_hook, void (*assign_hook)(bool value, void *extra),
+                                     void *show_hook);
 extern void RegisterXactCallback(void (*callback)(int event, void *argument), void *argument);
 extern uint32_t GetTopTransactionIdIfAny(void);
 extern void ForceSyncCommit(void);
@@ -100,6 +114,11 @@ extern ProcessUtility standard_ProcessUtility, *ProcessUtility_hook;
 extern AccessObject *object_access_hook;
 extern int synchronous_commit, wal_segment_size;
 extern bool XactReadOnly;
+extern const struct PQcommMethods *PqCommMethods;
+#if MAJOR_VERSION < 17
+#define MyProcNumber MyBackendId
+#endif
+extern int MyProcNumber;
 
 /* `format` has one %s, for `name`. */
 static void raise_error(int sqlstate, const char *format, const char *name) {

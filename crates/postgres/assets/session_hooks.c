@@ -1,6 +1,6 @@
 /*
- * A library that every session preloads. It enforces rules that no setting can, because a session can
- * change its settings:
+ * A library that the postmaster preloads, so that autovacuum and parallel workers have it too. It
+ * enforces rules that no ordinary setting can, because a session can change its settings:
  *
  * - A commit waits for its WAL flush, also with synchronous_commit=off, and for that of the sequence
  *   values that it has taken.
@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include "magic_block.h"
+#include "message_boundaries.h"
 #include "read_only_hooks.h"
 #include "server_api.h"
 
@@ -116,12 +117,12 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
     }
 }
 
-/* A definition is a schema change, unless it affects relations and all of them are temporary. */
+/* A tenant's definition is a schema change, unless it affects relations and all of them are temporary. */
 static void detect_schema_change(void *statement, const char *text, bool is_tree_read_only,
                                  int context, void *parameters, void *environment, void *receiver,
                                  void *completion) {
-    bool is_definition =
-        context != PROCESS_UTILITY_SUBCOMMAND && GetCommandLogLevel(statement) == LOGSTMT_DDL;
+    bool is_definition = context != PROCESS_UTILITY_SUBCOMMAND &&
+                         GetCommandLogLevel(statement) == LOGSTMT_DDL && !superuser();
     unsigned previous_permanent_count = permanent_count, previous_temporary_count = temporary_count;
     if (is_definition) {
         changed_relation_id = 0;
@@ -145,16 +146,29 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
     }
 }
 
-void _PG_init(void) {
-    const char *setting = GetConfigOption("pagefork.read_only", true, false);
-    is_read_only = setting != NULL && strcmp(setting, "on") == 0;
-    RegisterXactCallback(handle_transaction_event, NULL);
-    /* No other library has set a hook yet, so there is no earlier one to call. */
-    ExecutorCheckPerms_hook = check_catalog_access;
-    if (is_read_only) {
+/* Runs before each assignment to `is_read_only`, starting with its default. */
+static void select_hooks(bool becomes_read_only, void *extra) {
+    (void)extra;
+    if (becomes_read_only) {
         install_read_only_hooks();
-    } else {
-        ProcessUtility_hook = detect_schema_change;
-        object_access_hook = record_object_change;
+        return;
     }
+    if (is_read_only) {
+        /* A startup packet can have several values. */
+        SetTempNamespaceState(0, 0);
+    }
+    post_parse_analyze_hook = NULL;
+    ExecutorStart_hook = NULL;
+    ProcessUtility_hook = detect_schema_change;
+    object_access_hook = record_object_change;
+}
+
+/* No other library has set a hook yet, so there is no earlier one to call. */
+void _PG_init(void) {
+    RegisterXactCallback(handle_transaction_event, NULL);
+    ExecutorCheckPerms_hook = check_catalog_access;
+    install_message_hook();
+    /* Only the startup packet can set it, and a parallel worker inherits it. */
+    DefineCustomBoolVariable("pagefork.read_only", "Whether the session has a read token.", NULL,
+                             &is_read_only, false, PGC_BACKEND, 0, NULL, select_hooks, NULL);
 }

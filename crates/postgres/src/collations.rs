@@ -18,12 +18,7 @@ const LIST_DATABASES: &str =
 /// PostgreSQL has recorded ICU's version when the tenant was created, but none for `C.UTF-8`.
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
-/// The first row is the `search_path` with which the tenant's sessions start.
-const LIST_SEARCH_PATHS: &str = "SELECT substr(setting, length('search_path=') + 1)
-    FROM pg_db_role_setting, unnest(setconfig) AS setting
-    WHERE starts_with(setting, 'search_path=') AND setrole IN (0, to_regrole('postgres')::oid)
-        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-    ORDER BY setrole DESC, setdatabase DESC";
+const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
 
 /// `versions` are those of the running server.
 pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
@@ -41,6 +36,8 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     // The rebuild is durable through its WAL, whereas the file is durable only once it is persisted.
     volume.write_root_file(VERSIONS_FILE_NAME, MIXED_VERSIONS.as_bytes()).await?;
     volume.persist().await?;
+    server.run_admin_sql(DROP_CHECKER_ROLE).await?;
+    server.run_admin_sql(include_str!("../assets/create_checker_role.sql")).await?;
     for database in server.run_admin_sql(LIST_DATABASES).await? {
         update_database(server, &database).await.map_err(|cause| {
             error!(
@@ -51,6 +48,7 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
             )
         })?;
     }
+    server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
     volume.persist().await.map(drop)
 }
@@ -76,30 +74,55 @@ async fn update_database(server: &Server, database: &Bytes) -> Result<()> {
     result
 }
 
-/// The tenant's functions may name objects without their schema.
-async fn rebuild_and_check(server: &Server, database: &Bytes) -> Result<()> {
-    let search_paths = server.run_sql(Role::Admin, database, LIST_SEARCH_PATHS).await?;
-    let set_search_path = format!(
-        "set_config('search_path', convert_from(decode('{}', 'hex'), getdatabaseencoding()), false)",
-        encode_hex(search_paths.first().map_or(b"public", |path| path))
+/// Returns an SQL expression for the value of `name` with which the tenant's sessions start.
+async fn find_tenant_setting(
+    server: &Server,
+    database: &Bytes,
+    name: &str,
+    default_value: &str,
+) -> Result<String> {
+    let sql = format!(
+        "SELECT substr(setting, length('{name}=') + 1) FROM pg_db_role_setting, unnest(setconfig) AS setting
+        WHERE starts_with(setting, '{name}=') AND setrole IN (0, to_regrole('postgres')::oid)
+            AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+        ORDER BY setrole DESC, setdatabase DESC"
     );
-    let sql = include_str!("../assets/rebuild_indexes.sql")
-        .replace("{set_search_path}", &set_search_path);
-    server.run_sql(Role::Admin, database, sql).await?;
-    check_constraints(server, database, &set_search_path).await
+    let values = server.run_sql(Role::Admin, database, sql).await?;
+    let hex_value = encode_hex(values.first().map_or(default_value.as_bytes(), |value| value));
+    Ok(format!("convert_from(decode('{hex_value}', 'hex'), getdatabaseencoding())"))
 }
 
-/// The constraints call the tenant's functions, so the superuser only lists them.
-async fn check_constraints(server: &Server, database: &Bytes, set_search_path: &str) -> Result<()> {
+/// The bodies of the tenant's functions are parsed with the tenant's settings.
+async fn rebuild_and_check(server: &Server, database: &Bytes) -> Result<()> {
+    let search_path =
+        find_tenant_setting(server, database, "search_path", r#""$user", public"#).await?;
+    let has_standard_strings =
+        find_tenant_setting(server, database, "standard_conforming_strings", "on").await?;
+    let apply_settings = format!(
+        r#"set_config('search_path', replace({search_path}, '"$user"', '"$user", postgres'), false) AS search_path,
+        set_config('standard_conforming_strings', {has_standard_strings}, false)"#
+    );
+    let sql = include_str!("../assets/rebuild_indexes.sql")
+        .replace("{apply_tenant_settings}", &apply_settings);
+    server.run_sql(Role::Admin, database, sql).await?;
+    check_constraints(server, database, &apply_settings).await
+}
+
+/// The constraints call the tenant's functions, so the superuser only formats their checks.
+async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &str) -> Result<()> {
     let sql = include_str!("../assets/list_constraint_checks.sql");
-    let queries = server.run_sql(Role::Admin, database, sql).await?;
-    if queries.is_empty() {
+    let transactions = server.run_sql(Role::Admin, database, sql).await?;
+    if transactions.is_empty() {
         return Ok(());
     }
-    let prefix =
-        format!("BEGIN READ ONLY; SET constraint_exclusion = off; SELECT FROM {set_search_path};");
-    let script = [prefix.as_bytes(), &queries.join(&b';'), b"; ROLLBACK"].concat();
-    match server.run_sql(Role::Owner, database, &script).await?.first() {
+    // The server parses the whole script before it applies the settings.
+    let mut script =
+        format!("BEGIN; SET constraint_exclusion = off; SELECT FROM {apply_settings}; COMMIT;")
+            .into_bytes();
+    for query in server.run_sql(Role::Admin, database, transactions.join(&b';')).await? {
+        script.extend([b"BEGIN READ ONLY;", &query[..], b"; ROLLBACK;"].concat());
+    }
+    match server.run_sql(Role::ConstraintChecker, database, &script).await?.first() {
         Some(violation) => Err(error!(Unavailable, "{}", String::from_utf8_lossy(violation))),
         None => Ok(()),
     }

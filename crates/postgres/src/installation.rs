@@ -142,10 +142,8 @@ impl Installation {
             format!("--config_file={FILES_DIRECTORY}/postgresql.conf"),
             format!("--data_directory={DATA_DIRECTORY}"),
             format!(
-                "--session_preload_libraries={FILES_DIRECTORY}/session_hooks_{major_version}.so"
-            ),
-            format!(
-                "--shared_preload_libraries={FILES_DIRECTORY}/collation_probe_{major_version}.so"
+                "--shared_preload_libraries={FILES_DIRECTORY}/collation_probe_{major_version}.so,\
+                 {FILES_DIRECTORY}/session_hooks_{major_version}.so"
             ),
             format!("--shared_buffers={}kB", shared_buffer_bytes / 1024),
         ];

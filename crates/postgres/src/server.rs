@@ -17,9 +17,10 @@ use crate::{
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.
-const ADMIN_SETTINGS: [(&str, &str); 8] = [
+const ADMIN_SETTINGS: [(&str, &str); 9] = [
     ("search_path", "pg_catalog"),
     ("role", "none"),
+    ("standard_conforming_strings", "on"),
     ("default_transaction_read_only", "off"),
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
@@ -42,6 +43,8 @@ pub enum Role {
     Reader,
     /// The superuser. No client gets it.
     Admin,
+    /// Exists only before the first session. See `assets/create_checker_role.sql`.
+    ConstraintChecker,
 }
 
 pub struct Server {
@@ -76,6 +79,7 @@ impl Server {
             Role::Owner => "postgres",
             Role::Reader => "pagefork_reader",
             Role::Admin => "pagefork_admin",
+            Role::ConstraintChecker => "pagefork_constraint_checker",
         };
         // The last value of a parameter wins, also over the client's `options`.
         let mut parameters = settings.clone();

@@ -1,14 +1,17 @@
 use std::fs;
 
 use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess};
-use pagefork_test_support::{TEST_TIMEOUT, wait_until};
+use pagefork_test_support::TEST_TIMEOUT;
 use tempfile::TempDir;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
+    task::JoinSet,
+    time,
 };
+use tokio_postgres::Client;
 
-use crate::fixture::*;
+use crate::{fixture::*, sessions::wait_for_row_count};
 
 /// Returns what `token` can do on `branch`, or the SQLSTATE with which its connection is refused.
 async fn probe_access(fixture: &Fixture, node_index: usize, branch: &str, token: &str) -> String {
@@ -72,8 +75,9 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
     let options =
         "?options=-c%20pagefork.read_only%3Doff%20-c%20default_transaction_read_only%3Doff";
     let reader = connect_url(&(fixture.format_url(0, "main") + options), &token).await.unwrap();
-    run_query(&reader, "SET default_transaction_read_only = off; SET pagefork.read_only = off")
-        .await;
+    run_query(&reader, "SET default_transaction_read_only = off").await;
+    let result = try_query(&reader, "SET pagefork.read_only = off").await;
+    assert_contains(&describe_error(result), "55P02");
     const GET_NEXT_TRANSACTION_ID: &str = "SELECT pg_snapshot_xmax(pg_current_snapshot())";
     let next_transaction_id = run_query(&reader, GET_NEXT_TRANSACTION_ID).await;
     for statement in [
@@ -138,29 +142,77 @@ pub async fn keep_read_token_from_writing(major_version: u8) -> TestResult {
     Ok(())
 }
 
-pub async fn close_sessions_of_invalid_tokens(major_version: u8) -> TestResult {
+async fn connect_reader(fixture: &Fixture) -> Client {
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    connect_url(&fixture.format_url(0, "main"), &token).await.unwrap()
+}
+
+pub async fn restrict_parallel_workers_of_readers(major_version: u8) -> TestResult {
+    const CREATE_FUNCTION: &str =
+        "CREATE FUNCTION take_lock() RETURNS bool LANGUAGE plpgsql PARALLEL SAFE
+        AS 'BEGIN RETURN pg_try_advisory_lock(1); END'";
     let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, CREATE_FUNCTION).await;
+    let setting = if major_version < 16 { "force_parallel_mode" } else { "debug_parallel_query" };
+    let sql = format!("SET {setting} = on; SELECT take_lock()");
+    let result = try_query(&connect_reader(&fixture).await, &sql).await;
+    assert_contains(&describe_error(result), "25006");
+    Ok(())
+}
+
+pub async fn discard_in_concurrent_readers(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let readers = [connect_reader(&fixture).await, connect_reader(&fixture).await];
+    for reader in &readers {
+        run_query(reader, "BEGIN; SET LOCAL lock_timeout = '10s'; DISCARD TEMP").await;
+    }
+    Ok(())
+}
+
+pub async fn close_sessions_of_invalid_tokens(major_version: u8) -> TestResult {
+    const SLEEPS: &str = "pg_stat_activity WHERE wait_event = 'PgSleep'";
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(1, "main").await;
+    let urls = [0, 1].map(|node_index| fixture.format_url(node_index, "main"));
+    // Returns `None` if the token has ended before a statement was running through each node.
+    let start_statements = async |token: &str| {
+        let mut tasks = JoinSet::new();
+        for url in &urls {
+            let (url, token) = (url.clone(), token.to_owned());
+            tasks.spawn(async move {
+                connect_url(&url, &token).await?.batch_execute("SELECT pg_sleep(1000)").await
+            });
+        }
+        tokio::select! {
+            () = wait_for_row_count(&observer, SLEEPS, urls.len()) => return Some(tasks),
+            _ = tasks.join_next() => {}
+        }
+        time::timeout(TEST_TIMEOUT, tasks.join_all()).await.unwrap();
+        wait_for_row_count(&observer, SLEEPS, 0).await;
+        None
+    };
+    let check_termination = async |tasks: JoinSet<_>| {
+        for result in time::timeout(TEST_TIMEOUT, tasks.join_all()).await.unwrap() {
+            // The client must not conclude that the statement had no effect.
+            assert_contains(&describe_error(result), "08006 the token");
+        }
+        wait_for_row_count(&observer, SLEEPS, 0).await;
+    };
+
     let revoked = fixture.create_token(TokenAccess::Write, None).await;
-    let request =
-        CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds: Some(8) };
-    let expiring = fixture.admin.create_token(TENANT, &request).await.unwrap();
-    let valid_session = fixture.connect(1, "main").await;
-    let mut sessions = Vec::new();
-    for token in [&expiring.token, &revoked.token] {
-        for node_index in 0..2 {
-            sessions
-                .push(connect_url(&fixture.format_url(node_index, "main"), token).await.unwrap());
+    let tasks = start_statements(&revoked.token).await.unwrap();
+    fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
+    check_termination(tasks).await;
+
+    for ttl_seconds in [Some(8), Some(64)] {
+        let request = CreateTokenRequest { access: TokenAccess::Write, branch: None, ttl_seconds };
+        let expiring = fixture.admin.create_token(TENANT, &request).await.unwrap();
+        if let Some(tasks) = start_statements(&expiring.token).await {
+            check_termination(tasks).await;
+            return Ok(());
         }
     }
-    fixture.admin.revoke_token(TENANT, &revoked.id).await.unwrap();
-    let run_long_statement = |session| try_query(session, "SELECT pg_sleep(1000)");
-    for result in futures_util::future::join_all(sessions.iter().map(run_long_statement)).await {
-        // The client must not conclude that the statement had no effect.
-        assert_contains(&describe_error(result), "08006 the token");
-    }
-    let query = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
-    wait_until(async || run_query(&valid_session, query).await == "0", TEST_TIMEOUT).await;
-    Ok(())
+    panic!("each token expired before its statements had started");
 }
 
 pub async fn require_tls(major_version: u8) -> TestResult {

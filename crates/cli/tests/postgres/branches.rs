@@ -95,7 +95,7 @@ pub async fn list_schema_changes(major_version: u8) -> TestResult {
 }
 
 /// Returns the `previous_lsn` of each schema change of `main`, newest first.
-async fn list_previous_lsns(fixture: &Fixture) -> Vec<u64> {
+pub async fn list_previous_lsns(fixture: &Fixture) -> Vec<u64> {
     let arguments = ["branch", "history", TENANT, "main", "--json"];
     let output = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
     let entries: Vec<serde_json::Value> = serde_json::from_str(&output).unwrap();

@@ -5,6 +5,7 @@ use std::fs;
 use tokio_postgres::{Client, Error};
 
 use crate::{
+    branches::list_previous_lsns,
     fixture::*,
     storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
 };
@@ -81,9 +82,88 @@ pub async fn accept_valid_databases(major_version: u8) -> TestResult {
         run_query(&session, "ALTER DATABASE legacy SET transaction_timeout = 1").await;
     }
     run_query(&session, "CREATE TABLE words (first text UNIQUE, second text UNIQUE)").await;
+    let expected_lsns = list_previous_lsns(&fixture).await;
     let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    assert_eq!(list_previous_lsns(&fixture).await, expected_lsns);
     // One transaction could not lock thousands of indexes.
     let sql = "SELECT count(DISTINCT xmin::text) FROM pg_class WHERE relname LIKE 'words%key'";
     assert_eq!(run_query(&session, sql).await, "2");
+    Ok(())
+}
+
+pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
+    // With unlogged rows, a fork's stop always persists the changed versions file.
+    const CREATE_TABLE: &str = r"CREATE UNLOGGED TABLE codes (code text CHECK (code ~ '^\d+$'));
+        INSERT INTO codes VALUES ('1')";
+    const DESCRIBE_ACCESS: &str =
+        "SELECT (datconnlimit, datacl, (SELECT count(*) FROM pg_roles))::text
+        FROM pg_database WHERE datname = 'shop'";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE DATABASE shop").await;
+    let mut errors = Vec::new();
+    for (branch, sql) in [
+        (
+            "enum-domain",
+            "CREATE TYPE color AS ENUM ('red', 'blue'); CREATE DOMAIN paint AS color;
+            CREATE TABLE cars (body paint) PARTITION BY LIST (body);
+            CREATE TABLE red_cars PARTITION OF cars FOR VALUES IN ('red')",
+        ),
+        (
+            // One transaction could not lock thousands of tables.
+            "lock-count",
+            "CREATE FUNCTION count_locks(text) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+                RETURN (SELECT count(*) FROM pg_locks
+                    WHERE relation::regclass::text LIKE '%words' AND mode = 'AccessShareLock'); END $$;
+            CREATE TABLE first_words (word text CHECK (count_locks(word) < 2));
+            CREATE TABLE second_words (word text CHECK (count_locks(word) < 2)); COMMIT;
+            INSERT INTO first_words VALUES ('a'); INSERT INTO second_words VALUES ('a')",
+        ),
+        (
+            "private-function",
+            "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app; SET ROLE app;
+            CREATE FUNCTION is_valid(jsonb) RETURNS bool IMMUTABLE RETURN true;
+            REVOKE ALL ON FUNCTION is_valid FROM PUBLIC;
+            CREATE TABLE documents (body jsonb CHECK (is_valid(body))); INSERT INTO documents VALUES ('{}');
+            RESET ROLE; REVOKE app FROM postgres",
+        ),
+        (
+            "time-zone",
+            "SET timezone = 'Asia/Tokyo';
+            CREATE TABLE events (label text, created timestamptz,
+                CHECK (created = lower(label)::timestamptz), CHECK (starts_with(created::text, label)));
+            INSERT INTO events VALUES ('2020-01-01 10:00', '2020-01-01 10:00')",
+        ),
+        (
+            "legacy-strings",
+            r"ALTER DATABASE shop SET standard_conforming_strings = off; SET standard_conforming_strings = off;
+            CREATE FUNCTION is_number(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                AS $$ BEGIN RETURN $1 ~ '^\\d+$'; END $$;
+            ALTER TABLE codes ADD CHECK (is_number(code))",
+        ),
+        (
+            "no-connections",
+            "ALTER DATABASE shop CONNECTION LIMIT 0; REVOKE CONNECT ON DATABASE shop FROM PUBLIC, postgres",
+        ),
+        (
+            "user-schema",
+            "CREATE SCHEMA postgres; CREATE FUNCTION fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
+            CREATE FUNCTION is_folded(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN fold_case($1) = $1; END';
+            ALTER TABLE codes ADD CHECK (is_folded(code))",
+        ),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        wait_until_stopped(&fixture).await;
+        let session = fixture.connect(0, branch).await;
+        let url = fixture.format_url(0, branch).replace("/postgres", "/shop");
+        let sql = format!("{CREATE_TABLE}; {sql}");
+        run_query(&connect_url(&url, &fixture.token).await.unwrap(), &sql).await;
+        let expected_access = run_query(&session, DESCRIBE_ACCESS).await;
+        match restart_with_other_libraries(&fixture, branch, session).await {
+            Ok(session) => assert_eq!(run_query(&session, DESCRIBE_ACCESS).await, expected_access),
+            result => errors.push((branch, describe_error(result))),
+        }
+    }
+    assert!(errors.is_empty(), "{errors:#?}");
     Ok(())
 }

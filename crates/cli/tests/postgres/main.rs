@@ -4,6 +4,7 @@
 //! permit FUSE or sandboxes. With `PAGEFORK_REQUIRE_POSTGRES` set, as in CI, it fails instead.
 
 mod access;
+mod autovacuum;
 mod backup;
 mod benchmarks;
 mod branches;
@@ -59,6 +60,9 @@ fn main() -> ExitCode {
         access::close_sessions_of_invalid_tokens: [15],
         access::require_tls: [18],
         access::refuse_other_engine_and_bad_input: [15],
+        access::restrict_parallel_workers_of_readers: [15, 18],
+        access::discard_in_concurrent_readers: [15, 18],
+        autovacuum::apply_hooks_to_index_expressions: [15, 18],
         backup::restore_running_branches: [18],
         benchmarks::keep_guarantees_under_faults: [15],
         benchmarks::run_churn: [15],
@@ -80,6 +84,7 @@ fn main() -> ExitCode {
         clients::cancel_through_any_node: [15, 18],
         collations::check_every_kind_of_partition: [15, 18],
         collations::accept_valid_databases: [15, 18],
+        collations::accept_valid_constraints: [15, 18],
         commands::import_and_export_dumps: [15, 18],
         commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],

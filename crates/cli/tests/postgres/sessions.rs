@@ -22,7 +22,7 @@ async fn open_session(url: &str, token: &str) -> (Client, JoinHandle<Result<(), 
     (client, tokio::spawn(connection))
 }
 
-async fn wait_for_row_count(observer: &Client, source: &str, expected_count: usize) {
+pub async fn wait_for_row_count(observer: &Client, source: &str, expected_count: usize) {
     let sql = format!("SELECT count(*) = {expected_count} FROM {source}");
     wait_until(async || run_query(observer, &sql).await == "t", TEST_TIMEOUT).await;
 }
@@ -190,7 +190,15 @@ pub async fn notice_disconnect_behind_unread_requests(major_version: u8) -> Test
     let holder = fixture.connect(0, "main").await;
     run_query(&holder, "CREATE TABLE items (id integer PRIMARY KEY)").await;
     run_query(&holder, "BEGIN; INSERT INTO items VALUES (1)").await;
-    for (node_index, uses_copy) in [(0, false), (1, false), (0, true), (1, true)] {
+    // A preceding result that exceeds the server's send buffer of 8,192 bytes is sent in part.
+    for (node_index, uses_copy, preceding_query) in [
+        (0, false, ""),
+        (1, false, ""),
+        (0, true, ""),
+        (1, true, ""),
+        (0, false, "SELECT repeat('x', 100) FROM generate_series(1, 200)"),
+        (1, false, "SELECT repeat('x', 1000000)"),
+    ] {
         let (session, connection) =
             open_session(&fixture.format_url(node_index, "main"), &fixture.token).await;
         let disconnect = async {
@@ -205,7 +213,8 @@ pub async fn notice_disconnect_behind_unread_requests(major_version: u8) -> Test
             }
             disconnect.await;
         } else {
-            let statements = ["INSERT INTO items VALUES (1)".to_owned(), " ".repeat(32 << 20)];
+            let statements =
+                [format!("{preceding_query}; INSERT INTO items VALUES (1)"), " ".repeat(32 << 20)];
             let pipeline = join_all(statements.iter().map(|sql| session.simple_query(sql)));
             time::timeout(SEND_TIMEOUT, pipeline).await.unwrap_err();
             disconnect.await;
