@@ -17,4 +17,4 @@ at the dead node's address.
 
 **Test.** `founding::replace_a_new_partition_that_lists_a_dead_node` in `crates/node/tests/faults`, which failed without the fix.
 
-**Cost.** Partition IDs can have gaps. A replaced partition leaves an idle, empty group on its members.
+**Cost.** Partition IDs can have gaps. A replaced partition leaves a group without tenants on its members, whose entries [compaction relocates](bug-replaced-partition-fills-log-disk.md).

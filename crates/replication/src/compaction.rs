@@ -2,6 +2,9 @@
 //!
 //! One rule serves busy and idle groups: an entry that falls out of the window is purged, after a
 //! snapshot if none covers it. Each group thus takes at most one snapshot per window.
+//!
+//! A group with an empty member list may never have a quorum again, and cannot purge without one. Its
+//! expired entries are copied to the end of the WAL instead.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -25,6 +28,7 @@ const COMPACTION_INTERVAL: Duration = Duration::from_millis(250);
 const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A follower that needs expired entries for this long gets a snapshot instead.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(2);
+const RELOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
     loop {
@@ -49,6 +53,27 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
             if let Err(error) = compact_log(&replica, first_segment_number).await {
                 tracing::debug!(%error, group_id = replica.group_id, "cannot compact the log");
             }
+        }
+        // On a full disk, only further compaction lets the copy finish.
+        let _ =
+            tokio::time::timeout(RELOCATION_TIMEOUT, relocate_unlisted_logs(&node, &groups)).await;
+    }
+}
+
+async fn relocate_unlisted_logs(node: &Node, groups: &OpenGroups) {
+    let replicas: Vec<_> = (groups.list_groups().iter())
+        .filter(|group| group.members.borrow().is_empty())
+        .filter_map(|group| group.get_replica().ok())
+        .collect();
+    // The window grows with these logs, so that their copies never make each other expire.
+    let entry_bytes: u64 = replicas.iter().map(|replica| replica.log.compute_entry_bytes()).sum();
+    let window_bytes =
+        node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * entry_bytes);
+    let first_segment_number = (node.wal.get_current_segment_number())
+        .saturating_sub(window_bytes.div_ceil(node.config.wal_segment_bytes));
+    for replica in replicas {
+        if let Err(error) = replica.log.relocate_entries_before(first_segment_number).await {
+            tracing::debug!(%error, group_id = replica.group_id, "cannot relocate the log");
         }
     }
 }

@@ -110,6 +110,40 @@ impl LogStore {
             .map(|entry| entry.log_id.index)
     }
 
+    pub fn compute_entry_bytes(&self) -> u64 {
+        self.content.lock().entries.values().map(|entry| entry.size as u64).sum()
+    }
+
+    /// Appends the entries that lie in segments before `segment_number` to the WAL again, so that those
+    /// segments can be recycled. The log does not change.
+    pub async fn relocate_entries_before(&self, segment_number: u64) -> Result<()> {
+        let is_older = |entry: &&Arc<StoredEntry>| {
+            entry.get_segment_number().is_some_and(|number| number < segment_number)
+        };
+        let old_entries: Vec<_> =
+            self.content.lock().entries.values().filter(is_older).cloned().collect();
+        for chunk in old_entries.chunk_by(|a, b| a.get_segment_number() == b.get_segment_number()) {
+            let job_chunk = chunk.to_vec();
+            let read = move || wal::read_entries(&job_chunk);
+            let entries = self.node.environment.run_blocking(read).await?;
+            self.node.wal.check_writable()?;
+            {
+                let content = &mut *self.content.lock();
+                // Raft may have purged or replaced an entry during the read.
+                let is_current = |old_entry: &Arc<StoredEntry>| {
+                    let entry = content.entries.get(&old_entry.log_id.index);
+                    entry.is_some_and(|entry| Arc::ptr_eq(entry, old_entry))
+                };
+                let entries: Vec<_> = (entries.into_iter().zip(chunk))
+                    .filter_map(|(entry, old_entry)| is_current(old_entry).then_some(entry))
+                    .collect();
+                self.node.wal.append_entries(self.replica_id, content, entries, || {});
+            }
+            self.node.wal.flush().await;
+        }
+        Ok(())
+    }
+
     /// Fails if entries are missing between the snapshot that ends at `snapshot_log_id` and the end of
     /// the log.
     pub fn check_continuity(&self, snapshot_log_id: Option<LogId>) -> Result<()> {
