@@ -7,10 +7,10 @@ restarted. The old admin token worked again, and the new one was refused.
 so one absent node and one rolled-back disk could form a majority with the old keys.
 
 **Fix.** A log node reports the version of the keys that it has synced, and repeats a failed write at each heartbeat. A change is confirmed
-once every log replica has synced it, so any majority has the keys beside a minority of old disks.
+once a majority of each partition has synced it, and [a rolled-back disk counts in no majority](bug-key-retire-needs-every-log-node.md).
 
 **Rejected.** Reading from every replica instead would refuse all tokens while the controller and one log node are down.
 
-**Test.** `rotation::confirm_a_rotation_only_once_every_log_replica_has_stored_it` in `crates/cli/tests/access`, which failed without the fix.
+**Test.** `rotation::confirm_a_rotation_only_once_a_log_majority_has_stored_it` in `crates/cli/tests/access`. Its first version, with one unwritable node, failed without the fix.
 
-**Cost.** While a log replica is down or cannot write, a rotation applies but returns `"confirmed": false`, and `key retire` returns `outcome_unknown`.
+**Cost.** While most replicas of a partition cannot write, a rotation applies but returns `"confirmed": false`, and `key retire` returns `outcome_unknown`.

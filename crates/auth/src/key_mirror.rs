@@ -3,12 +3,10 @@
 //! Invariants:
 //! - The copy's version never decreases.
 //! - The copy counts as current only for [`LEASE_DURATION`] after the start of a read from the
-//!   controller, or from a majority of a log partition. A change is confirmed once every log replica
-//!   has synced it. Each majority then includes a node that has it, also beside rolled-back disks, so a
-//!   node that was down, paused or cut off cannot go on accepting a retired key.
+//!   controller, or from a quorum of a log partition, which has every confirmed change. So a node that
+//!   was down, paused or cut off cannot go on accepting a retired key.
 
 use std::{
-    collections::HashMap,
     sync::{
         Arc, Weak,
         atomic::{AtomicU64, Ordering},
@@ -16,14 +14,10 @@ use std::{
     time::Duration,
 };
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
 use pagefork_membership::Cluster;
-use pagefork_protocol::{
-    cluster::{NodeRole, PartitionInfo},
-    keys::{ChangeTokenKeys, ChangedTokenKeys, GetCachedTokenKeys, GetTokenKeys, TokenKeys},
-};
+use pagefork_protocol::keys::{ChangeTokenKeys, ChangedTokenKeys, TokenKeys};
 use pagefork_rpc::JoinSecret;
-use pagefork_types::{NodeId, Result, error};
+use pagefork_types::{Result, error};
 use tokio::{
     sync::{Notify, watch},
     time::{self, Instant},
@@ -35,9 +29,6 @@ const LEASE_DURATION: Duration = Duration::from_secs(4);
 const REFRESH_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds the reads that tokens with an unknown key can cause.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(20);
-/// The log nodes are asked if the controller has not answered within this time.
-const CONTROLLER_HEAD_START: Duration = Duration::from_millis(100);
-const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Bounds one read, and the wait for a change to reach the log nodes.
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -102,20 +93,17 @@ impl KeyMirror {
         })
     }
 
-    /// Applies `change`, and waits for a bounded time until every log replica has synced it. Also returns
+    /// Applies `change`, and waits for a bounded time until every log partition has synced it. Also returns
     /// whether they all do.
     pub async fn change_keys(&self, change: &ChangeTokenKeys) -> Result<(ChangedTokenKeys, bool)> {
         let changed = self.cluster.submit_to_controller(change).await?;
         self.install_keys(changed.keys.clone());
         let (partitions, version) = (&self.cluster.get_map().partitions, changed.keys.version);
-        let propagation = self.read_from_log_nodes(|versions| {
-            let mut replica_ids = partitions.iter().flat_map(|partition| &partition.replicas);
-            replica_ids.all(|node_id| versions.get(node_id) >= Some(&version))
-        });
+        let propagation = self.cluster.wait_for_stored_keys(version);
         let is_confirmed =
             !partitions.is_empty() && time::timeout(READ_TIMEOUT, propagation).await.is_ok();
         if !is_confirmed {
-            tracing::warn!(version, "not every log replica has stored the new token keys");
+            tracing::warn!(version, "not every log partition has stored the new token keys");
         }
         Ok((changed, is_confirmed))
     }
@@ -134,57 +122,14 @@ impl KeyMirror {
             is_newer
         });
     }
-
-    async fn read_current_keys(&self) {
-        let read_from_log = async {
-            time::sleep(CONTROLLER_HEAD_START).await;
-            self.read_from_log_nodes(|versions| {
-                let partitions = &self.cluster.get_map().partitions;
-                partitions.iter().any(|partition| has_majority(partition, versions))
-            })
-            .await
-        };
-        tokio::select! {
-            Ok(keys) = self.cluster.query_controller(&GetTokenKeys) => self.install_keys(keys),
-            () = read_from_log => {}
-        }
-    }
-
-    /// Polls every log node and installs its keys, until `is_done` accepts their stored versions.
-    async fn read_from_log_nodes(&self, is_done: impl Fn(&HashMap<NodeId, u64>) -> bool) {
-        let read_from_node = async |node_id, delay| {
-            time::sleep(delay).await;
-            (node_id, self.cluster.send_to_node(node_id, &GetCachedTokenKeys).await)
-        };
-        let mut responses: FuturesUnordered<_> = (self.cluster.get_map().list_nodes(NodeRole::Log))
-            .map(|node| read_from_node(node.id, Duration::ZERO))
-            .collect();
-        let mut versions = HashMap::new();
-        while let Some((node_id, response)) = responses.next().await {
-            if let Ok((keys, stored_version)) = response {
-                versions.insert(node_id, stored_version);
-                self.install_keys(keys);
-                if is_done(&versions) {
-                    return;
-                }
-            }
-            responses.push(read_from_node(node_id, RETRY_DELAY));
-        }
-        // No log node has joined yet.
-        std::future::pending().await
-    }
-}
-
-fn has_majority(partition: &PartitionInfo, versions: &HashMap<NodeId, u64>) -> bool {
-    let responding_ids = partition.replicas.iter().filter(|node_id| versions.contains_key(node_id));
-    responding_ids.count() > partition.replicas.len() / 2
 }
 
 async fn refresh_keys(mirror: Weak<KeyMirror>) {
     while let Some(mirror) = mirror.upgrade() {
         let (start_time, mut maps) = (Instant::now(), mirror.cluster.subscribe_to_map());
         mirror.install_keys(maps.borrow_and_update().token_keys.clone());
-        if time::timeout(READ_TIMEOUT, mirror.read_current_keys()).await.is_ok() {
+        let read = mirror.cluster.read_current_keys(|keys| mirror.install_keys(keys));
+        if time::timeout(READ_TIMEOUT, read).await.is_ok() {
             let lease_end_millis = mirror.convert_to_millis(start_time + LEASE_DURATION);
             mirror.lease_end_millis.store(lease_end_millis, Ordering::Release);
             mirror.confirmed_at.send_replace(Some(start_time));

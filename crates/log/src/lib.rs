@@ -19,6 +19,7 @@ mod partition;
 mod quotas;
 mod replica_status;
 mod snapshots;
+mod token_keys;
 
 pub use admin::{GetPartitionStatistics, PartitionStatistics};
 pub use node::{LogConfig, LogNodeHandle, start_log_node};

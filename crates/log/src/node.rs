@@ -125,8 +125,10 @@ pub async fn start_log_node(
         ReplicationConfig::new(context.address.clone(), context.data_directory.join("raft"));
     (config.adjust_replication)(&mut replication_config);
     let is_recovery_forced = replication_config.force_recovery.is_some();
+    let mark_directory = replication_config.high_water_mark_directory.clone();
     let host =
         ReplicationHost::open(context.environment.clone(), replication_config, router).await?;
+    crate::token_keys::add_routes(&context, &mark_directory, router);
     let cluster = context.cluster.clone();
     host.set_founding_check(move |group_id| {
         let is_unfounded =

@@ -11,6 +11,7 @@ mod leader_route;
 mod query_routes;
 mod relay;
 mod segment_statuses;
+mod token_keys;
 
 use std::path::PathBuf;
 

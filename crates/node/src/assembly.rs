@@ -10,10 +10,7 @@ use pagefork_membership::{
     Cluster, NodeContext, RelayListener, add_reachability_route, join_cluster,
 };
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::{
-    cluster::{NodeDescriptor, NodeRole},
-    keys::GetCachedTokenKeys,
-};
+use pagefork_protocol::cluster::{NodeDescriptor, NodeRole};
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
@@ -65,9 +62,6 @@ pub async fn start_node<T>(
 
     let mut router = Router::default();
     add_map_route(&mut router, Arc::new(cluster.clone().into()));
-    router.add_route(cluster.clone(), async |cluster: Cluster, _: GetCachedTokenKeys| {
-        Ok((cluster.get_map().token_keys.clone(), cluster.get_stored_keys_version()))
-    });
     add_reachability_route(&mut router, cluster.clone(), address.clone());
     let founding_ids = environment.network.subscribe_to_founding_id();
     let context = NodeContext {

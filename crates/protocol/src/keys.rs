@@ -115,11 +115,11 @@ impl TokenKeys {
 pub struct GetTokenKeys;
 define_request!(150, GetTokenKeys => TokenKeys);
 
-/// Returns the keys in the cluster map of a log, storage or query node, and the version of the keys that
-/// it has synced to its disk.
+/// Returns the newest keys that a log node knows, and the version that it has synced to its disk. The
+/// version is `None` until the node has verified that it has forgotten no confirmed keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetCachedTokenKeys;
-define_request!(151, GetCachedTokenKeys => (TokenKeys, u64));
+define_request!(151, GetCachedTokenKeys => (TokenKeys, Option<u64>));
 
 /// Idempotent.
 #[derive(Clone, Debug, Serialize, Deserialize)]

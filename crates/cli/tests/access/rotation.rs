@@ -177,20 +177,23 @@ async fn revoke_leaked_tenant_token_and_all_that_it_created() {
 }
 
 #[tokio::test]
-async fn confirm_a_rotation_only_once_every_log_replica_has_stored_it() {
+async fn confirm_a_rotation_only_once_a_log_majority_has_stored_it() {
     let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
         use_single_nodes(config);
         config.log.node_count = Some(3);
     })
     .await;
     // A directory in place of the temporary file fails every write of the cached map.
-    let log_node = cluster.get_node(cluster.list_node_ids(NodeRole::Log)[0]);
-    let temporary_path = log_node.data_dir.join("cluster-map.tmp");
-    wait_until(async || fs::create_dir(&temporary_path).is_ok(), TEST_TIMEOUT).await;
+    let temporary_paths: Vec<_> = (cluster.list_node_ids(NodeRole::Log)[..2].iter())
+        .map(|&node_id| cluster.get_node(node_id).data_dir.join("cluster-map.tmp"))
+        .collect();
+    for path in &temporary_paths {
+        wait_until(async || fs::create_dir(path).is_ok(), TEST_TIMEOUT).await;
+    }
     let request = RotateKeyRequest { kind: KeyKind::Signing, overlap_seconds: None };
     let client = cluster.client.with_idempotency_key("rotation").unwrap();
     assert!(!client.rotate_key(&request).await.unwrap().confirmed);
-    fs::remove_dir(&temporary_path).unwrap();
+    fs::remove_dir(&temporary_paths[0]).unwrap();
     wait_until(async || client.rotate_key(&request).await.unwrap().confirmed, TEST_TIMEOUT).await;
 }
 

@@ -13,4 +13,5 @@ mod partitions;
 mod quotas;
 mod segment_replicas;
 mod tenant;
+mod token_keys;
 mod writers;

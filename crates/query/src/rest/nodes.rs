@@ -7,9 +7,8 @@ use futures_util::future::join_all;
 use pagefork_api::{ClusterStatus, Node, NodeDrain, Partition};
 use pagefork_membership::{Cluster, ClusterHealth};
 use pagefork_protocol::cluster::{
-    DrainNode, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo, RemoveNode,
+    DrainNode, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping, RemoveNode,
 };
-use pagefork_protocol::keys::GetCachedTokenKeys;
 use pagefork_types::{ErrorCode, NodeId};
 
 use super::{error::RestResult, request::RestRequest};
@@ -38,7 +37,7 @@ pub(super) async fn collect_health(cluster: &Cluster) -> ClusterHealth {
 async fn probe_node(cluster: &Cluster, node: &NodeInfo) -> bool {
     let result = match node.descriptor.role {
         NodeRole::Controller => cluster.send_to_node(node.id, &GetControllerStatus).await.map(drop),
-        _ => cluster.send_to_node(node.id, &GetCachedTokenKeys).await.map(drop),
+        _ => cluster.send_to_node(node.id, &Ping).await.map(drop),
     };
     result.err().is_none_or(|error| matches!(error.code, ErrorCode::NotLeader { .. }))
 }

@@ -1,0 +1,88 @@
+//! Reads the token keys from the controller or from a quorum of log nodes.
+//!
+//! Invariant: a change is confirmed once a majority of every partition has synced it. A read takes a
+//! verified majority of one partition, or all its replicas, so it sees every confirmed change also if a
+//! minority of the disks was rolled back.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_protocol::{
+    cluster::{NodeRole, PartitionInfo},
+    keys::{GetCachedTokenKeys, GetTokenKeys, TokenKeys},
+};
+use pagefork_types::NodeId;
+use tokio::time;
+
+use crate::Cluster;
+
+/// The log nodes are asked if the controller has not answered within this time.
+const CONTROLLER_HEAD_START: Duration = Duration::from_millis(100);
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+/// The stored version of each log node that has responded. `None` for an unverified node.
+type StoredVersions = BTreeMap<NodeId, Option<u64>>;
+
+impl Cluster {
+    /// Passes keys to `install_keys`, until the newest of them include every change that was confirmed
+    /// before this call. Has no timeout.
+    pub async fn read_current_keys(&self, install_keys: impl Fn(TokenKeys)) {
+        let read_from_log = async {
+            time::sleep(CONTROLLER_HEAD_START).await;
+            self.poll_log_nodes(&install_keys, |versions| {
+                self.get_map().partitions.iter().any(|partition| {
+                    has_majority(partition, versions, 0)
+                        || partition.replicas.iter().all(|node_id| versions.contains_key(node_id))
+                })
+            })
+            .await
+        };
+        tokio::select! {
+            biased;
+            Ok(keys) = self.query_controller(&GetTokenKeys) => install_keys(keys),
+            () = read_from_log => {}
+        }
+    }
+
+    /// Waits until a majority of every log partition has synced the keys of `version`. Has no timeout.
+    pub async fn wait_for_stored_keys(&self, version: u64) {
+        let is_done = |versions: &StoredVersions| {
+            let partitions = &self.get_map().partitions;
+            partitions.iter().all(|partition| has_majority(partition, versions, version))
+        };
+        self.poll_log_nodes(drop, is_done).await
+    }
+
+    /// Polls every log node and installs its keys, until `is_done` accepts their stored versions.
+    async fn poll_log_nodes(
+        &self,
+        install_keys: impl Fn(TokenKeys),
+        is_done: impl Fn(&StoredVersions) -> bool,
+    ) {
+        let read_from_node = async |node_id, delay| {
+            time::sleep(delay).await;
+            (node_id, self.send_to_node(node_id, &GetCachedTokenKeys).await)
+        };
+        let mut responses: FuturesUnordered<_> = (self.get_map().list_nodes(NodeRole::Log))
+            .map(|node| read_from_node(node.id, Duration::ZERO))
+            .collect();
+        let mut versions = StoredVersions::new();
+        while let Some((node_id, response)) = responses.next().await {
+            if let Ok((keys, stored_version)) = response {
+                versions.insert(node_id, stored_version);
+                install_keys(keys);
+                if is_done(&versions) {
+                    return;
+                }
+            }
+            responses.push(read_from_node(node_id, RETRY_DELAY));
+        }
+        // No log node has joined yet.
+        std::future::pending().await
+    }
+}
+
+fn has_majority(partition: &PartitionInfo, versions: &StoredVersions, min_version: u64) -> bool {
+    let has_version = |node_id: &&NodeId| versions.get(node_id) >= Some(&Some(min_version));
+    partition.replicas.iter().filter(has_version).count() > partition.replicas.len() / 2
+}

@@ -1,0 +1,74 @@
+//! The token keys that log nodes serve while the controllers are down.
+
+use std::cell::Cell;
+
+use pagefork_protocol::keys::{ChangeTokenKeys, KeyKind};
+use pagefork_simulated_platform::run_simulation;
+use tokio::time;
+
+use crate::cluster::{RECOVERY_TIMEOUT, TestCluster};
+
+/// Returns `None` if no quorum responds.
+async fn read_keys_version(cluster: &TestCluster) -> Option<u64> {
+    let version = Cell::new(0);
+    let read =
+        cluster.cluster.read_current_keys(|keys| version.set(version.get().max(keys.version)));
+    time::timeout(RECOVERY_TIMEOUT / 6, read).await.ok().map(|()| version.get())
+}
+
+async fn confirm_rotation(cluster: &TestCluster) -> u64 {
+    let change =
+        ChangeTokenKeys::Rotate { request_key: 1, kind: KeyKind::Admin, salt: 1, overlap: None };
+    let version = cluster.submit_request(&change).await.unwrap().keys.version;
+    time::timeout(RECOVERY_TIMEOUT, cluster.cluster.wait_for_stored_keys(version)).await.unwrap();
+    version
+}
+
+#[test]
+fn keep_a_rotation_that_a_majority_confirmed_beside_a_rolled_back_disk() {
+    for is_rebooted in [false, true] {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let [restored_node, intact_node, absent_node] = &cluster.log_nodes[..] else {
+                panic!()
+            };
+            let old_disk = restored_node.host.get_disk().create_copy();
+            absent_node.host.crash_process();
+            let version = confirm_rotation(&cluster).await;
+            cluster.controllers.iter().for_each(|node| node.host.crash_process());
+            intact_node.host.crash_process();
+
+            // Restarted processes on current disks count at once.
+            restored_node.start_process().await.unwrap();
+            absent_node.start_process().await.unwrap();
+            assert_eq!(read_keys_version(&cluster).await, Some(version));
+
+            restored_node.host.get_disk().restore_copy(&old_disk);
+            if is_rebooted {
+                restored_node.host.get_disk().lose_power();
+            }
+            restored_node.start_process().await.unwrap();
+            assert_eq!(read_keys_version(&cluster).await, None);
+
+            intact_node.start_process().await.unwrap();
+            time::sleep(RECOVERY_TIMEOUT / 6).await;
+            intact_node.host.crash_process();
+            assert_eq!(read_keys_version(&cluster).await, Some(version));
+        });
+    }
+}
+
+#[test]
+fn verify_the_keys_of_rebooted_log_nodes_without_a_controller() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let version = confirm_rotation(&cluster).await;
+        for node in cluster.controllers.iter().chain(&cluster.log_nodes) {
+            node.host.get_disk().lose_power();
+        }
+        cluster.log_nodes.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT / 6).await;
+        cluster.log_nodes[0].host.crash_process();
+        assert_eq!(read_keys_version(&cluster).await, Some(version));
+    });
+}
