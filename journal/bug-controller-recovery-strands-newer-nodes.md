@@ -9,7 +9,7 @@ partition took the ID of a lost one whose group still ran.
 **Fix.** A heartbeat names the node's ID in its own map, and the handshake proves that it has the cluster's [founding ID](bug-old-disk-serves-former-tenant.md).
 If the recovery skipped that node ID and no later removal names it, the controller registers the node under it. A recovery skips partition IDs too.
 
-Both rules apply only if the surviving log has a founding ID, because older recoveries must replay to the same state. Partitions and tenants
+Neither rule applies to [the recoveries of earlier releases](bug-recovery-from-legacy-log-strands-nodes.md), which must replay to the same state. Partitions and tenants
 that only the lost entries created stay lost. A node whose address the surviving state still gives to a predecessor takes that node's ID.
 
 **Rejected.** A new node ID would not help, because the partitions name the old one as the holder of their segments.

@@ -108,6 +108,11 @@ impl StateMachine for ControllerStateMachine {
     }
 
     fn handle_forced_recovery(&self, time: Timestamp) {
+        self.state.write().membership.skip_lost_partition_ids(time);
+        self.handle_legacy_forced_recovery(time);
+    }
+
+    fn handle_legacy_forced_recovery(&self, time: Timestamp) {
         self.state.write().skip_lost_identifiers(time);
         self.publish_changes();
     }

@@ -23,6 +23,9 @@ use crate::{
     replica::Replica,
 };
 
+/// The batch ID of the entry that marks a recovery. Directory formats 1 and 2 used 0.
+pub(crate) const MARKER_ID: u64 = 1;
+
 const MARKER_PREFIX: &str = "override-";
 const MARKER_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFOVERRI", version: 1 };
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(1);
@@ -191,7 +194,7 @@ pub(crate) async fn force_recovery(
     let term = latest_term.max(replica.log.get_term()) + 1;
     let voter = (replica.id, group.node.config.address.as_str());
     replica.log.write_vote(Vote::new_committed(term, replica.id)).await;
-    let marker = CommandBatch { id: 0, time, commands: Default::default() };
+    let marker = CommandBatch { id: MARKER_ID, time, commands: Default::default() };
     replica.log.write_entry(term, Payload::Normal(marker)).await;
     let membership = admission::create_membership([voter].into_iter());
     replica.log.write_entry(term, Payload::Membership(membership)).await;

@@ -18,7 +18,7 @@ use tokio::{
 };
 
 use crate::{
-    StateMachine,
+    StateMachine, forced_recovery,
     group::GroupState,
     raft_types::CommandBatch,
     replica::convert_raft_error,
@@ -270,7 +270,10 @@ impl<S: StateMachine> Proposer<S> {
 impl<S: StateMachine> Application for Proposer<S> {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()> {
         if batch.commands.is_empty() {
-            self.state_machine.handle_forced_recovery(batch.time);
+            match batch.id {
+                forced_recovery::MARKER_ID => self.state_machine.handle_forced_recovery(batch.time),
+                _ => self.state_machine.handle_legacy_forced_recovery(batch.time),
+            }
             return Ok(());
         }
         let (commands, responders) = match self.take_batch_in_flight(batch.id) {

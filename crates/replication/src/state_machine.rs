@@ -54,6 +54,12 @@ pub trait StateMachine: Send + Sync + 'static {
     /// again. A majority of the survivors' wall clocks confirms `time`.
     fn handle_forced_recovery(&self, time: Timestamp);
 
+    /// Like [`Self::handle_forced_recovery`], for an entry that a release with directory format 1 or 2
+    /// appended. It must give the same state as in that release.
+    fn handle_legacy_forced_recovery(&self, time: Timestamp) {
+        self.handle_forced_recovery(time);
+    }
+
     /// Runs between entries, so it must be cheap. The result is serialized elsewhere.
     fn capture_snapshot(&self) -> Self::Snapshot;
 

@@ -7,6 +7,8 @@
 //!   that each of them with heartbeats has caught up.
 //! - A partition has one move at a time, fenced by the version of its entry.
 
+mod lost_moves;
+
 use std::{cmp::Reverse, time::Duration};
 
 use futures_util::future::join_all;
@@ -41,6 +43,10 @@ enum Step {
 impl Controller {
     /// Runs on the leader.
     pub(crate) async fn move_partitions(&self) {
+        tokio::join!(biased; self.perform_moves(), self.restore_lost_moves());
+    }
+
+    async fn perform_moves(&self) {
         let mut maps = self.state_machine.subscribe_to_map();
         loop {
             time::sleep(STEP_INTERVAL).await;

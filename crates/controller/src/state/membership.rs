@@ -163,7 +163,7 @@ impl Membership {
             self.removals.len() < MAX_REMEMBERED_REMOVALS
                 || self.removals.get_min().is_some_and(|&(version, _)| version <= map_version)
         };
-        self.max_lost_partition_id.is_some()
+        self.has_forced_recovery()
             && !self.node_ids.contains_key(address)
             && node_id <= self.last_node_id
             && self.map.get_node(node_id).is_none()
@@ -511,13 +511,18 @@ impl Membership {
         }
     }
 
+    /// Excludes the recoveries of the releases without founding IDs.
+    pub fn has_forced_recovery(&self) -> bool {
+        self.max_lost_partition_id.is_some()
+    }
+
+    pub fn skip_lost_partition_ids(&mut self, time: Timestamp) {
+        let step = MAX_PARTITION_COUNT + (time.0 % (1 << 16)) as u32;
+        self.max_lost_partition_id = Some(PartitionId(self.get_last_partition_id().0 + step));
+    }
+
     pub(super) fn skip_lost_identifiers(&mut self, time: Timestamp) {
         self.last_node_id.0 += 1 << 16;
-        // The recoveries in old logs skipped no partition IDs, and must replay to the same state.
-        if self.map.founding_id.is_final() {
-            let step = MAX_PARTITION_COUNT + (time.0 % (1 << 16)) as u32;
-            self.max_lost_partition_id = Some(PartitionId(self.get_last_partition_id().0 + step));
-        }
         let map = self.modify_map();
         map.version = map.version.max(time.0);
         map.token_keys.version = map.token_keys.version.max(time.0);

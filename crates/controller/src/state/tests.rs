@@ -1,17 +1,19 @@
 use std::time::Duration;
 
+use pagefork_membership::SharedFoundingId;
 use pagefork_protocol::{
     cluster::{ClusterMap, NodeInfo, NodeRole},
     directory::{DirectoryEntry, ListTenants},
     tenant::{Engine, TenantSettings},
 };
+use pagefork_replication::StateMachine;
 use pagefork_types::{ErrorCode, PartitionId, TenantId, codec, error};
 
 use super::{
     directory::{OUTCOME_RETENTION, REMOVAL_RETENTION},
     *,
 };
-use crate::ControllerConfig;
+use crate::{ControllerConfig, state_machine::ControllerStateMachine};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 const DELETE: DirectoryChange = DirectoryChange::Delete { purge: false };
@@ -309,7 +311,7 @@ fn remove_a_lost_controller_only_while_another_has_taken_its_place() {
 #[test]
 fn readmit_only_the_nodes_that_a_forced_recovery_lost() {
     let mut fixture = Fixture::create_serving();
-    fixture.apply_command(Command::SetFoundingId(FoundingId::Upgraded(1))).unwrap();
+    assert_eq!(fixture.get_map().founding_id, FoundingId::Legacy);
     let (node_id, address) = (NodeId(9), "storage:2".to_owned());
     let descriptor = NodeDescriptor { address, ..fixture.get_map().nodes[3].descriptor.clone() };
     let readmit_node = |fixture: &mut Fixture| {
@@ -319,7 +321,14 @@ fn readmit_only_the_nodes_that_a_forced_recovery_lost() {
         fixture.get_map().get_node(node_id).map(|node| node.version)
     };
     assert_eq!(readmit_node(&mut fixture), None);
-    fixture.state.skip_lost_identifiers(Timestamp(1000));
+    let machine =
+        ControllerStateMachine::new(Vec::new(), SharedFoundingId::new(FoundingId::Legacy));
+    machine.restore_snapshot(fixture.state.clone());
+    machine.handle_legacy_forced_recovery(Timestamp(500));
+    fixture.state = machine.capture_snapshot();
+    assert_eq!(readmit_node(&mut fixture), None);
+    machine.handle_forced_recovery(Timestamp(1000));
+    fixture.state = machine.capture_snapshot();
     fixture.register_node(NodeRole::Query, "query:1", "a").unwrap();
     let old_version = fixture.get_map().version;
     let version = readmit_node(&mut fixture).unwrap();
@@ -379,6 +388,16 @@ fn reproduce_the_map_from_the_changes_since_any_earlier_version() {
     let changes = create_update(maps.last().unwrap()).unwrap().changes;
     assert_eq!((changes.nodes.len(), changes.partitions.len()), (1, 0));
     assert!(create_update(fixture.get_map()).is_none());
+
+    maps.push(fixture.get_map().clone());
+    let mut partitions = fixture.get_map().partitions.iter();
+    let partition_id = partitions.find(|it| it.replicas.contains(&NodeId(1))).unwrap().id;
+    fixture.apply_command(Command::ReplacePartition(partition_id)).unwrap();
+    assert_eq!(fixture.get_map().get_partition(partition_id), None);
+    for map in &maps {
+        let update = fixture.state.membership.create_map_update(map.version).unwrap();
+        assert_eq!(update.apply_to(map), *fixture.get_map());
+    }
 }
 
 #[test]
