@@ -99,6 +99,7 @@ pub async fn start_controller_node(
         ..controller_config
     };
     let mut router = Router::default();
+    router.accept_upgrading_peers();
     let joined_cluster = Arc::new(OnceLock::new());
     add_map_route(&mut router, joined_cluster.clone());
     start_controller(environment.clone(), controller_config, founding_id.clone(), &mut router)

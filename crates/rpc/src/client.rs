@@ -110,7 +110,10 @@ impl RpcClient {
 
     /// Returns whether the node that advertises `address` last answered with another cluster's founding ID.
     pub fn has_foreign_peer(&self, address: &str) -> bool {
-        self.refused_peers.lock().get(address).is_some_and(|peer| peer.server_address == address)
+        let founding_id = *self.network.subscribe_to_founding_id().borrow();
+        self.refused_peers.lock().get(address).is_some_and(|peer| {
+            peer.server_address == address && !peer.founding_id.is_compatible_with(founding_id)
+        })
     }
 
     /// Like [`Self::send_request`], and fails with `OutcomeUnknown` after `timeout`.
@@ -186,6 +189,7 @@ impl RpcClient {
         let handshake = Handshake {
             server_address: address.split_once(' ').map_or(&*address, |parts| parts.0).to_owned(),
             founding_id: *founding_ids.borrow_and_update(),
+            accepts_upgrading_peers: false,
         };
         let connect = async {
             let mut stream = self.network.connect(&address).await?;

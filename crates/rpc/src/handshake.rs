@@ -23,6 +23,8 @@ pub(crate) struct Handshake {
     pub server_address: String,
     /// The sender's own.
     pub founding_id: FoundingId,
+    /// See [`crate::Router::accept_upgrading_peers`]. False for a client.
+    pub accepts_upgrading_peers: bool,
 }
 
 impl Handshake {
@@ -56,17 +58,22 @@ impl Handshake {
         codec::decode(&body)
     }
 
-    /// Fails if this node joins a cluster after the handshake, and `peer` has not presented that cluster's
-    /// ID. Otherwise it never returns.
+    /// Fails once this node's founding ID advances to one that excludes `peer`. After an empty node's join,
+    /// that is every peer that has not presented the same ID. Otherwise it never returns.
     pub async fn detect_unverified_peer(
         &self,
         peer: &Self,
         mut founding_ids: watch::Receiver<FoundingId>,
     ) -> Result<()> {
-        if self.founding_id == FoundingId::Unknown && founding_ids.changed().await.is_ok() {
-            let founding_id = *founding_ids.borrow();
+        let mut was_unknown = self.founding_id == FoundingId::Unknown;
+        while !self.founding_id.is_final() && founding_ids.changed().await.is_ok() {
+            let founding_id = *founding_ids.borrow_and_update();
+            let is_verified = match std::mem::take(&mut was_unknown) {
+                true => peer.founding_id == founding_id,
+                false => peer.founding_id.is_compatible_with(founding_id),
+            };
             ensure!(
-                peer.founding_id == founding_id,
+                is_verified,
                 Unavailable,
                 "the connection predates this node's founding_id={founding_id}"
             );
@@ -88,6 +95,21 @@ pub(crate) fn check_handshakes(client: &Handshake, server: &Handshake) -> Result
         Unavailable,
         "node {} has founding_id={} and its caller has founding_id={}, so their data directories \
          belong to different clusters with the same join secret",
+        server.server_address,
+        server.founding_id,
+        client.founding_id
+    );
+    // A `Legacy` node cannot tell its cluster's ID from that of another upgraded cluster.
+    let is_upgrading = matches!(
+        (client.founding_id, server.founding_id),
+        (FoundingId::Legacy, FoundingId::Upgraded(_))
+            | (FoundingId::Upgraded(_), FoundingId::Legacy)
+    );
+    ensure!(
+        !is_upgrading || server.accepts_upgrading_peers,
+        Unavailable,
+        "node {} has founding_id={} and its caller has founding_id={}; the legacy node must first \
+         receive its ID from the controller",
         server.server_address,
         server.founding_id,
         client.founding_id

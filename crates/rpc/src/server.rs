@@ -31,6 +31,7 @@ pub struct Router {
     handlers: FxHashMap<u16, Handler>,
     inline_methods: FxHashSet<u16>,
     member_requests: watch::Sender<()>,
+    accepts_upgrading_peers: bool,
 }
 
 struct Responder {
@@ -99,6 +100,12 @@ impl Router {
         self.member_requests.subscribe()
     }
 
+    /// Accepts connections between a `Legacy` and an `Upgraded` founding ID. Only for a controller, which
+    /// chooses and distributes the ID.
+    pub fn accept_upgrading_peers(&mut self) {
+        self.accepts_upgrading_peers = true;
+    }
+
     /// Like [`Self::serve_as_node`], for a server outside any cluster that advertises its bound address.
     pub async fn serve(self, listener: Box<dyn Listener>) {
         let address = listener.get_address().expect("a bound listener has an address");
@@ -139,8 +146,11 @@ impl Router {
         server_address: String,
         mut founding_ids: watch::Receiver<FoundingId>,
     ) {
-        let handshake =
-            Handshake { server_address, founding_id: *founding_ids.borrow_and_update() };
+        let handshake = Handshake {
+            server_address,
+            founding_id: *founding_ids.borrow_and_update(),
+            accepts_upgrading_peers: self.accepts_upgrading_peers,
+        };
         let accept = async {
             let peer = handshake.exchange_with_peer(&mut stream).await?;
             check_handshakes(&peer, &handshake).map(|()| peer)

@@ -75,7 +75,7 @@ async fn distinguish_unsent_request_from_lost_response() {
 #[tokio::test]
 async fn survive_malformed_frames() {
     let (address, _server) = start_server().await;
-    let body = codec::encode(&(&address, FoundingId::Unknown));
+    let body = codec::encode(&(&address, FoundingId::Unknown, false));
     let length = (body.len() as u16).to_le_bytes();
     let handshake = [&b"PAGEFORK"[..], &PROTOCOL_VERSION.to_le_bytes(), &length, &body].concat();
     let send_bytes = async |bytes: &[u8]| {

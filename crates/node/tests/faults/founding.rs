@@ -4,14 +4,15 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
-use pagefork_membership::ClusterHealth;
+use pagefork_membership::{ClusterHealth, SharedFoundingId};
 use pagefork_node::start_controller_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, Ping, RemoveNode},
     directory::ResolveTenant,
 };
+use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Simulation, run_simulation};
-use pagefork_types::ErrorCode;
+use pagefork_types::{ErrorCode, FoundingId};
 use tokio::time;
 
 use crate::{
@@ -231,4 +232,79 @@ fn refuse_a_tenant_id_that_rolled_back_controllers_assign_again() {
         assert_ne!(entry.id, tenant.get_main_address().tenant_id);
         tenant.verify_pages().await;
     });
+}
+
+#[test]
+fn find_the_partitions_whose_moves_a_forced_recovery_lost() {
+    for removed_count in 1..=3 {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenants =
+                join_all((0..3).map(|index| TestTenant::create(&cluster, index))).await;
+            for tenant in &mut tenants {
+                tenant.write_pages(0..1, 1).await.unwrap();
+            }
+            cluster.controllers[0].host.crash_process();
+            for (index, node) in cluster.log_nodes[..removed_count].iter().enumerate() {
+                TestNode::new(&simulation, NodeRole::Log, 3 + index).start_process().await.unwrap();
+                let map = cluster.cluster.get_map();
+                let node_id = map.find_node(&node.config.descriptor.address).unwrap().id;
+                cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+                time::sleep(RECOVERY_TIMEOUT).await;
+                node.host.crash_process();
+                cluster.submit_request(&RemoveNode { node_id }).await.unwrap();
+            }
+
+            cluster.controllers[1..].iter().for_each(|node| node.host.get_disk().wipe_content());
+            cluster.controllers.iter().for_each(restart_with_forced_recovery);
+            time::sleep(RECOVERY_TIMEOUT).await;
+            join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+            // The recovery has also lost the removals.
+            for node in &cluster.log_nodes[..removed_count] {
+                let map = cluster.cluster.get_map();
+                let node_id = map.find_node(&node.config.descriptor.address).unwrap().id;
+                cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+                time::sleep(RECOVERY_TIMEOUT / 2).await;
+                cluster.submit_request(&RemoveNode { node_id }).await.unwrap();
+            }
+            for tenant in &mut tenants {
+                tenant.write_pages(0..1, 2).await.unwrap();
+            }
+            assert_eq!(list_problems(&cluster).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
+fn connect_legacy_and_upgraded_nodes_only_through_a_controller() {
+    for (is_controller, is_server_legacy) in
+        [(true, true), (true, false), (false, true), (false, false)]
+    {
+        run_simulation(0, async |simulation| {
+            let [legacy_id, foreign_id] =
+                [FoundingId::Legacy, FoundingId::Upgraded(1)].map(SharedFoundingId::new);
+            let [server_network, client_network] =
+                [("server", is_server_legacy), ("client", !is_server_legacy)].map(
+                    |(name, is_legacy)| {
+                        let network = simulation.add_host(name).start_process().network;
+                        if is_legacy { &legacy_id } else { &foreign_id }.attach_to_network(network)
+                    },
+                );
+            let mut router = Router::default();
+            if is_controller {
+                router.accept_upgrading_peers();
+            }
+            let listener = server_network.listen("server:1").await.unwrap();
+            let founding_ids = server_network.subscribe_to_founding_id();
+            tokio::spawn(router.serve_as_node(listener, "server:1".to_owned(), founding_ids));
+            let client = RpcClient::new(client_network);
+            assert_eq!(client.send_request("server:1", &Ping).await.is_ok(), is_controller);
+            assert!(!client.has_foreign_peer("server:1"));
+
+            legacy_id.adopt_id(FoundingId::Upgraded(2)).unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+            assert!(client.send_request("server:1", &Ping).await.is_err());
+            assert!(client.has_foreign_peer("server:1"));
+        });
+    }
 }
