@@ -13,6 +13,7 @@ mod load_tracker;
 mod membership_service;
 mod partition_count;
 mod partition_moves;
+mod reported_members;
 mod state;
 mod state_machine;
 mod ticket_service;
@@ -29,7 +30,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 pub use crate::partition_count::PartitionCount;
 use crate::{
-    load_tracker::LoadTracker, state::ClusterSettings, state_machine::ControllerStateMachine,
+    load_tracker::LoadTracker, reported_members::ReportedMembers, state::ClusterSettings,
+    state_machine::ControllerStateMachine,
 };
 
 const GROUP_ID: u32 = 0;
@@ -95,6 +97,7 @@ struct Controller {
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
     load_tracker: Mutex<LoadTracker>,
+    reported_members: Arc<Mutex<ReportedMembers>>,
     /// Keeps a retried removal from being refused while its earlier attempt can still succeed.
     removal_lock: tokio::sync::Mutex<()>,
 }
@@ -132,6 +135,9 @@ pub async fn start_controller(
     (config.adjust_replication)(&mut replication_config);
     let host = ReplicationHost::open(environment.clone(), replication_config, router).await?;
     host.set_founding_check(founding_check);
+    let reported_members = Arc::<Mutex<ReportedMembers>>::default();
+    let member_source = reported_members.clone();
+    host.set_member_source(move || member_source.lock().list_addresses());
     let group = host
         .open_group(GROUP_ID, state_machine.clone(), state_machine.subscribe_to_members())
         .await?;
@@ -146,6 +152,7 @@ pub async fn start_controller(
         legacy_node_ids: Mutex::default(),
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
+        reported_members,
         removal_lock: tokio::sync::Mutex::default(),
     });
     membership_service::add_routes(&controller, router);

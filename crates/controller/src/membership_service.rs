@@ -39,6 +39,7 @@ impl Controller {
         self: Arc<Self>,
         request: SendHeartbeat,
     ) -> Result<Option<MapUpdate>> {
+        self.reported_members.lock().record_heartbeat(&request);
         // A deposed leader that kept accepting heartbeats would hide the nodes from its successor.
         self.group.confirm_leadership().await?;
         let node_id = self.register_node(&request).await?;

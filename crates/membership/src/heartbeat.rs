@@ -7,7 +7,8 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, SendHeartbeat,
+    ClusterMap, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, NodeRole, NodeState,
+    SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, Result};
@@ -97,6 +98,10 @@ impl Heartbeat {
             founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
             known_node_id: known_map.find_node(&self.descriptor.address).map(|node| node.id),
+            known_controllers: (known_map.list_nodes(NodeRole::Controller))
+                .filter(|node| !node.assignment.is_draining && node.state != NodeState::Lost)
+                .map(|node| node.descriptor.address.clone())
+                .collect(),
             load: self.cluster.0.load_source.get().map(|measure_load| measure_load()),
         };
         let update = self.cluster.wait_on_controller(&request).await?;

@@ -220,6 +220,8 @@ pub struct SendHeartbeat {
     pub known_map_version: u64,
     /// The node's ID in that map.
     pub known_node_id: Option<NodeId>,
+    /// The addresses of that map's controllers that are neither draining nor lost.
+    pub known_controllers: Vec<String>,
     pub load: Option<NodeLoad>,
 }
 // The update is present if the map is newer than `known_map_version`.

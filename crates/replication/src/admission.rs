@@ -15,12 +15,12 @@ use openraft::BasicNode;
 use tokio::time::{self, Instant};
 
 use crate::{
-    fence::{Fence, compute_fence, find_latest_membership},
+    fence::{Fence, compute_fence, find_latest_membership, list_external_members},
     generations::Generations,
     group::{GroupState, Statuses},
     identity::Origin,
-    messages::{RecordGeneration, ReplicaKey, ReplicaStatus, Trust},
-    raft_types::{Membership, ReplicaId, get_address},
+    messages::{RecordGeneration, ReplicaKey, ReplicaStatus},
+    raft_types::{Membership, ReplicaId, is_quorum},
     replica::Replica,
 };
 
@@ -143,7 +143,7 @@ pub(crate) async fn wait_for_founders(group: &GroupState, membership: &Membershi
 }
 
 /// Asks the members, `additional_addresses`, the nodes of the latest membership that any of them knows, and
-/// the members that its lost voters list. A node that holds another history counts as unreachable.
+/// those of [`list_external_members`]. A node that holds another history counts as unreachable.
 pub(crate) async fn collect_all_statuses(
     group: &GroupState,
     replica: &Replica,
@@ -171,11 +171,10 @@ pub(crate) async fn collect_all_statuses(
     };
     let mut statuses = collect_statuses(addresses.clone()).await;
     let list_required_addresses = |membership: &Membership| {
-        let lost_voters = membership.voter_ids().filter_map(|id| {
-            let status = statuses.get(get_address(membership, id)?)?;
-            (status.replica_id != id || status.trust == Trust::Stale).then_some(status)
-        });
-        let members = lost_voters.flat_map(|status| status.members.clone());
+        let members = list_external_members(replica.id, &statuses, membership)
+            .into_iter()
+            .flatten()
+            .map(str::to_owned);
         Vec::from_iter(list_addresses(membership).chain(members))
     };
     let other_addresses: BTreeSet<_> = (find_latest_membership(&statuses).into_iter())
@@ -189,14 +188,14 @@ pub(crate) async fn collect_all_statuses(
 /// Collects one round of statuses. The error is the reason to wait.
 async fn collect_fence(group: &GroupState, replica: &Replica) -> Result<Fence, String> {
     let statuses = collect_all_statuses(group, replica, &[]).await;
-    compute_fence(replica.id, &group.list_members(), &statuses)
+    compute_fence(replica.id, &[], &statuses)
 }
 
 /// Records a new generation on the voters, and returns the higher of the fences before and after that.
 pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fence {
     let mut poller = Poller::new(group.id);
     let (mut term, mut last_log_id, mut generation) = (0, None, None);
-    let mut recorded_ids = BTreeSet::new();
+    let (mut recorded_ids, mut synced_ids) = (BTreeSet::new(), BTreeSet::from([replica.id]));
     loop {
         let reason = match collect_fence(group, replica).await {
             Err(reason) => reason,
@@ -206,7 +205,10 @@ pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fen
                 let generation = *generation.get_or_insert(next_generation);
                 fence.generations.merge_from(&Generations::from_iter([(replica.id, generation)]));
                 replica.log.merge_generations(&fence.generations);
-                fence.voters.retain(|id, _| *id != replica.id && !recorded_ids.contains(id));
+                fence.voters.retain(|id, _| !synced_ids.contains(id));
+                if is_quorum(&fence.membership, |id| synced_ids.contains(&id)) {
+                    fence.voters.retain(|id, _| !recorded_ids.contains(id));
+                }
                 if fence.voters.is_empty() {
                     replica.wait_reason.lock().take();
                     return Fence { term, last_log_id, ..fence };
@@ -216,13 +218,26 @@ pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fen
                     let request = RecordGeneration { target, replica_id: replica.id, generation };
                     let result =
                         group.node.control_rpc.call(&address, &request, RECORD_TIMEOUT).await;
-                    result.map(|()| replica_id).map_err(|error| {
-                        format!("node {address} has not recorded this node's reboot: {error}")
-                    })
+                    (replica_id, address, result)
                 };
-                let results = join_all(fence.voters.into_iter().map(record_generation)).await;
-                recorded_ids.extend(results.iter().flatten().copied());
-                let Some(reason) = results.into_iter().find_map(Result::err) else { continue };
+                let mut reason = None;
+                for (id, address, result) in
+                    join_all(fence.voters.into_iter().map(record_generation)).await
+                {
+                    recorded_ids.extend(result.is_ok().then_some(id));
+                    let cause = match result {
+                        Ok(true) => {
+                            synced_ids.insert(id);
+                            continue;
+                        }
+                        Ok(false) => "its WAL is stalled or unwritable".to_owned(),
+                        Err(error) => error.to_string(),
+                    };
+                    reason = Some(format!(
+                        "node {address} has not recorded this node's reboot: {cause}"
+                    ));
+                }
+                let Some(reason) = reason else { continue };
                 reason
             }
         };

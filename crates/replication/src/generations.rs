@@ -1,15 +1,19 @@
 //! Numbers the runs of a replica that can have forgotten something. See journal/replica-generations.md.
 //!
 //! Invariants:
-//! - An unverified voter answers no Raft request before every voter has synced its new generation.
+//! - An unverified voter answers no Raft request before every voter has recorded its new generation, and
+//!   those that have synced it form a quorum with it.
 //! - A replica answers no Raft request whose sender knows less of a generation than it does.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Serialize};
+use tokio::time;
 
 use crate::{raft_types::ReplicaId, replica::Replica};
+
+const SYNC_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The highest known generation of each replica. A replica starts with generation 0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -51,8 +55,9 @@ pub(crate) struct TermGenerations {
 }
 
 impl Replica {
-    /// Returns once a peer's new `generation` is durable.
-    pub async fn record_generation(&self, replica_id: ReplicaId, generation: u64) {
+    /// Returns whether a peer's new `generation` is durable. If it is not, this process remembers it, and
+    /// a later one is unverified, and so learns it from the other voters.
+    pub async fn record_generation(&self, replica_id: ReplicaId, generation: u64) -> Result<bool> {
         let generations = Generations::from_iter([(replica_id, generation)]);
         {
             // A leader that has missed a generation may hold an acknowledgement from a superseded disk.
@@ -62,7 +67,11 @@ impl Replica {
             }
         }
         self.log.merge_generations(&generations);
-        self.node.wal.flush().await;
+        let is_durable = time::timeout(SYNC_TIMEOUT, self.node.wal.flush()).await.is_ok();
+        if !is_durable {
+            self.node.wal.suspend_trust_until_flush().await?;
+        }
+        Ok(is_durable)
     }
 
     /// Returns the generations of a vote request in `term`.

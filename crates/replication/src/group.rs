@@ -196,7 +196,8 @@ impl GroupState {
             last_log_id: replica.log.get_last_log_id(),
             term: replica.log.get_term(),
             membership: replica.find_membership(),
-            members: self.list_members(),
+            external_members: (self.node.member_source.read().as_ref())
+                .map_or_else(|| Ok(self.list_members()), |list_members| list_members()),
             is_leader: self.leadership.borrow().is_some(),
             is_healthy: replica.get_raft().is_ok()
                 && self.node.wal.check_writable().is_ok()

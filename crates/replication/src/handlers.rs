@@ -55,9 +55,7 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     });
     router.add_route(groups.clone(), async |groups, request: RecordGeneration| {
         let replica = get_replica(&groups, request.target)?;
-        replica.node.wal.check_writable()?;
-        replica.record_generation(request.replica_id, request.generation).await;
-        Ok(())
+        replica.record_generation(request.replica_id, request.generation).await
     });
 }
 

@@ -51,6 +51,7 @@ pub(crate) async fn write_paced_chunk(
 }
 
 /// Takes a group ID. The error is the reason not to found that group yet.
+type MemberSource = Box<dyn Fn() -> Result<Vec<String>, String> + Send + Sync>;
 type FoundingCheck = Box<dyn Fn(u32) -> Result<(), String> + Send + Sync>;
 
 /// What the groups of a node share.
@@ -68,6 +69,7 @@ pub(crate) struct Node {
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
     pub is_stopping: AtomicBool,
+    pub member_source: RwLock<Option<MemberSource>>,
     pub founding_check: RwLock<FoundingCheck>,
     start_time: Instant,
 }
@@ -169,6 +171,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            member_source: RwLock::default(),
             founding_check: RwLock::new(Box::new(|_| Ok(()))),
             start_time: Instant::now(),
             environment,
@@ -198,6 +201,16 @@ impl<S: StateMachine> ReplicationHost<S> {
         check: impl Fn(u32) -> Result<(), String> + Send + Sync + 'static,
     ) {
         *self.node.founding_check.write() = Box::new(check);
+    }
+
+    /// For groups that take their member lists from their own state, which an old disk makes old too.
+    /// `list_members` returns the members according to nodes outside the group, or the reason to wait for
+    /// them. Must precede [`Self::open_group`].
+    pub fn set_member_source(
+        &self,
+        list_members: impl Fn() -> Result<Vec<String>, String> + Send + Sync + 'static,
+    ) {
+        *self.node.member_source.write() = Some(Box::new(list_members));
     }
 
     /// Makes this node hand over the groups that it leads, and accept no handover.

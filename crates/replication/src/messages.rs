@@ -116,14 +116,14 @@ define_request!(506, ResetReplica => ReplicaId);
 pub(crate) struct CheckRemoval(pub ReplicaKey);
 define_request!(507, CheckRemoval => Option<RemovalProof>);
 
-/// Returns once `target` has synced the new generation of an unverified replica.
+/// Records the new generation of an unverified replica, and returns whether `target` has synced it.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct RecordGeneration {
     pub target: ReplicaKey,
     pub replica_id: ReplicaId,
     pub generation: u64,
 }
-define_request!(508, RecordGeneration => ());
+define_request!(508, RecordGeneration => bool);
 
 /// Returns the wall clock of the replica's node.
 #[derive(Serialize, Deserialize)]
@@ -153,8 +153,8 @@ pub(crate) struct ReplicaStatus {
     pub last_log_id: Option<LogId>,
     /// The last membership in the log, committed or not.
     pub membership: Option<Membership>,
-    /// The node's member list.
-    pub members: Vec<String>,
+    /// The members according to a source outside the group, or the reason why they are unknown.
+    pub external_members: Result<Vec<String>, String>,
     pub is_leader: bool,
     /// Raft is running, the WAL is writable and not stalled, the disk is not low on space, and the node is not stopping.
     pub is_healthy: bool,

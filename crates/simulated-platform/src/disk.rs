@@ -142,6 +142,11 @@ impl SimulatedDisk {
         self.restore_copy(&DiskCopy::default());
     }
 
+    /// Removes a directory that is empty.
+    pub fn remove_directory(&self, path: &Path) {
+        assert!(self.0.lock().directories.remove(path), "{path:?} does not exist");
+    }
+
     pub fn create_copy(&self) -> DiskCopy {
         let state = self.0.lock();
         let files =

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
 use pagefork_protocol::{
-    cluster::{NodeRole, NodeState},
+    cluster::{DrainNode, NodeRole, NodeState},
     directory::{DeleteTenant, ListTenants, PurgeTenant, ResolveTenant, RestoreTenant},
 };
 use pagefork_simulated_platform::{SeededRandom, run_simulation};
@@ -253,5 +253,57 @@ fn never_start_a_second_cluster_on_emptied_controllers() {
         assert_eq!(result.unwrap_err().code, ErrorCode::Unavailable);
         assert!(cluster.cluster.submit_to_controller(&create_request(2, "other")).await.is_err());
         assert!(cluster.is_live_in_partition(entry.id).await);
+    });
+}
+
+#[test]
+fn revive_no_former_controllers_after_one_of_them_was_erased() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let old_nodes = &cluster.controllers;
+        let old_disk = old_nodes[0].host.get_disk().create_copy();
+        old_nodes[1].host.crash_process();
+        let new_nodes = [3, 4].map(|index| TestNode::new(&simulation, NodeRole::Controller, index));
+        new_nodes.iter().for_each(|node| drop(node.start_process()));
+        for node in &old_nodes[1..] {
+            time::sleep(RECOVERY_TIMEOUT).await;
+            let node_id =
+                cluster.cluster.get_map().find_node(&node.config.descriptor.address).unwrap().id;
+            cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let entry = cluster.submit_request(&create_request(1, "alice")).await.unwrap();
+
+        new_nodes.iter().for_each(|node| node.host.crash_process());
+        old_nodes[0].host.get_disk().restore_copy(&old_disk);
+        old_nodes[0].host.get_disk().lose_power();
+        old_nodes[2].host.get_disk().wipe_content();
+        old_nodes.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        new_nodes.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(
+            cluster.submit_request(&ResolveTenant { name: entry.name.clone() }).await,
+            Ok(entry)
+        );
+    });
+}
+
+#[test]
+fn recover_from_a_power_loss_that_destroys_the_disk_of_one_controller() {
+    run_simulation(0, async |simulation| {
+        let mut cluster = TestCluster::start(&simulation).await;
+        let entry = cluster.submit_request(&create_request(1, "alice")).await.unwrap();
+        for node in &mut cluster.controllers {
+            node.config.join_addresses.push("RemovedController:1".to_owned());
+        }
+        cluster.controllers.iter().for_each(|node| node.host.get_disk().lose_power());
+        cluster.controllers[2].host.get_disk().wipe_content();
+        cluster.controllers.iter().for_each(|node| drop(node.start_process()));
+        cluster.wait_until_serving().await;
+        assert_eq!(
+            cluster.submit_request(&ResolveTenant { name: entry.name.clone() }).await,
+            Ok(entry)
+        );
     });
 }

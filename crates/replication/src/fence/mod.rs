@@ -18,6 +18,7 @@ pub(crate) struct Fence {
     pub term: u64,
     pub last_log_id: Option<LogId>,
     pub generations: Generations,
+    pub membership: Membership,
     /// The addresses of the voters that responded and hold their replicas.
     pub voters: BTreeMap<ReplicaId, String>,
 }
@@ -35,6 +36,25 @@ fn get_usable_status<'a>(
 ) -> Option<&'a ReplicaStatus> {
     (statuses.get(get_address(membership, replica_id)?))
         .filter(|status| status.replica_id == replica_id && status.trust != Trust::Stale)
+}
+
+/// Returns the further nodes that must respond if a voter has lost its replica, which may have been the only
+/// one that knew of a later membership. The error is the reason to wait.
+pub(crate) fn list_external_members<'a>(
+    own_id: ReplicaId,
+    statuses: &'a Statuses,
+    membership: &Membership,
+) -> Result<Vec<&'a str>, String> {
+    let lost_voters: Vec<_> = (membership.voter_ids())
+        .filter(|&id| get_usable_status(statuses, membership, id).is_none())
+        .filter_map(|id| statuses.get(get_address(membership, id)?))
+        .collect();
+    let own_status =
+        statuses.values().find(|it| it.replica_id == own_id && !lost_voters.is_empty());
+    let own_list = own_status.map(|status| status.external_members.as_ref()).transpose()?;
+    // An emptied node received its list after the loss, whereas `own_list` may come from an old disk.
+    let lists = lost_voters.into_iter().flat_map(|status| &status.external_members).chain(own_list);
+    Ok(lists.flatten().map(String::as_str).collect())
 }
 
 fn merge_generations(statuses: &Statuses) -> Generations {
@@ -64,14 +84,15 @@ fn combine_statuses(statuses: &Statuses, membership: &Membership) -> Fence {
         term: statuses.values().map(|status| status.term).max().unwrap_or_default(),
         last_log_id: usable_statuses.clone().filter_map(|(_, status)| status.last_log_id).max(),
         generations: merge_generations(statuses),
+        membership: membership.clone(),
         voters: usable_statuses.map(|(address, it)| (it.replica_id, address.clone())).collect(),
     }
 }
 
-/// Returns the fence of the replica `own_id`, or the reason to wait. `members` is the member list.
+/// Returns the fence of the replica `own_id`, or the reason to wait.
 pub(crate) fn compute_fence(
     own_id: ReplicaId,
-    members: &[String],
+    _members: &[String],
     statuses: &Statuses,
 ) -> Result<Fence, String> {
     let describe_loss =
@@ -102,10 +123,8 @@ pub(crate) fn compute_fence(
                  disks are old; start the current members; {OVERRIDE_ADVICE}"
             ));
         }
-        // The lost replica may have been the only one that knew of a later membership. Its node
-        // received its member list after the loss, whereas `members` may come from an old disk.
-        required_addresses.extend(members.iter().chain(&status.members).map(String::as_str));
     }
+    required_addresses.extend(list_external_members(own_id, statuses, membership)?);
     let absent_addresses: Vec<_> =
         required_addresses.into_iter().filter(|address| !statuses.contains_key(*address)).collect();
     if !absent_addresses.is_empty() {

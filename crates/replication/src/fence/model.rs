@@ -31,6 +31,8 @@ enum Rule {
     NoTombstones,
     /// The high-water mark alone decides whether a disk is current.
     NoGenerations,
+    /// A voter stays verified through a restart that loses an unsynced generation.
+    NoSuspension,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -54,6 +56,8 @@ struct Scenario {
     target_voters: NodeSet,
     faulty_nodes: NodeSet,
     fault: Fault,
+    /// The nodes that sync a generation only with a later change, and may restart before that.
+    stalled_nodes: NodeSet,
     /// The nodes that may campaign.
     candidates: NodeSet,
     max_term: u8,
@@ -131,6 +135,8 @@ struct Node {
     role: Role,
     old_disk: Option<Disk>,
     has_failed: bool,
+    /// The durable state, if `disk` holds an unsynced generation.
+    synced_disk: Option<Disk>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -185,7 +191,13 @@ impl Model {
         let mut log = Log::default();
         log.append_entry(1, Phase::Initial);
         let disk = Disk { term: 1, log, generations: PerNode::default() };
-        let node = Node { disk, role: VERIFIED_FOLLOWER, old_disk: None, has_failed: false };
+        let node = Node {
+            disk,
+            role: VERIFIED_FOLLOWER,
+            old_disk: None,
+            has_failed: false,
+            synced_disk: None,
+        };
         let mut state = State { nodes: [node; _], committed_log: log, elected_terms: 0 };
         state.nodes[0].role =
             Role::Leader { matched_lengths: [1; _], committed_length: 1, generations: [0; _] };
@@ -217,6 +229,11 @@ impl Model {
         steps.extend(self.list_faults(node, index).into_iter().map(replace_node));
         let peers = list_nodes(self.get_all_nodes() & !(1 << index));
         let Disk { term, log, generations } = node.disk;
+        if let Some(disk) = node.synced_disk.filter(|disk| (disk.term, disk.log) == (term, log)) {
+            let role =
+                if self.rule == Rule::NoSuspension { VERIFIED_FOLLOWER } else { Role::Unverified };
+            steps.push(replace_node(Node { disk, role, synced_disk: None, ..node }));
+        }
         match node.role {
             Role::Unverified => {
                 let responder_sets = (1..=self.get_all_nodes()).filter(|it| {
@@ -267,7 +284,8 @@ impl Model {
         if !has_node(self.scenario.faulty_nodes, index) || node.has_failed {
             return Vec::new();
         }
-        let restart = |disk, role| Node { disk, role, old_disk: None, has_failed: true };
+        let restart =
+            |disk, role| Node { disk, role, old_disk: None, has_failed: true, synced_disk: None };
         let copied_node = Node { old_disk: Some(node.disk), ..node };
         match (self.scenario.fault, node.old_disk) {
             (_, None) if matches!(node.role, Role::Erased { .. }) => Vec::new(),
@@ -433,8 +451,20 @@ impl Model {
                 std::array::from_fn(|it| fence.generations.get_generation(it as ReplicaId) as u8);
             generations[index] += 1;
             state.nodes[index].disk.generations = generations;
+            let is_stalled =
+                |id| id != index as ReplicaId && has_node(self.scenario.stalled_nodes, id as usize);
+            let has_synced_quorum = is_quorum(&fence.membership, |id| {
+                fence.voters.contains_key(&id) && !is_stalled(id)
+            });
             for &voter_id in fence.voters.keys() {
                 let voter = &mut state.nodes[voter_id as usize];
+                if has_synced_quorum && is_stalled(voter_id) {
+                    let is_current =
+                        |disk: &Disk| (disk.term, disk.log) == (voter.disk.term, voter.disk.log);
+                    voter.synced_disk = voter.synced_disk.filter(is_current).or(Some(voter.disk));
+                } else {
+                    voter.synced_disk = None;
+                }
                 voter.disk.generations[index] = generations[index];
                 if let Role::Leader { generations: term_generations, .. }
                 | Role::Candidate { entry_generations: term_generations, .. } = &mut voter.role
@@ -470,6 +500,7 @@ const THREE_VOTERS: Scenario = Scenario {
     target_voters: 0b1011,
     faulty_nodes: 0b0001,
     fault: Fault::Rollback,
+    stalled_nodes: 0,
     candidates: 0b1111,
     max_term: 2,
 };
@@ -529,6 +560,17 @@ fn stay_safe_with_a_failback_during_two_elections() {
 }
 
 #[test]
+fn stay_safe_when_a_stalled_voter_forgets_a_generation() {
+    for scenario in [THREE_VOTERS, REMOVED_LEADER] {
+        for (faulty_nodes, stalled_nodes) in [(0b001, 0b010), (0b010, 0b001), (0b010, 0b100)] {
+            for fault in [Fault::Rollback, Fault::Failback] {
+                assert_safety(Scenario { faulty_nodes, stalled_nodes, fault, ..scenario });
+            }
+        }
+    }
+}
+
+#[test]
 #[ignore = "searches millions of states"]
 fn stay_safe_in_larger_scenarios() {
     assert_safety(Scenario { max_term: 3, ..REMOVED_LEADER });
@@ -553,6 +595,16 @@ fn find_the_violations_of_each_weaker_rule() {
             LostCommit,
         ),
         (Rule::NoGenerations, REMOVED_LEADER, LostCommit),
+        (
+            Rule::NoSuspension,
+            Scenario {
+                fault: Fault::Failback,
+                faulty_nodes: 0b10,
+                stalled_nodes: 0b100,
+                ..THREE_VOTERS
+            },
+            LostCommit,
+        ),
     ] {
         let result = Model { scenario, rule }.search_states(|violation| violation == expected);
         assert_eq!(result, Err(expected), "{rule:?} in {scenario:?}");

@@ -16,7 +16,7 @@ pub(super) fn create_status(replica_id: ReplicaId) -> ReplicaStatus {
         term: 0,
         last_log_id: None,
         membership: None,
-        members: Vec::new(),
+        external_members: Ok(Vec::new()),
         is_leader: false,
         is_healthy: true,
         is_override_pending: false,

@@ -11,6 +11,7 @@ use std::{io, path::Path, sync::Arc};
 use bytes::{Buf, BufMut};
 use pagefork_platform::{Environment, File, IoMode};
 use pagefork_types::Result;
+use parking_lot::Mutex;
 
 const MARK_BYTES: usize = 20;
 
@@ -18,6 +19,15 @@ pub(super) struct HighWaterMark {
     file: Arc<dyn File>,
     /// Stays the same while the mark vouches for the WAL, across restarts of the process.
     pub boot_token: u64,
+    /// Replaces `boot_token` in the file during a suspension. No replica is verified under it.
+    suspended_token: u64,
+    state: Mutex<MarkState>,
+}
+
+#[derive(Default)]
+struct MarkState {
+    sequence: u64,
+    suspension_count: usize,
 }
 
 impl HighWaterMark {
@@ -50,11 +60,28 @@ impl HighWaterMark {
             true => marked_token,
             false => environment.random.generate_u64(),
         };
-        Ok((Self { file, boot_token }, is_rolled_back))
+        let (suspended_token, state) = (boot_token.wrapping_add(1), Mutex::default());
+        Ok((Self { file, boot_token, suspended_token, state }, is_rolled_back))
     }
 
     pub fn write_sequence(&self, sequence: u64) -> io::Result<()> {
-        self.file.write_all_at(&encode_mark(self.boot_token, sequence), 0)
+        self.update_state(|state| state.sequence = sequence)
+    }
+
+    /// Until [`Self::end_suspension`], which must follow an error too, a restart acts as a reboot.
+    pub fn begin_suspension(&self) -> io::Result<()> {
+        self.update_state(|state| state.suspension_count += 1)
+    }
+
+    pub fn end_suspension(&self) -> io::Result<()> {
+        self.update_state(|state| state.suspension_count -= 1)
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut MarkState)) -> io::Result<()> {
+        let mut state = self.state.lock();
+        update(&mut state);
+        let token = if state.suspension_count > 0 { self.suspended_token } else { self.boot_token };
+        self.file.write_all_at(&encode_mark(token, state.sequence), 0)
     }
 }
 

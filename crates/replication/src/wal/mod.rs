@@ -108,6 +108,7 @@ pub(crate) struct Wal {
     pub boot_token: u64,
     /// Whether the WAL held records of a replica without an identity when it was opened.
     pub had_unknown_replicas: bool,
+    mark: Arc<HighWaterMark>,
     queue: Mutex<WriteQueue>,
     write_failed: Notify,
     segments: Mutex<Segments>,
@@ -143,6 +144,7 @@ impl Wal {
             ))?;
         }
         mark.write_sequence(last_sequence)?;
+        let mark = Arc::new(mark);
 
         let had_unknown_replicas = recovered.logs.keys().any(|id| !replica_ids.contains(id));
         recovered.logs.retain(|replica_id, _| replica_ids.contains(replica_id));
@@ -153,7 +155,7 @@ impl Wal {
             last_sequence,
             offset: recovered.end_offset,
             states: recovered.logs.iter().map(|(id, log)| (*id, log.state.clone())).collect(),
-            mark,
+            mark: mark.clone(),
             cache: recovered.cache,
             buffer: AlignedBuffer::new(0),
         };
@@ -164,6 +166,7 @@ impl Wal {
             segment_bytes,
             boot_token,
             had_unknown_replicas,
+            mark,
             queue: Mutex::new(WriteQueue {
                 writes: PendingWrites::default(),
                 idle_writer: Some(Box::new(writer)),
@@ -258,6 +261,19 @@ impl Wal {
             // The writer is dropped only while the runtime shuts down, which cancels this task.
             std::future::pending().await
         }
+    }
+
+    /// Makes a restart act as a reboot until every earlier record is durable.
+    pub async fn suspend_trust_until_flush(self: &Arc<Self>) -> Result<()> {
+        let (wal, mark) = (self.clone(), self.mark.clone());
+        let suspend_mark = move || {
+            let result = mark.begin_suspension();
+            // After a failure, the next batch writes the mark.
+            let end_suspension = Box::new(move || drop(mark.end_suspension()));
+            wal.submit_writes(|writes| writes.callbacks.push(end_suspension));
+            result
+        };
+        Ok(self.environment.run_blocking(suspend_mark).await?)
     }
 
     fn submit_writes(self: &Arc<Self>, add_writes: impl FnOnce(&mut PendingWrites)) {

@@ -27,6 +27,11 @@ impl Wal {
     pub async fn scrub_files(self: &Arc<Self>) {
         let wal = self.clone();
         let scrub_disk_file = move || {
+            let file_system = &wal.environment.file_system;
+            if let Err(error) = file_system.list_directory(&wal.directory) {
+                let result = file_system.create_directory(&wal.directory);
+                tracing::error!(%error, ?result, "creating the WAL's directory again");
+            }
             let path = wal.directory.join(DISK_FILE_NAME);
             scrub_metadata_file(&*wal.environment.file_system, DISK_FORMAT, &path, &wal.disk_id)
         };
@@ -44,21 +49,28 @@ impl Wal {
         }
     }
 
-    /// Creates each spare again whose file is missing. The writer would fill it through its handle.
+    /// Opens each spare again, or creates it. Its handle may be that of a removed or replaced file.
     async fn scrub_spares(self: &Arc<Self>) {
         let numbers: Vec<_> =
             self.segments.lock().spares.iter().map(|spare| spare.number).collect();
         for number in numbers {
-            let Err(error) = self.open_segment(number).await else { continue };
-            if self.segments.lock().get_current().number < number
-                && let Ok(new_spare) = self.create_segment(number).await
-                && let Some(spare) =
-                    self.segments.lock().spares.iter_mut().find(|it| it.number == number)
-            {
-                tracing::error!(%error, number, "a spare WAL segment was missing; created it again");
-                *spare = new_spare;
-            } else {
-                self.record_damage(number, &error);
+            let result = match self.open_segment(number).await {
+                Err(error) if self.segments.lock().get_current().number < number => {
+                    tracing::error!(%error, number, "a spare WAL segment is missing; creating it again");
+                    self.create_segment(number).await
+                }
+                result => result,
+            };
+            match result {
+                // A spare that has become active meanwhile is verified next.
+                Ok(new_spare) => {
+                    if let Some(spare) =
+                        self.segments.lock().spares.iter_mut().find(|it| it.number == number)
+                    {
+                        *spare = new_spare;
+                    }
+                }
+                Err(error) => self.record_damage(number, &error),
             }
         }
     }

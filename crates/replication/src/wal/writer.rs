@@ -31,7 +31,7 @@ pub(super) struct Writer {
     /// The offset of the next batch in the current segment.
     pub offset: usize,
     pub states: BTreeMap<ReplicaId, HardState>,
-    pub mark: HighWaterMark,
+    pub mark: Arc<HighWaterMark>,
     pub cache: EntryCache,
     pub buffer: AlignedBuffer,
 }

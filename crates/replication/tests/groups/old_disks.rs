@@ -245,3 +245,35 @@ fn refuse_a_candidate_before_the_fence_after_recording_a_generation() {
         cluster.start_with_commits(3).await;
     });
 }
+
+#[test]
+fn rejoin_after_a_reboot_while_another_voter_cannot_write() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes[2].host.get_disk().set_error_probability(DiskOperation::Sync, 1.0);
+        cluster.commit_numbers(3).await;
+        cluster.nodes[1].host.crash_process();
+        let first_directory = cluster.nodes[1].copy_directory();
+        cluster.nodes[1].lose_power();
+        cluster.start_node(1).await;
+        cluster.commit_numbers(3).await;
+
+        let is_generation_synced = seed % 2 == 0;
+        if is_generation_synced {
+            cluster.nodes[2].host.get_disk().clear_faults();
+            cluster.wait_for_convergence().await;
+        }
+        cluster.nodes[0].host.crash_process();
+        cluster.nodes[2].host.crash_process();
+        cluster.nodes[2].host.get_disk().clear_faults();
+        if is_generation_synced {
+            cluster.start_node(2).await;
+            cluster.commit_numbers(3).await;
+        } else {
+            return_to_first_machine(cluster, 1, &first_directory).await;
+            cluster.start_node(2).await;
+            cluster.assert_no_leader(&[1, 2]).await;
+        }
+        cluster.start_with_commits(3).await;
+    });
+}

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time;
 
-use crate::cluster::{Cluster, FILE_PREFIXES, run_seeds};
+use crate::cluster::{Cluster, DATA_DIRECTORY, FILE_PREFIXES, run_seeds};
 
 const SCRUB_INTERVAL: Duration = Duration::from_secs(2);
 /// Larger than the chunks in which the scrubber reads.
@@ -109,6 +109,29 @@ fn restore_a_wal_whose_spare_segments_were_removed_too() {
         // Exactly one scrub follows, and has time to finish its repair.
         time::sleep(SCRUB_INTERVAL).await;
         cluster.commit_numbers(if seed % 3 == 1 { 1 } else { 20 }).await;
+        check_commits_after_power_loss(cluster).await;
+    });
+}
+
+#[test]
+fn restore_a_wal_whose_files_were_replaced_or_whose_directory_was_removed() {
+    run_seeds(4, (1, 1), async |cluster, seed| {
+        start_with_snapshots(cluster).await;
+        let node = &cluster.nodes[0];
+        let file_system = node.host.get_disk().get_file_system();
+        if seed % 2 == 0 {
+            for path in node.list_files("wal-") {
+                file_system.remove_file(&path).unwrap();
+                file_system.create_file(&path, pagefork_platform::IoMode::Buffered).unwrap();
+            }
+        } else {
+            node.list_files("").iter().for_each(|path| node.damage_file(path, 1));
+            node.host.get_disk().remove_directory(DATA_DIRECTORY.as_ref());
+        }
+        time::sleep(SCRUB_INTERVAL).await;
+        cluster.commit_numbers(1).await;
+        cluster.nodes[0].host.crash_process();
+        cluster.start_with_commits(1).await;
         check_commits_after_power_loss(cluster).await;
     });
 }
