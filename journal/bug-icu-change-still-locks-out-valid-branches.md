@@ -22,15 +22,18 @@ After a change from ICU 75 to 78, seven branches without a violating row refused
 A start after a crash drops the role and restores the limits before any session. The superuser's definitions are not listed as
 schema changes.
 
+A refused branch was also checked again with the former libraries, so a row that violated a replaced function could never be
+corrected. The versions file now keeps the former versions, and a start with them only rebuilds the indexes.
+
 ## Options that lost
 
 Checking as the superuser, also after `SET ROLE`. A tenant's function could then run `RESET ROLE`.
 
 ## Test
 
-`collations::accept_valid_constraints` in `crates/cli/tests/postgres`.
+`collations::accept_valid_constraints` and `collations::skip_checks_with_the_former_libraries` in `crates/cli/tests/postgres`.
 
 ## Cost and limits
 
-A row that violates a constraint because its function was replaced is refused like one that the libraries caused. By the code, a
+A row that violates a constraint because its function was replaced is refused like one that the libraries caused. A
 partition whose keys include both text and a domain over an enum still fails its check.

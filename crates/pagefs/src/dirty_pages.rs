@@ -1,9 +1,11 @@
 //! The uncommitted changes of one domain.
 //!
 //! Invariant: the pages in memory stay within the node's budget. The others are in an unnamed file.
+//! A page that cannot be written there, as on a full disk, stays in memory as an excess page. At
+//! [`MAX_EXCESS_PAGE_COUNT`], further writes fail or wait for a commit.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::File,
     io,
     os::unix::fs::FileExt,
@@ -23,6 +25,7 @@ pub(crate) static ZERO_PAGE: Bytes = Bytes::from_static(&[0; PAGE_SIZE]);
 
 /// One set of changes takes at most this fraction of the budget, so that it cannot displace all others.
 const MEMORY_SHARE_DIVISOR: usize = 4;
+const MAX_EXCESS_PAGE_COUNT: usize = 128;
 
 /// The memory for uncommitted pages, shared by all file systems of a node.
 pub struct MemoryBudget {
@@ -44,6 +47,8 @@ impl MemoryBudget {
 
 enum Location {
     Memory(Bytes),
+    /// In memory, but outside the budget.
+    Excess(Bytes),
     /// The index of a page in the spill file.
     Spilled(u32),
 }
@@ -53,6 +58,9 @@ pub struct DirtyPages {
     budget: Arc<MemoryBudget>,
     pages: BTreeMap<PageNumber, Location>,
     memory_page_count: usize,
+    excess_page_numbers: BTreeSet<PageNumber>,
+    /// One of the pages is the init fork of an unlogged sequence.
+    pub(crate) has_sequence_init_fork: bool,
     /// The end of each range by its start. No two ranges overlap or touch.
     discards: BTreeMap<PageNumber, PageNumber>,
     spill_file: Option<File>,
@@ -66,6 +74,8 @@ impl DirtyPages {
             budget,
             pages: BTreeMap::new(),
             memory_page_count: 0,
+            excess_page_numbers: BTreeSet::new(),
+            has_sequence_init_fork: false,
             discards: BTreeMap::new(),
             spill_file: None,
             slot_count: 0,
@@ -94,7 +104,7 @@ impl DirtyPages {
     /// Returns `None` if the page was neither written nor discarded.
     pub fn read_page(&self, page_number: PageNumber) -> io::Result<Option<Bytes>> {
         Ok(match self.pages.get(&page_number) {
-            Some(Location::Memory(page)) => Some(page.clone()),
+            Some(Location::Memory(page) | Location::Excess(page)) => Some(page.clone()),
             Some(&Location::Spilled(slot)) => {
                 let mut page = vec![0; PAGE_SIZE];
                 let file = self.spill_file.as_ref().expect("a spilled page has a file");
@@ -107,19 +117,37 @@ impl DirtyPages {
         })
     }
 
-    pub(crate) fn write_page(&mut self, page_number: PageNumber, page: Bytes) -> io::Result<()> {
+    pub(crate) fn write_page(&mut self, page_number: PageNumber, page: Bytes) {
         if let Some(Location::Memory(old_page)) = self.pages.get_mut(&page_number) {
             *old_page = page;
-            return Ok(());
+            return;
         }
         self.remove_page(page_number);
         let location = if self.reserve_memory() {
             Location::Memory(page)
+        } else if let Ok(slot) = self.spill_page(&page) {
+            Location::Spilled(slot)
         } else {
-            Location::Spilled(self.spill_page(&page)?)
+            self.excess_page_numbers.insert(page_number);
+            Location::Excess(page)
         };
         self.pages.insert(page_number, location);
-        Ok(())
+    }
+
+    pub(crate) fn is_full(&self) -> bool {
+        self.excess_page_numbers.len() >= MAX_EXCESS_PAGE_COUNT
+    }
+
+    /// Moves excess pages into the budget or the spill file, until that fails.
+    pub(crate) fn relocate_excess_pages(&mut self) {
+        while let Some(&page_number) = self.excess_page_numbers.first()
+            && let Location::Excess(page) = &self.pages[&page_number]
+        {
+            self.write_page(page_number, page.clone());
+            if self.excess_page_numbers.contains(&page_number) {
+                return;
+            }
+        }
     }
 
     pub(crate) fn discard_pages(&mut self, mut range: PageRange) {
@@ -144,6 +172,7 @@ impl DirtyPages {
                 self.memory_page_count -= 1;
                 self.budget.page_count.fetch_sub(1, Ordering::Relaxed);
             }
+            Some(Location::Excess(_)) => drop(self.excess_page_numbers.remove(&page_number)),
             Some(Location::Spilled(slot)) => self.free_slots.push(slot),
             None => {}
         }
@@ -163,9 +192,10 @@ impl DirtyPages {
             Some(file) => file,
             None => self.spill_file.insert(tempfile::tempfile_in(&self.budget.spill_directory)?),
         };
-        let slot = self.free_slots.pop().unwrap_or(self.slot_count);
-        self.slot_count = self.slot_count.max(slot + 1);
+        let slot = self.free_slots.last().copied().unwrap_or(self.slot_count);
         file.write_all_at(page, u64::from(slot) * PAGE_BYTES)?;
+        self.free_slots.pop();
+        self.slot_count = self.slot_count.max(slot + 1);
         Ok(slot)
     }
 }

@@ -32,7 +32,7 @@ pub enum FileError {
     #[error("the file system is corrupt: {0}")]
     Corrupt(String),
     /// The uncommitted state is lost. Drop the file system.
-    #[error("cannot access the file of uncommitted pages: {0}")]
+    #[error("cannot read the file of uncommitted pages: {0}")]
     Spill(#[from] std::io::Error),
 }
 

@@ -4,7 +4,7 @@ use std::{ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use pagefork_types::PageNumber;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, PageSource, Transaction,
@@ -35,6 +35,8 @@ pub struct FileSystem {
     /// The last whole content of each page that is partly overwritten.
     pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
+    /// The init forks that have been created since [`Self::open`].
+    pub(crate) init_fork_ids: FxHashSet<InodeId>,
     pub(crate) control: ControlState,
     pub(crate) written_wal: Option<Range<u64>>,
     is_new: bool,
@@ -62,6 +64,7 @@ impl FileSystem {
             is_storage_full: false,
             torn_pages: FxHashMap::default(),
             reference_counts: FxHashMap::default(),
+            init_fork_ids: FxHashSet::default(),
             control: ControlState::default(),
             written_wal: None,
             is_new: false,
@@ -96,6 +99,16 @@ impl FileSystem {
         &self.layers[domain as usize].active
     }
 
+    /// Returns whether a write to `domain` must wait for a commit: either no space is left for its
+    /// pages, or they include a sequence's init fork. Some minor releases copy that file after
+    /// recovery before they have written its replayed page.
+    pub fn requires_commit(&self, domain: Domain) -> bool {
+        let Layers { active, frozen } = &self.layers[domain as usize];
+        active.is_full()
+            || active.has_sequence_init_fork
+            || frozen.as_ref().is_some_and(|pages| pages.has_sequence_init_fork)
+    }
+
     pub(crate) fn get_layers_mut(&mut self, page_number: PageNumber) -> &mut Layers {
         &mut self.layers[Domain::from_page_number(page_number) as usize]
     }
@@ -122,8 +135,8 @@ impl FileSystem {
             let frozen = &mut self.layers[domain as usize].active;
             for (&page_number, whole_page) in &self.torn_pages {
                 let torn_page = frozen.read_page(page_number)?.expect("a torn page is dirty");
-                active.write_page(page_number, torn_page)?;
-                frozen.write_page(page_number, whole_page.clone())?;
+                active.write_page(page_number, torn_page);
+                frozen.write_page(page_number, whole_page.clone());
             }
         }
         let layers = &mut self.layers[domain as usize];

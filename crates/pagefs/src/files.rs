@@ -52,6 +52,13 @@ impl Transaction<'_> {
     }
 
     pub fn write_file(&mut self, id: InodeId, offset: u64, data: &[u8]) -> FileResult<()> {
+        if id.domain == Domain::Local {
+            let pages = &mut self.file_system.layers[Domain::Local as usize].active;
+            pages.relocate_excess_pages();
+            if pages.is_full() {
+                return Err(FileError::NoSpace);
+            }
+        }
         let old_inode = self.read_file_inode(id)?;
         let end = add_length(offset, data.len() as u64)?;
         let mut inode = old_inode;
@@ -88,6 +95,12 @@ impl Transaction<'_> {
 
         if inode.role == Role::Control && end == PAGE_BYTES {
             self.file_system.control = ControlState::decode(&self.read_file_page(&inode, 0)?);
+        } else if end == PAGE_BYTES
+            && self.file_system.control.is_in_production
+            && self.file_system.init_fork_ids.contains(&id)
+            && self.read_file_page(&inode, 0)?.ends_with(&postgres::SEQUENCE_PAGE_SUFFIX)
+        {
+            self.file_system.layers[Domain::Data as usize].active.has_sequence_init_fork = true;
         } else if id.domain == Domain::Wal
             && let Some(positions) = postgres::find_wal_positions(offset, data)
         {

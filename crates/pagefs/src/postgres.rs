@@ -7,6 +7,9 @@ use bytes::Buf;
 use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
 
 pub(crate) const WAL_DIRECTORY: &[u8] = b"pg_wal";
+pub(crate) const INIT_FORK_SUFFIX: &[u8] = b"_init";
+/// `SEQ_MAGIC` and its padding.
+pub(crate) const SEQUENCE_PAGE_SUFFIX: [u8; 8] = 0x1717u64.to_le_bytes();
 pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
 
 /// These files and directory contents are also left out of a base backup.

@@ -50,7 +50,7 @@ impl FileSystem {
                 }
                 _ => drop(self.torn_pages.remove(&page_number)),
             }
-            self.get_layers_mut(page_number).active.write_page(page_number, page)?;
+            self.get_layers_mut(page_number).active.write_page(page_number, page);
         }
         Ok(output)
     }

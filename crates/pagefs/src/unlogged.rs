@@ -1,10 +1,9 @@
 //! Finds the data that only a clean shutdown keeps. Recovery replaces the main fork of each unlogged
 //! relation with a copy of its init fork.
 
-use crate::{DirectoryEntry, FileResult, InodeId, Transaction};
+use crate::{DirectoryEntry, FileResult, InodeId, Transaction, postgres::INIT_FORK_SUFFIX};
 
 const DATABASES_DIRECTORY: &[u8] = b"base";
-const INIT_FORK_SUFFIX: &[u8] = b"_init";
 
 impl Transaction<'_> {
     /// Returns whether recovery would change an unlogged table, index or sequence.

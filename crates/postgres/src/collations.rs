@@ -11,7 +11,8 @@ use crate::server::{Role, Server};
 /// `assets/collation_probe.c` prints it, followed by the versions.
 pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
 pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
-const MIXED_VERSIONS: &str = "an unfinished rebuild";
+/// It is followed by the versions with which the last session ran.
+const MIXED_VERSIONS_PREFIX: &str = "an unfinished rebuild from ";
 /// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`. `template0` has no index on text.
 const LIST_DATABASES: &str =
     "SELECT datname FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
@@ -32,14 +33,18 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
         }
         None => "another version of ICU".to_owned(),
     };
+    let previous_versions = previous_versions.trim_start_matches(MIXED_VERSIONS_PREFIX);
+    // With the former versions, the tenant must be able to correct the row that a check has found.
+    let must_check = previous_versions != versions;
     tracing::info!(previous_versions, versions, "rebuilding a branch's indexes on text");
     // The rebuild is durable through its WAL, whereas the file is durable only once it is persisted.
-    volume.write_root_file(VERSIONS_FILE_NAME, MIXED_VERSIONS.as_bytes()).await?;
+    let mixed_versions = format!("{MIXED_VERSIONS_PREFIX}{previous_versions}");
+    volume.write_root_file(VERSIONS_FILE_NAME, mixed_versions.as_bytes()).await?;
     volume.persist().await?;
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     server.run_admin_sql(include_str!("../assets/create_checker_role.sql")).await?;
     for database in server.run_admin_sql(LIST_DATABASES).await? {
-        update_database(server, &database).await.map_err(|cause| {
+        update_database(server, &database, must_check).await.map_err(|cause| {
             error!(
                 Unavailable,
                 "database {database:?} was ordered by {previous_versions}, and cannot be used with \
@@ -57,7 +62,7 @@ fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
-async fn update_database(server: &Server, database: &Bytes) -> Result<()> {
+async fn update_database(server: &Server, database: &Bytes, must_check: bool) -> Result<()> {
     let hex_name = encode_hex(database);
     let set_allows_connections = async |is_allowed: bool| {
         let sql = format!(
@@ -67,7 +72,7 @@ async fn update_database(server: &Server, database: &Bytes) -> Result<()> {
         server.run_admin_sql(&sql).await.map(|rows| !rows.is_empty())
     };
     let was_closed = set_allows_connections(true).await?;
-    let result = rebuild_and_check(server, database).await;
+    let result = rebuild_and_check(server, database, must_check).await;
     if was_closed {
         set_allows_connections(false).await?;
     }
@@ -93,7 +98,7 @@ async fn find_tenant_setting(
 }
 
 /// The bodies of the tenant's functions are parsed with the tenant's settings.
-async fn rebuild_and_check(server: &Server, database: &Bytes) -> Result<()> {
+async fn rebuild_and_check(server: &Server, database: &Bytes, must_check: bool) -> Result<()> {
     let search_path =
         find_tenant_setting(server, database, "search_path", r#""$user", public"#).await?;
     let has_standard_strings =
@@ -105,7 +110,10 @@ async fn rebuild_and_check(server: &Server, database: &Bytes) -> Result<()> {
     let sql = include_str!("../assets/rebuild_indexes.sql")
         .replace("{apply_tenant_settings}", &apply_settings);
     server.run_sql(Role::Admin, database, sql).await?;
-    check_constraints(server, database, &apply_settings).await
+    if must_check {
+        check_constraints(server, database, &apply_settings).await?;
+    }
+    Ok(())
 }
 
 /// The constraints call the tenant's functions, so the superuser only formats their checks.

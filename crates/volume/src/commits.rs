@@ -138,9 +138,12 @@ impl Branch {
         match domain {
             Domain::Wal => {
                 let dirty_bytes = state.file_system.get_dirty_pages(domain).get_size_bytes();
-                (flush != Flush::Unexpected || dirty_bytes >= WAL_BATCH_BYTES)
+                let must_wait = flush == Flush::Required
+                    || dirty_bytes >= MAX_DIRTY_WAL_BYTES
+                    || state.file_system.requires_commit(domain);
+                (must_wait || flush == Flush::Expected || dirty_bytes >= WAL_BATCH_BYTES)
                     .then(|| self.commits.request_commit(state, domain))
-                    .filter(|_| flush == Flush::Required || dirty_bytes >= MAX_DIRTY_WAL_BYTES)
+                    .filter(|_| must_wait)
             }
             Domain::Data => {
                 let urgency = state.policy.assess_urgency(&state.file_system);

@@ -71,7 +71,9 @@ impl PersistPolicy {
             self.phase = Phase::Persisting;
         }
         let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
-        if self.phase != Phase::Persisting {
+        if self.phase != Phase::Initializing && file_system.requires_commit(Domain::Data) {
+            Urgency::Blocking
+        } else if self.phase != Phase::Persisting {
             Urgency::NotDue
         } else if dirty_bytes >= MAX_DIRTY_BYTES {
             Urgency::Blocking

@@ -167,3 +167,28 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
     assert!(errors.is_empty(), "{errors:#?}");
     Ok(())
 }
+
+/// The versions file is as a start with other libraries leaves it after it has found the violation.
+pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE FUNCTION is_valid(jsonb) RETURNS bool IMMUTABLE RETURN true;
+        CREATE TABLE documents (body jsonb CHECK (is_valid(body))); INSERT INTO documents VALUES ('{}');
+        CREATE OR REPLACE FUNCTION is_valid(jsonb) RETURNS bool IMMUTABLE RETURN $1 ? 'id'";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let path = find_versions_file(&fixture);
+    let versions = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("an unfinished rebuild from {versions}")).unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let session = fixture.connect(0, "main").await;
+
+    let first_result = restart_with_other_libraries(&fixture, "main", session).await;
+    wait_until_stopped(&fixture).await;
+    let second_result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
+    for error in [first_result, second_result].map(describe_error) {
+        assert_contains(&error, "was ordered by glibc 2.17,");
+        assert_contains(&error, "public.documents violates");
+    }
+    Ok(())
+}

@@ -85,6 +85,7 @@ fn main() -> ExitCode {
         collations::check_every_kind_of_partition: [15, 18],
         collations::accept_valid_databases: [15, 18],
         collations::accept_valid_constraints: [15, 18],
+        collations::skip_checks_with_the_former_libraries: [15, 18],
         commands::import_and_export_dumps: [15, 18],
         commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],
@@ -126,6 +127,8 @@ fn main() -> ExitCode {
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::keep_rows_of_a_paused_instance: [15],
+        unlogged::keep_rows_when_pages_cannot_spill: [15, 18],
+        unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
     ];
     libtest_mimic::run(&Arguments::from_args(), trials.into_iter().flatten().collect()).exit_code()

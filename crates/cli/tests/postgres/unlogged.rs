@@ -137,3 +137,44 @@ pub async fn keep_rows_of_a_paused_instance(major_version: u8) -> TestResult {
     assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
     Ok(())
 }
+
+/// The test writes the init fork itself, because current minor releases also restore it from the WAL.
+pub async fn persist_init_fork_of_a_sequence(major_version: u8) -> TestResult {
+    const INIT_FORK_PATH: &str = "base/5/99999_init";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    fixture.fork_branch("main", "parent", None).await;
+    wait_until_stopped(&fixture).await;
+    let session = fixture.connect(0, "parent").await;
+    let find_path = |path: &str| find_versions_file(&fixture).with_file_name(path);
+    let sql = "CREATE UNLOGGED SEQUENCE ids; SELECT pg_relation_filepath('ids') || '_init'";
+    let page = fs::read(find_path(&run_query(&session, sql).await)).unwrap();
+    fs::write(find_path(INIT_FORK_PATH), &page).unwrap();
+    let lsn = run_query(&session, "SELECT pagefork_lsn()").await.parse().unwrap();
+    fixture.fork_branch("parent", "child", Some(lsn)).await;
+    let child_session = fixture.connect(0, "child").await;
+    assert_eq!(run_query(&child_session, "SELECT nextval('ids')").await, "1");
+    assert!(fs::read(find_path(INIT_FORK_PATH)).unwrap() == page);
+    Ok(())
+}
+
+/// A missing spill directory stands in for a full disk.
+pub async fn keep_rows_when_pages_cannot_spill(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, CREATE_TABLE).await;
+    fs::remove_dir(get_mount_point(&fixture).with_file_name("spill")).unwrap();
+    let write_pages = async |persistence: &str, page_count: u32| {
+        let sql = format!(
+            "CREATE {persistence} TABLE pages (content text) WITH (fillfactor = 10);
+            INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, {page_count}); CHECKPOINT"
+        );
+        try_query(&session, &sql).await
+    };
+    assert_contains(&describe_error(write_pages("TEMPORARY", 50_000).await), "53100");
+    write_pages("", 4000).await.unwrap();
+    assert_eq!(run_query(&session, "SELECT count(*) FROM cache").await, "1000");
+    fixture.fork_branch("main", "fork", None).await;
+    let fork_session = fixture.connect(1, "fork").await;
+    assert_eq!(run_query(&fork_session, "SELECT count(*) FROM pages").await, "4000");
+    Ok(())
+}
