@@ -21,7 +21,10 @@ def send_request(
     method: str, path: str, body: dict[str, object] | None = None, precondition: str = ""
 ) -> bytes:
     url = f"{os.environ['PAGEFORK_URL']}/v1/tenants/{os.environ['PAGEFORK_TENANT']}/{path}"
-    headers = {"Authorization": f"Bearer {os.environ['PAGEFORK_TOKEN']}", "Pagefork-If": precondition}
+    headers = {
+        "Authorization": f"Bearer {os.environ['PAGEFORK_TOKEN']}",
+        "Pagefork-If": precondition,
+    }
     request = Request(url, json.dumps(body or {}).encode(), headers, method=method)
     with urlopen(request, timeout=60) as response:
         return bytes(response.read())
