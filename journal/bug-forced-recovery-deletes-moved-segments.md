@@ -15,4 +15,4 @@ placement epoch. If each listed node lacks the segment, is lost or has been remo
 
 **Cost.** One more request for each removal. A replaced copy stays while a listed replica is down. After such a recovery, the segment is unreadable until its holder's next sweep and the move.
 
-**Not covered.** A tenant whose undelete is among the lost entries stays deleted in the partition, although the controller lists it.
+**Elsewhere.** A [lost undelete](bug-forced-recovery-deletes-undeleted-tenant.md) had a similar effect.

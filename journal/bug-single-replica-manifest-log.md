@@ -16,5 +16,5 @@ and deletes them only when every partition reports that no segment lacks a repli
 
 **Suspected, but not a bug.** A read error on the manifest at startup is `Internal`, not `Corrupt`, so the node exits and deletes nothing. `change_nothing_after_a_read_error_at_startup` keeps it so.
 
-**Cost.** One more `fdatasync` for each manifest record; its time was not measured. The manifest's format is 2, and format 1 is converted at the first start. Quarantined files occupy
-space during the repair, so a disk that was over half full cannot take back all its segments until an operator erases it.
+**Cost.** One more `fdatasync` for each manifest record; its time was not measured. The manifest's format is 2, and format 1 is converted at the first start. Quarantined files at first occupied
+space during the repair, which [blocked it](bug-quarantine-blocks-repair.md) on a disk that was over half full.

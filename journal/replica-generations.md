@@ -87,7 +87,7 @@ knows of the move, and still names the old generation.
 ## Costs and limits
 
 - With five voters, a rebooted one waits while another is absent, until that one returns or is drained. With three it already did.
-- A rebooted voter also waits while another voter cannot write its WAL.
+- Step 3 was later [relaxed](bug-unwritable-voter-blocks-reboot.md) for a voter that cannot write its WAL, and the member list of step 1 [got other sources](bug-erased-tombstone-revives-old-log.md).
 - A request to a follower carries one number per replica of the group that has ever rebooted, former ones too: about 11 bytes each.
 - The WAL has a new record, and the identity file has version 2. Both old forms are read.
 - A virtual machine that is reverted together with its memory continues the same generation, and looks like a paused one. No peer can tell.
