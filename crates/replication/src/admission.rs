@@ -188,7 +188,7 @@ pub(crate) async fn collect_all_statuses(
 /// Collects one round of statuses. The error is the reason to wait.
 async fn collect_fence(group: &GroupState, replica: &Replica) -> Result<Fence, String> {
     let statuses = collect_all_statuses(group, replica, &[]).await;
-    compute_fence(replica.id, &[], &statuses)
+    compute_fence(replica.id, &statuses)
 }
 
 /// Records a new generation on the voters, and returns the higher of the fences before and after that.

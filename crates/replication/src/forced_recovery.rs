@@ -144,7 +144,7 @@ fn decide_recovery(
     let (survivors, others): (Statuses, Statuses) =
         statuses.into_iter().partition(|(address, _)| survivor_addresses.contains(address));
     if fence::has_verified_quorum(&survivors)
-        || fence::compute_fence(replica.id, &group.list_members(), &survivors).is_ok()
+        || fence::compute_fence(replica.id, &survivors).is_ok()
     {
         return Ok(Decision::StartNormally);
     }

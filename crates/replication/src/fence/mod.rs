@@ -90,11 +90,7 @@ fn combine_statuses(statuses: &Statuses, membership: &Membership) -> Fence {
 }
 
 /// Returns the fence of the replica `own_id`, or the reason to wait.
-pub(crate) fn compute_fence(
-    own_id: ReplicaId,
-    _members: &[String],
-    statuses: &Statuses,
-) -> Result<Fence, String> {
+pub(crate) fn compute_fence(own_id: ReplicaId, statuses: &Statuses) -> Result<Fence, String> {
     let describe_loss =
         || format!("most members' disks are empty, old or corrupt; {OVERRIDE_ADVICE}");
     let membership = find_latest_membership(statuses).ok_or_else(describe_loss)?;

@@ -444,7 +444,7 @@ impl Model {
         let fence = if self.rule == Rule::VerifiedQuorum && has_verified_quorum(&statuses) {
             combine_statuses(&statuses, find_latest_membership(&statuses)?)
         } else {
-            compute_fence(index as ReplicaId, &[], &statuses).ok()?
+            compute_fence(index as ReplicaId, &statuses).ok()?
         };
         if !matches!(self.rule, Rule::VerifiedQuorum | Rule::NoGenerations) {
             let mut generations: PerNode =

@@ -38,7 +38,7 @@ fn compute_fence_of(trusts: &[Option<Trust>]) -> Option<(u64, u64)> {
         };
         Some((address, status))
     });
-    compute_fence(0, &[], &statuses.collect())
+    compute_fence(0, &statuses.collect())
         .ok()
         .map(|fence| (fence.term, fence.last_log_id.unwrap().index))
 }
