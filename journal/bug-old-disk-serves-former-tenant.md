@@ -11,9 +11,9 @@ its identity file before its role starts. The cached map holds a second copy, in
 present the ID, and refuse another one. An empty node has none and may talk to any peer. When it adopts one, it closes its connections to
 peers that have not presented it. A query node fails `/healthz` once most of its log nodes present another ID.
 
-Data of earlier releases has the ID `Legacy`, which matches only itself and the IDs of upgraded clusters. So nodes start in any order after
+Data of earlier releases has the ID `Legacy`, which matches only itself and, at a controller, the IDs of upgraded clusters. So nodes start in any order after
 an upgrade, and a copy of a disk from before the upgrade still rejoins. The controller draws the ID once the log and storage nodes have
-reported that they have none. If one has an ID, the controller adopts it: otherwise a forced recovery from a copy that precedes the upgrade
+reported that they have none. If [most have an ID](bug-former-node-joins-upgraded-cluster.md), the controller adopts it: otherwise a forced recovery from a copy that precedes the upgrade
 would lock out every node.
 
 A disk that no release with founding IDs has opened cannot be told from an upgraded cluster's own.

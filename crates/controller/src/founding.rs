@@ -8,17 +8,19 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pagefork_membership::SharedFoundingId;
-use pagefork_protocol::cluster::{
-    GetPartitionStatus, NodeInfo, NodeRole, NodeState, SendHeartbeat,
-};
-use pagefork_types::{FoundingId, NodeId, PartitionId, Result, ensure};
+use pagefork_protocol::cluster::{GetPartitionStatus, NodeRole, NodeState, SendHeartbeat};
+use pagefork_types::{FoundingId, PartitionId, Result, ensure};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::{
     sync::watch,
     time::{self, Instant},
 };
 
-use crate::{Controller, state::Command};
+use crate::{
+    Controller,
+    state::{Command, Membership},
+};
 
 /// A running node tries each address of its controllers more often than this while it finds no leader.
 const SOLE_FOUNDER_DELAY: Duration = Duration::from_secs(2);
@@ -57,6 +59,37 @@ pub(crate) fn create_founding_check(
     }
 }
 
+/// Returns the ID for a `Legacy` cluster, once the reports of its log and storage nodes decide it.
+///
+/// Controllers that return to an old copy can lose an ID that the nodes hold. A disk of a former cluster
+/// holds one too, so only a majority's ID is adopted.
+fn choose_founding_id(
+    membership: &Membership,
+    reported_ids: &FxHashMap<String, FoundingId>,
+    generate_id: impl FnOnce() -> u64,
+) -> Option<FoundingId> {
+    // After a forced recovery, the map may lack running nodes and list removed ones.
+    let (map, is_recovered) = (membership.get_map(), membership.has_forced_recovery());
+    let founding_ids: Vec<_> = (reported_ids.iter())
+        .filter(|(address, _)| is_recovered || membership.find_node(address).is_some())
+        .map(|(_, &founding_id)| founding_id)
+        .collect();
+    let nodes = map.list_nodes(NodeRole::Log).chain(map.list_nodes(NodeRole::Storage));
+    let silent_nodes: Vec<_> =
+        nodes.filter(|node| !reported_ids.contains_key(&node.descriptor.address)).collect();
+    let has_all_reports = silent_nodes.iter().all(|node| node.state == NodeState::Lost);
+    let node_count = founding_ids.len() + silent_nodes.len();
+    let voter_count = if is_recovered && has_all_reports { founding_ids.len() } else { node_count };
+    let (final_ids, other_ids): (Vec<_>, Vec<_>) =
+        founding_ids.into_iter().partition(|id| id.is_final());
+    let has_majority =
+        |id: &&FoundingId| final_ids.iter().filter(|other| other == id).count() * 2 > voter_count;
+    final_ids.iter().find(has_majority).copied().or_else(|| {
+        (has_all_reports && other_ids.len() * 2 > node_count)
+            .then(|| FoundingId::Upgraded(generate_id()))
+    })
+}
+
 impl Controller {
     /// Founds the cluster if it is new, and fails if `node_founding_id` belongs to another one.
     pub(crate) async fn initialize_cluster(&self, node_founding_id: FoundingId) -> Result<()> {
@@ -82,12 +115,9 @@ impl Controller {
         self.state_machine.read_state().membership.get_map().founding_id
     }
 
-    /// Records what the releases without founding IDs did not, before a node receives the map.
-    pub(crate) async fn upgrade_cluster(
-        &self,
-        node_id: NodeId,
-        request: &SendHeartbeat,
-    ) -> Result<()> {
+    /// Records what the releases without founding IDs did not, before a node receives the map. Fails for
+    /// a node whose ID the cluster has not adopted.
+    pub(crate) async fn upgrade_cluster(&self, request: &SendHeartbeat) -> Result<()> {
         let partition_ids: Vec<_> = {
             let state = self.state_machine.read_state();
             let unfounded_ids = state.membership.get_map().unfounded_partition_ids.iter().copied();
@@ -99,26 +129,25 @@ impl Controller {
         if self.get_state_founding_id() != FoundingId::Legacy {
             return Ok(());
         }
-        // A forced recovery from an old copy can lose an ID that the nodes hold, so they are heard first.
-        let founding_id = match request.founding_id {
-            FoundingId::Upgraded(_) => request.founding_id,
-            _ if self.record_legacy_node(node_id) => {
-                FoundingId::Upgraded(self.random.generate_u64())
+        let chosen_id = {
+            let mut reported_ids = self.reported_founding_ids.lock();
+            if matches!(request.descriptor.role, NodeRole::Log | NodeRole::Storage) {
+                reported_ids.insert(request.descriptor.address.clone(), request.founding_id);
             }
-            _ => return Ok(()),
+            let membership = &self.state_machine.read_state().membership;
+            choose_founding_id(membership, &reported_ids, || self.random.generate_u64())
         };
-        self.group.propose(Command::SetFoundingId(founding_id)).await?
-    }
-
-    /// Returns whether most log and storage nodes, and all that are not lost, have reported no founding ID.
-    fn record_legacy_node(&self, node_id: NodeId) -> bool {
-        let (map, mut legacy_node_ids) = (self.cluster.get_map(), self.legacy_node_ids.lock());
-        legacy_node_ids.insert(node_id);
-        let nodes = map.list_nodes(NodeRole::Log).chain(map.list_nodes(NodeRole::Storage));
-        let (legacy_nodes, silent_nodes): (Vec<&NodeInfo>, Vec<_>) =
-            nodes.partition(|node| legacy_node_ids.contains(&node.id));
-        legacy_nodes.len() > silent_nodes.len()
-            && silent_nodes.iter().all(|node| node.state == NodeState::Lost)
+        if let Some(founding_id) = chosen_id {
+            return self.group.propose(Command::SetFoundingId(founding_id)).await?;
+        }
+        ensure!(
+            !request.founding_id.is_final(),
+            Unavailable,
+            "the node has founding_id={}, which most log and storage nodes have not reported; its \
+             data directory may belong to another cluster",
+            request.founding_id
+        );
+        Ok(())
     }
 
     /// Runs on the leader.
@@ -146,5 +175,44 @@ impl Controller {
             _ => return,
         };
         let _ = self.group.propose(command).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::{
+        FoundingId::{Legacy, Upgraded},
+        Timestamp,
+    };
+
+    use super::*;
+    use crate::state::tests::Fixture;
+
+    /// The reports come from consecutive log nodes, starting at `first_index`. A new ID is 9.
+    fn choose_id(
+        fixture: &Fixture,
+        first_index: usize,
+        reports: &[FoundingId],
+    ) -> Option<FoundingId> {
+        let addresses = (first_index..).map(|index| format!("log:{index}"));
+        let reported_ids = addresses.zip(reports.iter().copied()).collect();
+        choose_founding_id(&fixture.state.membership, &reported_ids, || 9)
+    }
+
+    #[test]
+    fn adopt_only_the_founding_id_of_a_majority() {
+        let mut fixture = Fixture::new(3, None);
+        fixture.add_log_nodes(&["a", "b", "c"]);
+        assert_eq!(choose_id(&fixture, 0, &[Upgraded(1)]), None);
+        assert_eq!(choose_id(&fixture, 0, &[Legacy, Legacy]), None);
+        assert_eq!(choose_id(&fixture, 0, &[Upgraded(1), Legacy, Legacy]), Some(Upgraded(9)));
+        assert_eq!(choose_id(&fixture, 0, &[Upgraded(1); 2]), Some(Upgraded(1)));
+        assert_eq!(choose_id(&fixture, 3, &[Upgraded(1); 4]), None);
+
+        fixture.state.membership.skip_lost_partition_ids(Timestamp(1));
+        assert_eq!(choose_id(&fixture, 3, &[Upgraded(1); 4]), Some(Upgraded(1)));
+        assert_eq!(choose_id(&fixture, 3, &[Upgraded(1); 3]), None);
+        fixture.lose_nodes(&[1, 2, 3]);
+        assert_eq!(choose_id(&fixture, 3, &[Upgraded(1); 3]), Some(Upgraded(1)));
     }
 }

@@ -24,9 +24,9 @@ use pagefork_membership::{Cluster, SharedFoundingId};
 use pagefork_platform::{Environment, RandomSource};
 use pagefork_replication::{Group, ReplicationConfig, ReplicationHost};
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{NodeId, Result, TenantLayout, ensure};
+use pagefork_types::{FoundingId, NodeId, Result, TenantLayout, ensure};
 use parking_lot::Mutex;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 pub use crate::partition_count::PartitionCount;
 use crate::{
@@ -91,8 +91,8 @@ struct Controller {
     config: ControllerConfig,
     random: Arc<dyn RandomSource>,
     founding_id: SharedFoundingId,
-    /// The nodes that have sent a heartbeat while the cluster had no final founding ID.
-    legacy_node_ids: Mutex<FxHashSet<NodeId>>,
+    /// By address, what the log and storage nodes have reported while the cluster's ID was `Legacy`.
+    reported_founding_ids: Mutex<FxHashMap<String, FoundingId>>,
     /// On the leader, the number of failure checks since each node's last heartbeat.
     missed_check_counts: Mutex<FxHashMap<NodeId, u32>>,
     /// On the leader, what the heartbeats have reported.
@@ -149,7 +149,7 @@ pub async fn start_controller(
         config,
         random: environment.random,
         founding_id,
-        legacy_node_ids: Mutex::default(),
+        reported_founding_ids: Mutex::default(),
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
         reported_members,

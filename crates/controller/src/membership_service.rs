@@ -42,9 +42,9 @@ impl Controller {
         self.reported_members.lock().record_heartbeat(&request);
         // A deposed leader that kept accepting heartbeats would hide the nodes from its successor.
         self.group.confirm_leadership().await?;
+        self.upgrade_cluster(&request).await?;
         let node_id = self.register_node(&request).await?;
         self.missed_check_counts.lock().remove(&node_id);
-        self.upgrade_cluster(node_id, &request).await?;
         if let Some(load) = request.load {
             self.load_tracker.lock().record_load(node_id, load, Instant::now());
         }
