@@ -21,7 +21,8 @@ A warning does not stop the `delete` that follows in a cron job.
 
 ## Tests
 
-`overlaps::keep_the_source_of_an_incomplete_restore` in the backup tests reaches the check through an incomplete restore. No test reaches it through a recovery.
+`overlaps::keep_the_source_of_an_incomplete_restore` in the backup tests reaches the check through an incomplete restore.
+`forced_recovery::refuse_to_omit_a_tenant_that_the_log_lost` reaches it through a recovery.
 
 ## Cost
 

@@ -108,14 +108,24 @@ pub async fn create_backup(
         for pass_number in 1.. {
             let deleted_keys =
                 job.update_entries(&pass.summaries, &mut entries, &mut changed_keys).await?;
-            // A backup that was published meanwhile may have later commits, and must not precede this one.
-            let is_overtaken = pass_number < MAX_PASS_COUNT
-                && repository.get_next_number().await? != pass.backup_number;
-            if deleted_keys.is_empty() && !is_overtaken {
+            let may_repeat = pass_number < MAX_PASS_COUNT;
+            if !selection.is_empty()
+                && deleted_keys.is_empty()
+                && !(may_repeat && repository.get_next_number().await? != pass.backup_number)
+            {
                 break;
             }
-            // This fails for a named tenant that is still deleted.
+            // This fails for a named tenant that is still deleted, and for a restore that began meanwhile.
             let next_pass = job.begin_pass(&selection, false).await?;
+            let new_names = (next_pass.summaries.iter())
+                .filter(|summary| !entries.contains_key(&get_key(summary)))
+                .map(|summary| summary.name.clone())
+                .collect();
+            // A tenant may have been restored meanwhile from a backup that this one replaces. A backup that
+            // was published meanwhile may have later commits, and must not precede this one.
+            let is_overtaken = may_repeat
+                && (!job.find_backups_by_tenant(new_names).await?.is_empty()
+                    || repository.get_next_number().await? != pass.backup_number);
             let is_incomplete = entries.len() < selection.len().max(1)
                 || next_pass
                     .summaries
@@ -133,7 +143,12 @@ pub async fn create_backup(
         let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
         lock.check_validity()?;
-        let root = Root { created_at: pass.start_time, selection, tenants };
+        let root = Root {
+            created_at: pass.start_time,
+            selection,
+            tenants,
+            map_version: Some(pass.map_version),
+        };
         Ok((repository.write_root(pass.backup_number, &root).await?, root.tenants.len()))
     });
     let (id, tenant_count) = backup.await?;

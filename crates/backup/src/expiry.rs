@@ -1,17 +1,28 @@
 //! Selects the backups that `delete --keep` removes.
 //!
 //! A backup's number is no evidence that it holds an older one's data: it may come from a replacement
-//! cluster that is partly restored, or from another tenant with the same name.
+//! cluster that is partly restored, from another tenant with the same name, or from after a forced recovery.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_protocol::storage::MIN_RECOVERED_LSN;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Repository, format::Root, repository::ignore_damage, verify_backup};
+use crate::{
+    Repository,
+    format::{Manifest, Root},
+    repository::ignore_damage,
+    tree::find_timeline,
+    verify_backup,
+};
 
 const MAX_CONCURRENT_READS: usize = 16;
+/// A forced recovery raises the map version to the time in microseconds, which exceeds this.
+const MIN_RECOVERED_MAP_VERSION: u64 = MIN_RECOVERED_LSN.0;
+/// Two forced recoveries are more than this many microseconds apart.
+const MIN_RECOVERY_VERSION_STEP: u64 = 100_000;
 
 /// The backups that the kept number of newer ones with the same selection of tenants follow.
 #[derive(Default)]
@@ -56,8 +67,26 @@ pub async fn list_expired_backups(
     Ok(expired)
 }
 
-/// Returns whether `newer` has a tenant of `older`, and none at an earlier LSN. A common tenant shows that
-/// both come from one cluster, which has therefore deleted the tenants that `newer` lacks.
+/// Returns whether the two map versions exclude a forced recovery of the controller between them.
+pub(crate) fn is_directory_continued(older_version: u64, newer_version: u64) -> bool {
+    newer_version.checked_sub(older_version).is_some_and(|step| {
+        newer_version < MIN_RECOVERED_MAP_VERSION || step < MIN_RECOVERY_VERSION_STEP
+    })
+}
+
+/// Returns whether the two manifests exclude a forced recovery of the log between them. A recovery gives
+/// every branch a new timeline, so no timeline is live both before and after it.
+fn is_tenant_continued(older: &Manifest, newer: &Manifest) -> bool {
+    let has_common_live_timeline = (older.description.timelines.iter())
+        .filter(|timeline| timeline.branch.is_some())
+        .filter_map(|timeline| find_timeline(&newer.description, timeline.link.id))
+        .any(|timeline| timeline.branch.is_some());
+    older.lsn <= newer.lsn && (newer.lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
+}
+
+/// Returns whether each tenant of `older` is continued in `newer`, or was deleted by a user. A common
+/// tenant shows that both come from one cluster, whose directory drops a tenant only by a deletion or by a
+/// forced recovery.
 async fn is_superseded(repository: &Repository, older: &Root, newer: &Root) -> Result<bool> {
     let newer_entries: FxHashMap<_, _> =
         newer.tenants.iter().map(|entry| (entry.key, entry)).collect();
@@ -67,14 +96,20 @@ async fn is_superseded(repository: &Repository, older: &Root, newer: &Root) -> R
     if pairs.is_empty() {
         return Ok(older.tenants.is_empty());
     }
+    let are_omissions_deletions = (newer.map_version)
+        .is_some_and(|version| is_directory_continued(older.map_version.unwrap_or(0), version));
+    if pairs.len() < older.tenants.len() && !are_omissions_deletions {
+        return Ok(false);
+    }
     stream::iter(pairs)
         .map(async |(older, newer)| {
             if older.fingerprint == newer.fingerprint {
                 return Ok(true);
             }
-            let newer_lsn = repository.read_manifest(newer).await?.lsn;
+            let newer_manifest = repository.read_manifest(newer).await?;
             let older_manifest = ignore_damage(repository.read_manifest(older).await)?;
-            Ok(older_manifest.is_none_or(|manifest| manifest.lsn <= newer_lsn))
+            Ok(older_manifest
+                .is_none_or(|manifest| is_tenant_continued(&manifest, &newer_manifest)))
         })
         .buffer_unordered(MAX_CONCURRENT_READS)
         .try_all(std::future::ready)

@@ -1,4 +1,4 @@
-//! The stored format, version 1.
+//! The stored format, version 2. Version 1 lacks [`Root::map_version`].
 //!
 //! | Path | Content |
 //! |---|---|
@@ -24,7 +24,7 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 1;
+const FORMAT_VERSION: u32 = 2;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -95,6 +95,9 @@ pub struct Root {
     pub selection: Vec<String>,
     /// Sorted by name.
     pub tenants: Vec<TenantEntry>,
+    /// The response to `GetMapVersion` when the tenants were listed.
+    #[serde(deserialize_with = "codec::deserialize_since::<2, _, _>")]
+    pub map_version: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -197,7 +200,7 @@ pub fn decode_object<T: DeserializeOwned>(path: &Path, bytes: &[u8]) -> Result<T
     );
     let version = u32::from_le_bytes(*version);
     ensure!(version <= FORMAT_VERSION, NewerFormat { path: path.clone(), version });
-    Ok(codec::decode(&lz4_flex::block::decompress_size_prepended(payload)?)?)
+    Ok(codec::decode_version(&lz4_flex::block::decompress_size_prepended(payload)?, version)?)
 }
 
 #[cfg(test)]
@@ -249,10 +252,11 @@ mod tests {
 
     #[test]
     fn distinguish_newer_format_from_damage() {
-        let (path, mut bytes) = (Path::from("a"), [&MAGIC[..], &2u32.to_le_bytes()].concat());
+        let (path, mut bytes) =
+            (Path::from("a"), [&MAGIC[..], &(FORMAT_VERSION + 1).to_le_bytes()].concat());
         bytes.extend(compute_checksum(&path, &bytes).to_le_bytes());
         assert!(decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
-        bytes[MAGIC.len()] = 3;
+        bytes[MAGIC.len()] += 1;
         assert!(!decode_object::<u8>(&path, &bytes).unwrap_err().is::<NewerFormat>());
     }
 

@@ -5,7 +5,8 @@
 //! - A page version is identified by its tenant, page number and LSN, and is stored once.
 //! - Each object is checked when it is read, and each page against its writer's checksum.
 //! - A new backup shares only objects that it has read and found intact.
-//! - A backup expires only if a newer, intact one continues the history of its tenants.
+//! - A backup expires only if a newer, intact one continues the history of each of its tenants, or shows
+//!   that a user deleted the tenant.
 
 mod blocks;
 mod cluster;

@@ -1,19 +1,30 @@
 //! Selects the tenants that one pass of `create` copies, and the number that orders its backup.
 
-use anyhow::{Result, bail, ensure};
-use pagefork_protocol::backup::{SummarizeTenants, TenantSummary};
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use pagefork_protocol::backup::{GetMapVersion, SummarizeTenants, TenantSummary};
 use pagefork_types::Timestamp;
+use rustc_hash::{FxHashMap, FxHashSet};
+use tokio::time::{self, Instant};
 
 use crate::{
-    cluster::{send_first_request, send_read},
+    cluster::{has_error_code, send_first_request, send_read},
     create::BackupJob,
+    expiry::is_directory_continued,
     repository::ignore_damage,
 };
+
+/// How long the directory and a log partition may disagree about a tenant that is being created,
+/// deleted or undeleted.
+const TENANT_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
+const TENANT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 
 pub(crate) struct Pass {
     /// Exceeds the number of each backup that was complete before the tenants were listed.
     pub backup_number: u64,
     pub start_time: Timestamp,
+    pub map_version: u64,
     pub summaries: Vec<TenantSummary>,
 }
 
@@ -22,19 +33,25 @@ impl BackupJob {
     pub async fn begin_pass(&self, selection: &[String], is_first: bool) -> Result<Pass> {
         let backup_number = self.repository.get_next_number().await?;
         let start_time = Timestamp(jiff::Timestamp::now().as_microsecond().try_into()?);
+        let map_version = match is_first {
+            true => send_first_request(&self.client, &GetMapVersion).await?,
+            false => send_read(&self.client, &GetMapVersion).await?,
+        };
+        // The audit log records only a listing without a cursor.
+        let first_cursor = (!is_first).then(Default::default);
         let mut summaries = Vec::<TenantSummary>::new();
         loop {
             let request = match selection.get(summaries.len()) {
                 Some(name) => SummarizeTenants::Named(name.clone()),
                 None if selection.is_empty() => SummarizeTenants::After(
-                    summaries.last().map(|last| (last.name.clone(), last.id)),
+                    summaries
+                        .last()
+                        .map(|last| (last.name.clone(), last.id))
+                        .or(first_cursor.clone()),
                 ),
                 None => break,
             };
-            let page = match is_first && summaries.is_empty() {
-                true => send_first_request(&self.client, &request).await?,
-                false => send_read(&self.client, &request).await?,
-            };
+            let page = send_read(&self.client, &request).await?;
             if page.is_empty() {
                 break;
             }
@@ -43,31 +60,64 @@ impl BackupJob {
         if selection.is_empty() {
             let incomplete_tenants =
                 summaries.extract_if(.., |summary| summary.fingerprint.is_none());
-            let incomplete_names: Vec<_> = incomplete_tenants.map(|summary| summary.name).collect();
-            self.check_omission(&incomplete_names).await?;
+            let incomplete_names = incomplete_tenants.map(|summary| summary.name).collect();
+            for (name, backup_id) in self.find_backups_by_tenant(incomplete_names).await? {
+                summaries.extend(self.wait_for_tenant_change(&name, &backup_id).await?);
+            }
         }
+        ensure!(
+            is_directory_continued(map_version, send_read(&self.client, &GetMapVersion).await?),
+            "a forced recovery of the controller followed map_version={map_version}; repeat the command"
+        );
         // An empty replacement cluster must not make the newest backup an empty one.
         ensure!(!summaries.is_empty(), "the cluster has no tenant to back up");
-        Ok(Pass { backup_number, start_time, summaries })
+        Ok(Pass { backup_number, start_time, map_version, summaries })
     }
 
-    /// Fails if a backup has a tenant of `names`. A newer backup of the cluster without that tenant would
-    /// count as evidence of its deletion, and a rerun of its restore would select it.
-    async fn check_omission(&self, names: &[String]) -> Result<()> {
+    /// Maps each of `names` that a backup contains to the ID of the newest such backup.
+    pub async fn find_backups_by_tenant(
+        &self,
+        mut names: FxHashSet<String>,
+    ) -> Result<FxHashMap<String, String>> {
+        let mut backup_ids = FxHashMap::default();
         if names.is_empty() {
-            return Ok(());
+            return Ok(backup_ids);
         }
         for id in self.repository.list_backup_ids().await? {
             let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
-            if let Some(tenant) = root.tenants.iter().find(|tenant| names.contains(&tenant.name)) {
-                bail!(
-                    "no backup was created, because it would replace backup {id} without tenant {:?}, \
-                     which cannot be read: its restore is incomplete, or its log partition has lost it; \
-                     finish the restore, purge the tenant and restore it, or name the others with --tenant",
-                    tenant.name
-                );
-            }
+            let found_names = root.tenants.iter().filter_map(|tenant| names.take(&tenant.name));
+            backup_ids.extend(found_names.map(|name| (name, id.clone())));
         }
-        Ok(())
+        Ok(backup_ids)
+    }
+
+    /// Returns the summary of a listed tenant that had no fingerprint, or `None` if it is deleted. Fails if
+    /// it stays unreadable: a backup of the cluster without it would count as evidence of its deletion, and
+    /// a rerun of its restore would select that backup.
+    async fn wait_for_tenant_change(
+        &self,
+        name: &str,
+        backup_id: &str,
+    ) -> Result<Option<TenantSummary>> {
+        let deadline = Instant::now() + TENANT_CHANGE_TIMEOUT;
+        loop {
+            let is_last_attempt = Instant::now() >= deadline;
+            let summaries =
+                match send_read(&self.client, &SummarizeTenants::Named(name.into())).await {
+                    Err(error) if has_error_code(&error, "tenant_not_found") => return Ok(None),
+                    result => result?,
+                };
+            if let Some(summary) = summaries.into_iter().find(|it| it.fingerprint.is_some()) {
+                return Ok(Some(summary));
+            }
+            ensure!(
+                !is_last_attempt,
+                "no backup was created, because it would replace backup {backup_id} without tenant {name:?}, \
+                 which cannot be read: its restore is incomplete, or its log partition has lost it; \
+                 finish the restore, name the others with --tenant, or suspend `backup delete --keep` \
+                 while you purge the tenant and restore it"
+            );
+            time::sleep(TENANT_POLL_INTERVAL).await;
+        }
     }
 }

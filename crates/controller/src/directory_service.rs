@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::{
+    backup::GetMapVersion,
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
         DirectoryEntry, DirectoryRequestKey, ListTenants, PurgeTenant, ResolveTenant,
@@ -84,6 +85,10 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
         let CheckTenantsAreLive { tenant_ids } = request;
         Ok(controller.read_directory().await?.check_tenants_are_live(tenant_ids))
+    });
+    router.add_route(controller.clone(), async |controller: Arc<Controller>, _: GetMapVersion| {
+        controller.read_directory().await?;
+        Ok(controller.state_machine.read_state().membership.get_map().version)
     });
     router.add_route(controller.clone(), Controller::watch_directory);
 }

@@ -148,6 +148,12 @@ pub struct TenantSummary {
     pub fingerprint: Option<u64>,
 }
 
+/// Over HTTP, and to the controller: a linearizable read of `ClusterMap::version`. A forced recovery of the
+/// controller raises it to the time in microseconds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetMapVersion;
+define_request!(453, GetMapVersion => u64);
+
 /// Over HTTP: creates the tenant unless it exists, and appends [`RestoreStep::Begin`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BeginRestore {

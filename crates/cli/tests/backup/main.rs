@@ -5,6 +5,7 @@
 
 mod failures;
 mod fixture;
+mod forced_recovery;
 mod overlaps;
 mod page_model;
 mod pins;
@@ -42,6 +43,11 @@ fn main() -> ExitCode {
         create_trial!(failures::separate_nested_locations),
         create_trial!(failures::outlast_node_restarts),
         create_trial!(failures::survive_killed_commands),
+        create_trial!(forced_recovery::keep_the_last_backup_of_lost_commits),
+        create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_the_directory_lost),
+        create_trial!(forced_recovery::refuse_to_omit_a_tenant_that_the_log_lost),
+        create_trial!(overlaps::detect_a_restore_that_begins_during_the_copy),
+        create_trial!(overlaps::omit_a_tenant_that_is_deleted_after_its_listing),
         create_trial!(overlaps::keep_later_commits_of_overlapping_backups),
         create_trial!(overlaps::omit_only_unnamed_tenants_that_stay_deleted),
         create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),

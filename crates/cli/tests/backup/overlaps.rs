@@ -3,7 +3,7 @@
 use std::cell::Cell;
 
 use pagefork_protocol::{
-    backup::{BeginRestore, ListVersions, PinAction, SubmitRecord},
+    backup::{BeginRestore, ListVersions, PinAction, SubmitRecord, SummarizeTenants},
     record::{Record, STAGE_TIMEOUT},
     tenant::Engine,
 };
@@ -15,6 +15,12 @@ use crate::{fixture::*, proxy::ProxiedRequest};
 
 async fn call_api(cluster: &TestCluster, method: Method, path: &str) {
     cluster.client.send_raw(method, path, &[], "").await.unwrap().check_status().unwrap();
+}
+
+async fn begin_restore(cluster: &TestCluster, name: &str) {
+    let request =
+        BeginRestore { name: name.into(), source: 0, engine: Engine::Sqlite, page_size: 4096 };
+    send_request(&cluster.client, &request).await.unwrap();
 }
 
 pub async fn keep_later_commits_of_overlapping_backups() {
@@ -96,14 +102,55 @@ pub async fn keep_the_source_of_an_incomplete_restore() {
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
     assert_eq!(report["deleted_ids"], serde_json::json!([older_id]));
 
-    let request =
-        BeginRestore { name: "second".into(), source: 0, engine: Engine::Sqlite, page_size: 4096 };
-    send_request(&cluster.client, &request).await.unwrap();
+    begin_restore(&cluster, "second").await;
     assert_contains(&location.capture_error(&cluster, "create").await, "restore is incomplete");
     location.run_command(&cluster, "create --tenant first").await;
     location.run_command(&cluster, &format!("restore {source_id}")).await;
     assert_eq!(read_rows(&cluster.client, "second", "main").await, expected_rows);
     location.run_command(&cluster, "create").await;
+}
+
+pub async fn detect_a_restore_that_begins_during_the_copy() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    location.run_command(&cluster, "create").await;
+    for is_restore_complete in [false, true] {
+        call_api(&cluster, Method::DELETE, "/v1/tenants/acme?purge=true").await;
+        let is_first_copy = Cell::new(true);
+        let restore_during_copy = async |request: &ProxiedRequest| {
+            if request.decode_body::<ListVersions>().is_some() && is_first_copy.take() {
+                match is_restore_complete {
+                    true => drop(location.run_command(&cluster, "restore --tenant acme").await),
+                    false => begin_restore(&cluster, "acme").await,
+                }
+            }
+        };
+        let output =
+            location.run_through_proxy(&cluster, "create --full", restore_during_copy).await;
+        assert_eq!(output.is_ok(), is_restore_complete, "{output:?}");
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        location.run_command(&cluster, "verify --tenant acme").await;
+    }
+}
+
+pub async fn omit_a_tenant_that_is_deleted_after_its_listing() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    location.run_command(&cluster, "create").await;
+    // An incomplete tenant is listed without a fingerprint, like one that is deleted during the listing.
+    call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+    begin_restore(&cluster, "acme").await;
+    let is_live = Cell::new(true);
+    let delete_after_listing = async |request: &ProxiedRequest| {
+        if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_)))) && is_live.take()
+        {
+            call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+        }
+    };
+    let output = location.run_through_proxy(&cluster, "create", delete_after_listing).await;
+    assert_eq!(output.unwrap().parse::<serde_json::Value>().unwrap()["tenant_count"], 1);
 }
 
 pub async fn refuse_a_pin_that_lapsed_and_was_created_again() {

@@ -31,7 +31,7 @@ async fn read_request(stream: &mut BufReader<TcpStream>) -> Option<ProxiedReques
     while !head.ends_with("\r\n\r\n") {
         stream.read_line(&mut head).await.ok().filter(|&length| length > 0)?;
     }
-    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap_or("0");
     let mut body = vec![0; length.parse().unwrap()];
     stream.read_exact(&mut body).await.ok()?;
     Some(ProxiedRequest { path: head.split(' ').nth(1).unwrap().to_owned(), body })

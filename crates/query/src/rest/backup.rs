@@ -17,8 +17,8 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, DescribePin, GetFingerprint, HTTP_PATH_PREFIX, ListVersions, RestoreStep,
-        SubmitRecord, SummarizeTenants, TenantSummary,
+        BeginRestore, DescribePin, GetFingerprint, GetMapVersion, HTTP_PATH_PREFIX, ListVersions,
+        RestoreStep, SubmitRecord, SummarizeTenants, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -46,6 +46,12 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
     let cluster = Cluster::new(rpc, Vec::new(), state.cluster.subscribe_to_map());
     Router::new()
         .merge(create_route(&cluster, summarize_tenants))
+        .merge(create_route(
+            &cluster,
+            async |context: RequestContext, _, request: GetMapVersion| {
+                context.state.cluster.query_controller(&request).await
+            },
+        ))
         .merge(create_route(&cluster, begin_restore))
         .merge(create_route(&cluster, submit_record))
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {

@@ -1,0 +1,101 @@
+//! The scheduled `create` and `delete --keep` after a forced recovery has lost backed-up data.
+
+use std::{path::Path, process::Command};
+
+use pagefork_sdk::Method;
+use pagefork_test_support::{
+    NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success, use_single_nodes,
+};
+use serde_json::{Value, json};
+
+use crate::fixture::*;
+
+async fn start_recovering_cluster() -> TestCluster {
+    let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
+        use_single_nodes(config);
+        for role_config in [&mut config.controller, &mut config.log] {
+            role_config.extra_arguments.push("--force-recovery".to_owned());
+        }
+    })
+    .await;
+    load_tenant(&cluster.client, "older", 2).await;
+    cluster
+}
+
+fn copy_directory(source: &Path, destination: &Path) {
+    assert!(Command::new("cp").arg("-aT").args([source, destination]).status().unwrap().success());
+}
+
+async fn wait_until_readable(cluster: &TestCluster) {
+    let read_table = async || cluster.client.execute_sql("older", "main", "SELECT id FROM t").await;
+    retry_until_success(read_table, TEST_TIMEOUT).await;
+}
+
+/// Backs up the effects of `change_data`, and recovers `role` from a copy without them. Returns the backup's ID.
+async fn lose_backed_up_changes(
+    cluster: &TestCluster,
+    location: &Location,
+    role: NodeRole,
+    change_data: impl AsyncFnOnce(),
+) -> String {
+    let (node_id, copy) = (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap());
+    cluster.kill_node(node_id).await;
+    copy_directory(&cluster.get_node(node_id).data_dir, copy.path());
+    cluster.restart_node(node_id).await.unwrap();
+    cluster.wait_until_serving().await.unwrap();
+    wait_until_readable(cluster).await;
+    change_data().await;
+    let backup_id = get_id(&location.run_command(cluster, "create").await);
+    cluster.erase_node(node_id).await.unwrap();
+    copy_directory(copy.path(), &cluster.get_node(node_id).data_dir);
+    cluster.start_node(node_id).await.unwrap();
+    wait_until_readable(cluster).await;
+    backup_id
+}
+
+/// Returns the ID of the new backup, and those of the deleted ones.
+async fn run_backup_job(cluster: &TestCluster, location: &Location) -> (String, Value) {
+    let backup_id = get_id(&location.run_command(cluster, "create").await);
+    (backup_id, location.run_command(cluster, "delete --keep 1 --yes").await["deleted_ids"].take())
+}
+
+pub async fn keep_the_last_backup_of_lost_commits() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let change_data = async || update_rows(&cluster.client, "older", "main", "true").await;
+    let mut expected_ids = json!([]);
+    for _ in 0..2 {
+        lose_backed_up_changes(&cluster, &location, NodeRole::Log, &change_data).await;
+        let (backup_id, deleted_ids) = run_backup_job(&cluster, &location).await;
+        assert_eq!(deleted_ids, expected_ids);
+        expected_ids = json!([backup_id]);
+    }
+}
+
+pub async fn keep_the_last_backup_of_a_tenant_that_the_directory_lost() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let mut expected_ids = Vec::new();
+    for name in ["first", "second"] {
+        let change_data = async || drop(load_tenant(&cluster.client, name, 2).await);
+        let source_id =
+            lose_backed_up_changes(&cluster, &location, NodeRole::Controller, change_data).await;
+        let (backup_id, deleted_ids) = run_backup_job(&cluster, &location).await;
+        assert_eq!(deleted_ids, json!(expected_ids));
+        location.run_command(&cluster, &format!("verify {source_id} --tenant {name}")).await;
+        expected_ids = vec![backup_id];
+    }
+
+    // The last backup of a tenant that a user deleted still expires.
+    load_tenant(&cluster.client, "deleted", 2).await;
+    expected_ids.insert(0, get_id(&location.run_command(&cluster, "create").await));
+    let response = cluster.client.send_raw(Method::DELETE, "/v1/tenants/deleted", &[], "").await;
+    response.unwrap().check_status().unwrap();
+    assert_eq!(run_backup_job(&cluster, &location).await.1, json!(expected_ids));
+}
+
+pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
+    let (cluster, location) = (start_recovering_cluster().await, Location::create_directory());
+    let change_data = async || drop(load_tenant(&cluster.client, "lost", 2).await);
+    let source_id = lose_backed_up_changes(&cluster, &location, NodeRole::Log, change_data).await;
+    let error = location.capture_error(&cluster, "create").await;
+    assert_contains(&error, &format!("would replace backup {source_id}"));
+}
