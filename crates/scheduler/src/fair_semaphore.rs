@@ -161,6 +161,13 @@ impl Permit {
     pub fn add_cost(&mut self, cost: u64) {
         self.added_cost += cost;
     }
+
+    /// Releases the permits above `max_permit_count`.
+    pub fn release_excess(&mut self, max_permit_count: u64) {
+        let excess_count = self.permit_count.saturating_sub(max_permit_count);
+        self.permit_count -= excess_count;
+        self.semaphore.0.lock().release_permits(excess_count);
+    }
 }
 
 impl Drop for Permit {

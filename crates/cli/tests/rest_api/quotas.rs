@@ -12,7 +12,7 @@ use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_un
 use serde_json::{Value, json};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpSocket,
+    net::{TcpSocket, TcpStream},
 };
 
 use crate::fixture::{
@@ -217,9 +217,8 @@ async fn bound_the_lists_in_progress() {
     }
 }
 
-#[tokio::test]
-async fn count_a_list_until_its_response_is_read() {
-    let fixture = Fixture::start().await;
+/// Returns connections whose unread responses to the tenant's token hold all of its list permits.
+async fn exhaust_list_permits(fixture: &Fixture) -> Vec<TcpStream> {
     let parent = "p".repeat(250);
     fixture.fork_branch(&parent, "main").await;
     let fork_branch =
@@ -243,8 +242,27 @@ async fn count_a_list_until_its_response_is_read() {
         stream.read_exact(&mut status_line).await.unwrap();
         streams.push(stream);
     }
-    drop(streams);
+    streams
+}
+
+async fn wait_for_list_admission(fixture: &Fixture, timeout: Duration) {
     let is_admitted =
         async || send_request(&fixture.cluster.client, "GET", BRANCHES_PATH, "").await.0 == 200;
-    wait_until(is_admitted, TEST_TIMEOUT).await;
+    wait_until(is_admitted, timeout).await;
+}
+
+#[tokio::test]
+async fn count_a_list_until_its_response_is_read() {
+    let fixture = Fixture::start().await;
+    drop(exhaust_list_permits(&fixture).await);
+    wait_for_list_admission(&fixture, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn end_the_unread_lists_of_a_revoked_token() {
+    let fixture = Fixture::start().await;
+    let _streams = exhaust_list_permits(&fixture).await;
+    fixture.admins[0].revoke_token(TENANT, &fixture.tenant.token_id).await.unwrap();
+    // After 90 s, the server closes a stalled connection of any token.
+    wait_for_list_admission(&fixture, Duration::from_secs(60)).await;
 }

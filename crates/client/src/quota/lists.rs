@@ -26,9 +26,16 @@ pub(super) struct ListPermits {
 
 #[must_use]
 pub struct ListPermit {
-    _permit: Permit,
+    permit: Permit,
     /// Prevents the eviction of the tenant's semaphore.
     _quota: TenantQuota,
+}
+
+impl ListPermit {
+    /// Releases the permits of the requested entries that a response of `entry_count` entries lacks.
+    pub fn set_entry_count(&mut self, entry_count: usize) {
+        self.permit.release_excess(entry_count as u64 + 1);
+    }
 }
 
 impl TenantQuota {
@@ -47,7 +54,7 @@ impl TenantQuota {
         match time::timeout_at(deadline, permits.semaphore.acquire_permit(request)).await {
             Ok(Ok(permit)) => {
                 *permits.granted_at.lock() = Instant::now();
-                Ok(ListPermit { _permit: permit, _quota: self })
+                Ok(ListPermit { permit, _quota: self })
             }
             _ => Err(error!(
                 QuotaExceeded,

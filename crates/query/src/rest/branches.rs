@@ -9,7 +9,7 @@ use pagefork_api::{
     Branch, BranchList, CreateBranchRequest, DeleteBranchOptions, Deletion, LSN_HEADER,
     ListOptions, ReadPageOptions, ResetBranchRequest, UndeleteBranchRequest, UpdateBranchRequest,
 };
-use pagefork_auth::Access;
+use pagefork_auth::{Access, TokenLease};
 use pagefork_client::{BranchAddress, ListPermit};
 use pagefork_protocol::{
     lookup::{ListBranches, ListDeletedBranches},
@@ -22,7 +22,8 @@ use pagefork_types::{
 
 use super::{
     error::{RestResult, create_outcome_error},
-    paging::{PageRequest, create_page_response},
+    page_response::create_page_response,
+    paging::PageRequest,
     request::{NoFields, RequestContext, RestRequest},
     time::{convert_from_api_time, convert_to_api_time},
 };
@@ -60,19 +61,20 @@ pub(super) async fn list_branches(
 ) -> RestResult<Response> {
     let page = PageRequest::parse(&query)?;
     let fetch_page = |access| fetch_branches(&context, &tenant, access, &page, query.deleted);
-    let (mut branches, permit) = context.run_with_access(&tenant, fetch_page).await?;
+    let (mut branches, permit, lease) = context.run_with_access(&tenant, fetch_page).await?;
     let next_cursor =
         page.truncate_to_page(&mut branches, |branch| (&branch.name, branch.timeline_id));
-    Ok(create_page_response(&BranchList { branches, next_cursor }, permit))
+    let entry_count = branches.len();
+    Ok(create_page_response(&BranchList { branches, next_cursor }, entry_count, permit, lease))
 }
 
 async fn fetch_branches(
     context: &RequestContext,
     tenant: &str,
-    Access { tenant_id, principal, .. }: Access,
+    access @ Access { tenant_id, principal, .. }: Access,
     page: &PageRequest,
     deleted: bool,
-) -> Result<(Vec<Branch>, ListPermit)> {
+) -> Result<(Vec<Branch>, ListPermit, TokenLease)> {
     let (cluster, partition_id) = (&context.state.cluster, tenant_id.get_partition_id());
     let (after, limit) = (page.after.clone(), page.get_fetch_limit());
     let permit =
@@ -82,7 +84,7 @@ async fn fetch_branches(
         let request = ListBranches { tenant_id, principal, after, limit };
         let branches = cluster.query_partition(partition_id, &request).await?;
         let branches = branches.into_iter().map(|info| describe_branch(context, tenant, info));
-        return Ok((branches.collect(), permit));
+        return Ok((branches.collect(), permit, context.create_token_lease(access)));
     }
     let after = after.map(|(name, id)| (name, TimelineId(id)));
     let request = ListDeletedBranches { tenant_id, principal, after, limit };
@@ -94,7 +96,7 @@ async fn fetch_branches(
         };
         Branch { deletion: Some(deletion), ..describe_branch(context, tenant, info.branch) }
     });
-    Ok((branches.collect(), permit))
+    Ok((branches.collect(), permit, context.create_token_lease(access)))
 }
 
 /// Get a branch

@@ -6,7 +6,8 @@ use pagefork_types::{Lsn, validate_branch_name};
 
 use super::{
     error::RestResult,
-    paging::{PageRequest, create_page_response},
+    page_response::create_page_response,
+    paging::PageRequest,
     request::{NoFields, RestRequest},
     time::convert_to_api_time,
 };
@@ -27,17 +28,22 @@ pub(super) async fn list_history(
     let (before_lsn, limit) =
         (page.after.as_ref().map(|&(_, lsn)| Lsn(lsn)), page.get_fetch_limit());
     let (client, cluster) = (&context.state.client, &context.state.cluster);
-    let fetch_page = |Access { tenant_id, principal, .. }| {
+    let fetch_page = |access @ Access { tenant_id, principal, .. }| {
         let request = ListHistory { tenant_id, principal, name: name.clone(), before_lsn, limit };
         async move {
             let permit = client.get_tenant_quota(tenant_id).acquire_list_permit(limit).await?;
-            Ok((cluster.query_partition(tenant_id.get_partition_id(), &request).await?, permit))
+            Ok((
+                cluster.query_partition(tenant_id.get_partition_id(), &request).await?,
+                permit,
+                access,
+            ))
         }
     };
-    let (mut entries, permit) = context.run_with_access(&tenant, fetch_page).await?;
+    let (mut entries, permit, access) = context.run_with_access(&tenant, fetch_page).await?;
     let next_cursor = page.truncate_to_page(&mut entries, |entry| ("", entry.lsn.0));
+    let (entry_count, lease) = (entries.len(), context.create_token_lease(access));
     let entries = entries.into_iter().map(describe_entry).collect();
-    Ok(create_page_response(&History { entries, next_cursor }, permit))
+    Ok(create_page_response(&History { entries, next_cursor }, entry_count, permit, lease))
 }
 
 fn describe_entry(entry: history::HistoryEntry) -> HistoryEntry {

@@ -11,6 +11,7 @@ mod idempotency;
 mod keys;
 mod nodes;
 mod operations;
+mod page_response;
 mod paging;
 mod request;
 mod routing;

@@ -1,16 +1,9 @@
 //! Keyset paging. A cursor is the name and ID of the last entry of a page, encoded so that it needs
 //! no escaping in a URL. Changes between pages never repeat or skip an entry that stays.
 
-use axum::{
-    body::Bytes,
-    http::header,
-    response::{IntoResponse, Response},
-};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use pagefork_api::{ListOptions, MAX_LIST_LIMIT};
-use pagefork_client::ListPermit;
 use pagefork_types::{Result, codec, ensure, error};
-use serde::Serialize;
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 /// The maximum `limit` of a list of tenants or branches, whose pages are fetched one after another.
@@ -19,24 +12,6 @@ const MAX_NAME_LIST_LIMIT: u32 = 5000;
 /// Compresses a page for a client that sends `Accept-Encoding`. See journal/console.md.
 pub(super) fn create_compression_layer() -> CompressionLayer {
     CompressionLayer::new().quality(CompressionLevel::Fastest)
-}
-
-struct PageBuffer {
-    json: Vec<u8>,
-    _permit: ListPermit,
-}
-
-impl AsRef<[u8]> for PageBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.json
-    }
-}
-
-/// Returns a JSON response that holds `permit` until its body has been sent.
-pub(super) fn create_page_response(page: &impl Serialize, permit: ListPermit) -> Response {
-    let json = serde_json::to_vec(page).expect("a page is valid JSON");
-    let body = Bytes::from_owner(PageBuffer { json, _permit: permit });
-    ([(header::CONTENT_TYPE, "application/json")], body).into_response()
 }
 
 pub(super) struct PageRequest {
