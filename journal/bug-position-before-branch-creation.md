@@ -12,12 +12,11 @@ The positions between a timeline's fork point and its creation were refused only
 
 ## Fix
 
-They give 410 on every timeline. The fork point stays readable. An undeleted timeline keeps its whole history under whatever name it gets,
-because reading it is the purpose of an undelete.
+They give 410 if the name [may have had another timeline](bug-fork-positions-refused.md) then. The fork point stays readable.
 
 ## Rejected options
 
-Refusing them only if the name had an earlier holder needs a record of every purged name.
+Refusing them on every timeline broke forks between the entries of a history.
 
 ## Tests
 
@@ -25,4 +24,4 @@ Refusing them only if the name had an earlier holder needs a record of every pur
 
 ## Cost
 
-A request for a fork's data at a time before its creation must name the parent.
+A request for a fork's data at such a position must name the parent.

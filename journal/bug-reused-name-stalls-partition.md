@@ -21,7 +21,8 @@ Bounding the scan would miss timelines.
 
 ## Tests
 
-No test measures the time. The catalog's tests of purges and undeletes, and the simulator, check what the indexes return.
+`undelete_and_purge_a_reused_name_with_constant_lookups` counts the timelines that each record reads, with 2 and with 500 under the name.
+The catalog's tests of purges and undeletes, and the simulator, check what the indexes return.
 
 ## Cost
 

@@ -38,7 +38,7 @@ pub(crate) fn has_permission(
         }
         TokenScope::Fork(parent_id) => {
             (is_in_scope(parent_id) && matches!(permission, Describe | Fork))
-                || (branch.creator == Some(id)
+                || (branch.creator.get_value() == Some(id.0)
                     && matches!(permission, Describe | Read | Write | Delete))
         }
     }

@@ -126,8 +126,8 @@ impl Tenant {
                 id: BranchId(timeline_id.0),
                 name: format!("{PLACEHOLDER_PREFIX}{timeline_id}").into(),
                 parent_name: None,
-                parent_id: None,
-                creator: None,
+                parent_id: None.into(),
+                creator: None.into(),
                 created_at: context.now,
                 state: BranchState::Permanent,
             };
@@ -168,8 +168,8 @@ impl Tenant {
                 id: BranchId(timeline_id.0),
                 name: name.into(),
                 parent_name: description.parent_name.as_deref().map(ArcStr::from),
-                parent_id: None,
-                creator: None,
+                parent_id: None.into(),
+                creator: None.into(),
                 created_at: description.created_at,
                 state,
             };

@@ -10,7 +10,7 @@ use pagefork_protocol::{
     tenant::{Position, Principal},
 };
 use pagefork_types::{
-    BranchId, MAIN_BRANCH, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
+    BranchId, Lsn, MAIN_BRANCH, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
 };
 
 use crate::{
@@ -50,8 +50,8 @@ impl Tenant {
             id: BranchId(timeline_id.0),
             name: MAIN_BRANCH.into(),
             parent_name: None,
-            parent_id: None,
-            creator: None,
+            parent_id: None.into(),
+            creator: None.into(),
             created_at: context.now,
             state: BranchState::Protected,
         };
@@ -97,9 +97,9 @@ impl Tenant {
             context.rules_version,
         )?;
         let parent_name = Some(parent.name.clone());
-        let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id);
+        let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id.0).into();
         let timeline_id = self.create_timeline(fork_point, context);
-        let creator = principal.get_token().map(|(id, _)| id);
+        let creator = principal.get_token().map(|(id, _)| id.0).into();
         let branch = Branch {
             id: BranchId(timeline_id.0),
             name,
@@ -110,6 +110,7 @@ impl Tenant {
             state,
         };
         self.attach_branch(timeline_id, branch);
+        self.record_ambiguous_range(timeline_id, Timestamp(0), Lsn(timeline_id.0));
         self.usage.fork_count += 1;
         Ok(self.create_branch_outcome(timeline_id, true))
     }
@@ -206,7 +207,7 @@ impl Tenant {
         let records_parent_id = context.rules_version >= RulesVersion::V2;
         if source != name && !(records_parent_id && self.has_ancestor(source_branch, branch.id)) {
             branch.parent_name = Some(source_branch.name.clone());
-            branch.parent_id = records_parent_id.then_some(source_branch.id);
+            branch.parent_id = records_parent_id.then_some(source_branch.id.0).into();
         }
         let mut restorable_until = context.now + self.get_retention_period();
         if let BranchState::Expiring { expires_at, .. } = branch.state
@@ -217,6 +218,7 @@ impl Tenant {
         let timeline_id = self.create_timeline(fork_point, context);
         self.retire_branch(replaced_timeline_id, true, restorable_until, context);
         self.attach_branch(timeline_id, branch);
+        self.record_ambiguous_range(timeline_id, Timestamp(0), Lsn(timeline_id.0));
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 
@@ -291,6 +293,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) {
         if until > context.now {
+            self.record_name_release(timeline_id, context);
             self.set_branch_state(
                 timeline_id,
                 BranchState::Restorable { was_replaced, deleted_at: context.now, until },
@@ -329,12 +332,16 @@ impl Tenant {
             (commits.undelete_lsn, commits.owner) = (Some(lsn), None);
         }
         let mut branch = self.detach_branch(timeline_id);
+        let BranchState::Restorable { deleted_at, .. } = branch.state else {
+            unreachable!("timeline_id={timeline_id} is restorable")
+        };
         (branch.name, branch.state) = (new_name.into(), state);
         if was_replaced {
             // The reset passed the branch's identity, and with it its tokens, to another timeline.
             branch.id = BranchId(lsn.0);
         }
         self.attach_branch(timeline_id, branch);
+        self.record_ambiguous_range(timeline_id, deleted_at, lsn);
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 

@@ -22,6 +22,7 @@ impl Tenant {
         self.last_lsn = self.last_lsn.max(Lsn(time.0));
         let mut common_lsn = surviving_lsn;
         if context.rules_version >= RulesVersion::V2 {
+            self.invalidate_name_history(time);
             common_lsn = self.find_common_lsn(time).min(surviving_lsn);
             if let Lifecycle::Restorable { until } = self.lifecycle {
                 self.deadlines.remove(&(until, Deadline::PurgeTenant));

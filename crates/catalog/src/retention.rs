@@ -102,18 +102,6 @@ impl RetentionState {
 }
 
 impl Timeline {
-    /// Returns whether `position` precedes the timeline, so that its name may have had other data.
-    fn is_replaced_position(&self, position: Position, rules_version: RulesVersion) -> bool {
-        let is_reset =
-            self.branch.as_ref().is_some_and(|branch| branch.created_at < self.created_at);
-        (is_reset || rules_version >= RulesVersion::V2)
-            && match position {
-                Position::Head => false,
-                Position::Lsn(lsn) => self.link.fork_lsn < lsn && lsn.0 < self.link.id.0,
-                Position::Timestamp(time) => time < self.created_at,
-            }
-    }
-
     fn is_retained(&self, lsn: Lsn) -> bool {
         self.branch.is_some() && (lsn == self.link.fork_lsn || lsn >= self.get_retained_from())
     }
@@ -151,6 +139,7 @@ impl Tenant {
 
     /// Closes the open epoch, and moves the cutoff past the epochs that have left the window.
     pub(crate) fn advance_retention(&mut self, now: Timestamp) {
+        self.evict_name_releases(now);
         if std::mem::take(&mut self.retention.has_open_epoch) {
             self.retention.epochs.push_back((now, self.last_lsn));
             self.retention.last_closed_lsn = self.last_lsn;
@@ -201,11 +190,13 @@ impl Tenant {
             Position::Head => timeline.get_head_lsn(),
             Position::Lsn(lsn) => lsn,
             Position::Timestamp(time) => match self.resolve_timestamp(timeline, time, now)? {
-                // Of the LSNs before the timeline's creation, only the fork point can be requested again.
+                // Of the LSNs before the timeline's creation, only the fork point can always be requested.
                 lsn if lsn.0 < timeline_id.0 && rules_version >= RulesVersion::V2 => {
                     lsn.min(fork_lsn)
                 }
-                lsn => lsn,
+                lsn => (self.find_ambiguous_range(timeline, Position::Lsn(lsn)))
+                    .filter(|_| rules_version >= RulesVersion::V2)
+                    .map_or(lsn, |range| range.head_lsn),
             },
         };
         let last_lsn = self.last_lsn;
@@ -220,10 +211,10 @@ impl Tenant {
             "lsn={lsn} precedes the branch's fork_lsn={fork_lsn}"
         );
         ensure!(
-            !timeline.is_replaced_position(position, rules_version),
+            self.find_ambiguous_range(timeline, position).is_none(),
             PositionNotRetained,
-            "the position precedes the branch's reset or creation at lsn={timeline_id}; use its parent, \
-             or undelete the replaced timeline under a new name and use that branch"
+            "the position precedes the branch's reset, creation or undelete, and its name may have had other \
+             data then; use its parent, or undelete the replaced timeline under a new name and use that branch"
         );
         ensure!(
             timeline.is_retained(lsn),

@@ -19,6 +19,7 @@ use crate::{
     Effects, PartitionSettings, RecordCommand, RulesVersion,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
+    name_history::NameHistory,
     nested_names::NameRule,
     pins::Pin,
     quotas::StorageAccount,
@@ -87,6 +88,8 @@ pub struct Tenant {
     /// Whether it is certain that no forced recovery has lost a rotation since `token_generation` began.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) is_token_generation_latest: bool,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub(crate) name_history: NameHistory,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +156,7 @@ impl Tenant {
             last_restore: None,
             replaced_timelines: OrdSet::new(),
             creation_nonce: None,
+            name_history: NameHistory::default(),
             deletion_order: OrdSet::new(),
             is_token_generation_latest: context.rules_version >= RulesVersion::V2,
         };

@@ -14,15 +14,15 @@ use pagefork_protocol::{
     retention::TimelineLink,
     tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes},
 };
-use pagefork_types::{
-    BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, TokenId, ensure, error,
-};
+use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Tenant,
     access::{Permission, has_permission, require_permission},
     deadlines::Deadline,
+    name_history::AmbiguousRange,
+    optional_id::OptionalId,
     tenant::ApplyContext,
 };
 
@@ -35,7 +35,7 @@ pub(crate) struct Timeline {
     pub created_at: Timestamp,
     pub fork_attributes: TimelineAttributes,
     pub child_count: u32,
-    /// `None` until the first commit or undelete, which keeps an idle branch small.
+    /// `None` until the first commit, undelete or ambiguous range, which keeps an idle branch small.
     commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
@@ -53,6 +53,8 @@ pub(crate) struct CommitState {
     /// See `SnapshotInfo::undelete_lsn`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub undelete_lsn: Option<Lsn>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
+    pub ambiguous_ranges: Vec<AmbiguousRange>,
 }
 
 impl Timeline {
@@ -81,6 +83,10 @@ impl Timeline {
         self.commits.as_ref()?.undelete_lsn
     }
 
+    pub fn list_ambiguous_ranges(&self) -> &[AmbiguousRange] {
+        self.commits.as_ref().map_or(&[], |commits| &commits.ambiguous_ranges)
+    }
+
     pub fn get_commits_mut(&mut self) -> &mut CommitState {
         self.commits.get_or_insert_with(|| {
             Box::new(CommitState {
@@ -91,6 +97,7 @@ impl Timeline {
                 written_pages: self.link.parent_id.map(|_| Vec::new()),
                 owner: None,
                 undelete_lsn: None,
+                ambiguous_ranges: Vec::new(),
             })
         })
     }
@@ -103,8 +110,9 @@ pub(crate) struct Branch {
     pub parent_name: Option<ArcStr>,
     /// See `BranchInfo::parent_id`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub parent_id: Option<BranchId>,
-    pub creator: Option<TokenId>,
+    pub parent_id: OptionalId,
+    /// The `TokenId` of the token that forked the branch.
+    pub creator: OptionalId,
     pub created_at: Timestamp,
     pub state: BranchState,
 }
@@ -161,6 +169,8 @@ impl Tenant {
 
     /// Returns a timeline that is known to have a branch.
     pub(crate) fn get_named_timeline(&self, timeline_id: TimelineId) -> (&Timeline, &Branch) {
+        #[cfg(test)]
+        tests::LOOKUP_COUNT.set(tests::LOOKUP_COUNT.get() + 1);
         let timeline = &self.timelines[&timeline_id];
         (timeline, timeline.branch.as_ref().expect("the timeline has a branch"))
     }
@@ -248,7 +258,7 @@ impl Tenant {
             created_at: branch.created_at,
             expires_at: branch.state.get_purge_time().filter(|_| branch.state.is_live()),
             protected: matches!(branch.state, BranchState::Protected),
-            parent_id: branch.parent_id,
+            parent_id: branch.parent_id.get_value().map(BranchId),
             is_deletion_denied: false,
         }
     }
@@ -340,6 +350,7 @@ impl Tenant {
 
     /// Removes a branch for good, and every timeline that nothing else reads.
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
+        self.record_name_release(timeline_id, context);
         self.detach_branch(timeline_id);
         self.retention.remove_history(timeline_id);
         self.remove_unread_timelines(timeline_id, context);
@@ -388,6 +399,68 @@ impl Tenant {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+
+    use pagefork_protocol::{
+        record::Fork,
+        tenant::{Position, TenantSettings},
+    };
+    use pagefork_types::{TenantId, TenantLayout};
+
+    use super::*;
+    use crate::{RecordCommand, RulesVersion};
+
+    thread_local! {
+        /// The number of calls of `Tenant::get_named_timeline`.
+        pub(super) static LOOKUP_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    /// Counts the lookups of an undelete and of a purge of a name with `restorable_count` deleted branches.
+    fn count_timeline_lookups(restorable_count: usize) -> [usize; 2] {
+        let context = &mut ApplyContext {
+            now: Timestamp(1),
+            rules_version: RulesVersion::CURRENT,
+            settings: &Default::default(),
+            effects: &mut Default::default(),
+        };
+        let (tenant_id, layout) =
+            (TenantId(1), TenantLayout { page_size: 64, pages_per_segment: 10 });
+        let settings = TenantSettings { retention_seconds: 60, ..Default::default() };
+        let mut tenant = Tenant::new(tenant_id, Engine::Sqlite, layout, settings, context).unwrap();
+        let mut apply_record = |record| {
+            let command = RecordCommand {
+                tenant_id,
+                principal: Principal::Admin,
+                request_id: None,
+                idempotency_key: None,
+                record,
+                undelete_lsn: None,
+            };
+            tenant.apply_record(command, context).unwrap();
+            LOOKUP_COUNT.take()
+        };
+        for _ in 0..restorable_count {
+            apply_record(Record::Fork(Fork {
+                name: Some("a".into()),
+                parent: "main".into(),
+                position: Position::Head,
+                ttl_seconds: None,
+                if_not_exists: false,
+            }));
+            apply_record(Record::DeleteBranch { name: "a".into(), purge: false });
+        }
+        [
+            Record::RestoreBranch { name: "a".into(), timeline_id: None, new_name: None },
+            Record::DeleteBranch { name: "a".into(), purge: true },
+        ]
+        .map(apply_record)
+    }
+
+    #[test]
+    fn undelete_and_purge_a_reused_name_with_constant_lookups() {
+        assert_eq!(count_timeline_lookups(500), count_timeline_lookups(2));
+    }
+
     /// With its reference counts, a timeline fills the allocator's 160-byte size class.
     #[test]
     fn keep_idle_timeline_small() {

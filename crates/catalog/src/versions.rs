@@ -26,7 +26,7 @@ pub enum RulesVersion {
     V1,
     /// - An undelete fences the timeline's earlier writers and its owner.
     /// - A replaced timeline is purged with its branch, whatever name and TTL that has by then.
-    /// - No position from before a fork's creation resolves, except its fork point.
+    /// - A position before a fork's creation or an undelete is refused if the name may have had other data.
     /// - A rotation of the tokens skips the generations that lost entries may have used.
     /// - A repeated `PinAction::Create` keeps the pin's position.
     /// - A branch records its parent's ID, and a reset from a descendant keeps the parent.
@@ -57,7 +57,9 @@ impl Catalog {
 
     pub(crate) fn raise_rules_version(&mut self, version: RulesVersion, effects: &mut Effects) {
         if self.rules_version < RulesVersion::V2 && version >= RulesVersion::V2 {
+            let time = self.get_time();
             self.modify_all_tenants(effects, |tenant, _| {
+                tenant.invalidate_name_history(time);
                 tenant.extend_replaced_timelines();
                 tenant.infer_parent_ids();
             });

@@ -101,7 +101,7 @@ fn fuzz_page_batches() {
 }
 
 /// Returns a catalog after valid commands that create a tenant, commit to it and fork it.
-fn create_catalog() -> (Catalog, [record::Record; 3]) {
+fn create_catalog(rules_version: RulesVersion) -> (Catalog, [record::Record; 3]) {
     let node = StorageNode {
         id: NodeId(1),
         failure_domain: "a".into(),
@@ -140,7 +140,7 @@ fn create_catalog() -> (Catalog, [record::Record; 3]) {
         }),
     ];
     let mut catalog = Catalog::default();
-    for command in [Command::SetRulesVersion(RulesVersion::CURRENT), Command::Configure(settings)]
+    for command in [Command::SetRulesVersion(rules_version), Command::Configure(settings)]
         .into_iter()
         .chain(records.clone().map(create_command))
     {
@@ -165,7 +165,17 @@ fn create_command(record: record::Record) -> Command {
 #[test]
 fn apply_arbitrary_records_to_a_catalog() {
     fuzz_type::<Command>();
-    let (initial_catalog, records) = create_catalog();
+    apply_arbitrary_records(RulesVersion::CURRENT);
+}
+
+/// The log of an earlier release replays under these rules.
+#[test]
+fn apply_arbitrary_records_under_version_1_rules() {
+    apply_arbitrary_records(RulesVersion::V1);
+}
+
+fn apply_arbitrary_records(rules_version: RulesVersion) {
+    let (initial_catalog, records) = create_catalog(rules_version);
     run_cases("records", 10_000, |random| {
         let (mut catalog, mut effects) = (initial_catalog.clone(), Effects::default());
         let mut is_accepted = false;
@@ -178,19 +188,26 @@ fn apply_arbitrary_records_to_a_catalog() {
             let Ok(record) = codec::decode(&bytes) else { continue };
             is_accepted |= catalog.apply_command(create_command(record), &mut effects).is_ok();
         }
-        catalog.advance_time(Timestamp(1 << 50), &mut effects);
+        let mut upgraded_catalog = catalog.clone();
+        let upgrade = Command::SetRulesVersion(RulesVersion::CURRENT);
+        upgraded_catalog.apply_command(upgrade, &mut effects).unwrap();
+        for mut catalog in [catalog, upgraded_catalog] {
+            catalog.advance_time(Timestamp(1 << 50), &mut effects);
+        }
         is_accepted
     });
 }
 
 #[test]
 fn fuzz_catalog_snapshots() {
-    let valid_bytes = codec::encode(&create_catalog().0);
-    run_cases("catalog", 20_000, |random| {
-        let mut bytes = valid_bytes.clone();
-        mutate_bytes(&mut bytes, random);
-        codec::decode::<Catalog>(&bytes).is_ok()
-    });
+    for rules_version in [RulesVersion::V1, RulesVersion::CURRENT] {
+        let valid_bytes = codec::encode(&create_catalog(rules_version).0);
+        run_cases("catalog", 20_000, |random| {
+            let mut bytes = valid_bytes.clone();
+            mutate_bytes(&mut bytes, random);
+            codec::decode::<Catalog>(&bytes).is_ok()
+        });
+    }
 }
 
 #[test]

@@ -14,9 +14,12 @@ impl Tenant {
     /// Follows live parents only, so an undelete can still close a cycle.
     pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
         let lineage = std::iter::successors(Some(branch), |child| {
-            self.find_parent_by_name(child).filter(|parent| Some(parent.id) == child.parent_id)
+            self.find_parent_by_name(child)
+                .filter(|parent| Some(parent.id.0) == child.parent_id.get_value())
         });
-        lineage.take(self.live_branches.len()).any(|child| child.parent_id == Some(ancestor_id))
+        lineage
+            .take(self.live_branches.len())
+            .any(|child| child.parent_id.get_value() == Some(ancestor_id.0))
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::V1`, and in a backup.
@@ -25,7 +28,7 @@ impl Tenant {
             self.timelines.keys().filter_map(|&id| Some((id, self.infer_parent_id(id)?))).collect();
         for (timeline_id, parent_id) in parent_ids {
             let branch = self.get_timeline_mut(timeline_id).branch.as_mut();
-            branch.expect("the timeline has a branch").parent_id = Some(parent_id);
+            branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
         }
     }
 

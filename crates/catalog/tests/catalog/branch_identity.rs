@@ -151,6 +151,85 @@ fn refuse_positions_of_a_former_branch_with_the_same_name() {
 }
 
 #[test]
+fn resolve_positions_at_which_the_name_had_no_other_timeline() {
+    let mut fixture = Fixture::new();
+    let fork_lsn = fixture.write_branch("main", 1).unwrap();
+    for name in ["reused", "other"] {
+        fixture.fork_branch(name, "main").unwrap();
+    }
+    fixture.delete_branch("reused", true).unwrap();
+    let lsn = fixture.write_branch("other", 2).unwrap();
+    fixture.advance_time(Duration::from_secs(2));
+    let time = fixture.catalog.get_time();
+    fixture.advance_time(Duration::from_secs(2));
+    fixture.delete_branch("other", true).unwrap();
+    for name in ["unused", "reused"] {
+        fixture.fork_branch(name, "main").unwrap();
+        fixture.write_branch(name, 3).unwrap();
+        for (position, expected_lsn) in
+            [(Position::Lsn(lsn), lsn), (Position::Timestamp(time), fork_lsn)]
+        {
+            let fork = Record::Fork(Fork { name: None, position, ..create_fork("", name) });
+            let branch = fixture.change_branch(fork).unwrap();
+            assert_eq!((branch.fork_lsn, branch.logical_bytes), (expected_lsn, 64));
+        }
+    }
+}
+
+#[test]
+fn refuse_positions_of_an_expired_name_after_its_eviction_or_an_upgrade() {
+    for (rules_version, other_name_count) in
+        [(RulesVersion::V1, 0), (RulesVersion::V2, 0), (RulesVersion::V2, 1030)]
+    {
+        let mut fixture = Fixture::with_rules(rules_version);
+        fixture.change_branch(create_expiring_fork(TTL_SECONDS)).unwrap();
+        let position = Position::Lsn(fixture.write_branch("a", 1).unwrap());
+        fixture.advance_time(Duration::from_secs(TTL_SECONDS));
+        fixture.set_rules(RulesVersion::V2);
+        for name in (0..other_name_count).map(|index| format!("other{index}")) {
+            fixture.fork_branch(&name, "main").unwrap();
+            fixture.delete_branch(&name, true).unwrap();
+        }
+        fixture.fork_branch("a", "main").unwrap();
+        assert_eq!(
+            get_error_code(fixture.open_snapshot("a", position)),
+            ErrorCode::PositionNotRetained
+        );
+    }
+}
+
+#[test]
+fn refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete() {
+    for (new_name, expected_error) in [("a", Some(ErrorCode::PositionNotRetained)), ("b", None)] {
+        let mut fixture = Fixture::new();
+        fixture.fork_branch("a", "main").unwrap();
+        let head_lsn = fixture.write_branch("a", 1).unwrap();
+        fixture.delete_branch("a", false).unwrap();
+        fixture.fork_branch("a", "main").unwrap();
+        let lsn = fixture.write_branch("a", 2).unwrap();
+        fixture.advance_time(Duration::from_secs(2));
+        let time = fixture.catalog.get_time();
+        fixture.advance_time(Duration::from_secs(2));
+        fixture.delete_branch("a", true).unwrap();
+        undelete_branch(&mut fixture, new_name);
+        let undelete_time = fixture.catalog.get_time();
+        fixture.advance_time(Duration::from_secs(2));
+        let undelete_lsn = fixture.open_snapshot(new_name, Position::Head).unwrap().undelete_lsn;
+        let command = fixture.create_command(Record::Commit(fixture.create_commit(new_name, 3)));
+        fixture.apply_command(RecordCommand { undelete_lsn, ..command }).unwrap();
+        for position in [Position::Lsn(lsn), Position::Timestamp(time)] {
+            let error = fixture.open_snapshot(new_name, position).err();
+            assert_eq!(error.map(|error| error.code), expected_error);
+        }
+        for position in [Position::Lsn(head_lsn), Position::Timestamp(undelete_time)] {
+            let snapshot = fixture.open_snapshot(new_name, position).unwrap();
+            assert_eq!(snapshot.attributes.page_count, 1);
+            assert_eq!(fixture.open_snapshot(new_name, Position::Lsn(snapshot.lsn)), Ok(snapshot));
+        }
+    }
+}
+
+#[test]
 fn resolve_a_timestamp_to_an_lsn_that_can_be_requested() {
     let mut fixture = Fixture::new();
     fixture.fork_branch("a", "main").unwrap();

@@ -178,7 +178,68 @@ impl<'a> History<'a> {
     fn is_retained(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
         let fork_lsn = self.model.timelines[&timeline_id].link.fork_lsn;
         let superseded_at = self.get_superseded_time(timeline_id, lsn);
-        lsn == fork_lsn || lsn.0 >= timeline_id.0 && time < superseded_at + self.model.retention
+        lsn == fork_lsn || lsn > fork_lsn && time < superseded_at + self.model.retention
+    }
+
+    /// Pairs each binding of the timeline with each earlier binding of its name to another timeline.
+    fn list_name_reuses(
+        &self,
+        timeline_id: TimelineId,
+    ) -> impl Iterator<Item = (&Binding, &Binding)> {
+        let bindings = &self.model.bindings;
+        (bindings.iter().enumerate())
+            .filter(move |(_, binding)| binding.timeline_id == timeline_id)
+            .flat_map(|(index, binding)| {
+                bindings[..index].iter().map(move |earlier| (binding, earlier))
+            })
+            .filter(move |(binding, earlier)| {
+                earlier.name == binding.name && earlier.timeline_id != timeline_id
+            })
+    }
+
+    /// Returns whether the timeline may have had no commit from `lsn` until it got a name before `time`, and
+    /// either another timeline had that name, or the catalog may no longer know the names at `lsn`.
+    fn may_be_ambiguous(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
+        let (state_lsn, commit) = self.find_state(timeline_id, lsn);
+        let next_commit = self.find_next_commit(timeline_id, lsn);
+        let created_at = self.model.timelines[&timeline_id].creation.end;
+        let reusing_bindings = self.list_name_reuses(timeline_id).map(|(binding, _)| binding);
+        let mut bindings = (self.list_timeline_bindings(timeline_id))
+            .filter(|binding| self.may_release_be_evicted(lsn, binding.creation.end))
+            .chain(reusing_bindings);
+        lsn != state_lsn
+            && bindings.any(|&Binding { creation, .. }| {
+                let is_undelete = created_at < creation.end;
+                (lsn.0 < timeline_id.0 || is_undelete)
+                    && creation.start <= time
+                    && commit.is_none_or(|commit| commit.interval.start <= creation.end)
+                    && next_commit.is_none_or(|next| creation.start <= next.interval.end)
+            })
+    }
+
+    /// Returns whether a binding may have ended at or after `lsn`, and a retention period before `time`.
+    fn may_release_be_evicted(&self, lsn: Lsn, time: Timestamp) -> bool {
+        let is_expired =
+            |event_time: Timestamp| event_time < time && event_time + self.model.retention < time;
+        self.model.bindings.iter().any(|binding| is_expired(binding.get_end().start))
+            && (self.commits.iter()).all(|(&(_, commit_lsn), commit)| {
+                commit_lsn > lsn || is_expired(commit.interval.start)
+            })
+    }
+
+    /// Returns whether `lsn` precedes the timeline, and another one certainly had its name at or after `lsn`.
+    fn must_be_ambiguous(&self, timeline_id: TimelineId, lsn: Lsn) -> bool {
+        let timeline = &self.model.timelines[&timeline_id];
+        (timeline.link.fork_lsn < lsn && lsn.0 < timeline_id.0)
+            && (self.list_name_reuses(timeline_id))
+                .filter(|(binding, _)| binding.creation.end == timeline.creation.end)
+                .any(|(binding, earlier)| {
+                    let earlier_id = earlier.timeline_id;
+                    let mut commits = self.commits.range((earlier_id, lsn)..(earlier_id, Lsn::MAX));
+                    binding.name_created_at < binding.creation.end
+                        || lsn.0 <= earlier_id.0
+                        || commits.any(|(_, commit)| commit.interval.end < earlier.get_end().start)
+                })
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
@@ -254,7 +315,11 @@ impl<'a> History<'a> {
             }),
             (ErrorCode::InvalidArgument, Position::Lsn(lsn)) => lsn == Lsn::MAX,
             (ErrorCode::PositionNotRetained, Position::Lsn(lsn)) => {
-                lsn != Lsn::MAX && candidate_ids.any(|id| !self.is_retained(id, lsn, interval.end))
+                lsn != Lsn::MAX
+                    && candidate_ids.any(|id| {
+                        !self.is_retained(id, lsn, interval.end)
+                            || self.may_be_ambiguous(id, lsn, interval.end)
+                    })
             }
             (ErrorCode::PositionNotRetained, Position::Timestamp(time)) => {
                 candidate_ids.any(|id| {
@@ -286,8 +351,8 @@ impl<'a> History<'a> {
         let (must_precede, must_follow) = match position {
             Position::Lsn(expected_lsn) => {
                 require(lsn == expected_lsn, || "another LSN was requested".to_owned())?;
-                require(lsn == link.fork_lsn || lsn.0 >= link.id.0, || {
-                    "the position precedes the timeline".to_owned()
+                require(!self.must_be_ambiguous(link.id, lsn), || {
+                    "the name had another timeline at the position".to_owned()
                 })?;
                 return require(!self.must_be_collected(link.id, lsn, interval), || {
                     "the retention cutoff has not advanced".to_owned()
