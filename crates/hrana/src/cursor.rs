@@ -4,8 +4,10 @@
 //! - A reader can tell a cursor that ended from one that was cut off.
 //! - A reader gets the rows of a write only after the write has succeeded, its commit included.
 
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use bytes::Bytes;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, yield_after_slice};
+use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, is_write, yield_after_slice};
 use pagefork_types::{Result, error};
 use tokio::{
     sync::mpsc,
@@ -24,7 +26,7 @@ use crate::{
 
 const CHUNK_BYTES: usize = 64 * 1024;
 /// After the reader has left, a statement has this long to reach the end of a chunk, where it can
-/// stop without ending its session and transaction.
+/// stop without ending its session and transaction. An autocommit write stops at once, before it commits.
 const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
 
 /// Whole lines.
@@ -71,7 +73,9 @@ impl Cursor {
         batch: &Batch<'_>,
         begin_streaming: StreamingCallback<'_>,
     ) -> bool {
+        let is_autocommit_write = AtomicBool::new(false);
         let mut writer = EntryWriter {
+            is_autocommit_write: &is_autocommit_write,
             output: &mut self.output,
             sender: &self.sender,
             begin_streaming,
@@ -85,12 +89,14 @@ impl Cursor {
         };
         let wait_for_interrupt = async {
             self.sender.closed().await;
-            time::sleep(INTERRUPT_DELAY).await;
+            if !is_autocommit_write.load(Ordering::Relaxed) {
+                time::sleep(INTERRUPT_DELAY).await;
+            }
         };
         tokio::select! {
             biased;
-            () = writer.run_steps(stream, store, batch) => true,
             () = wait_for_interrupt => false,
+            () = writer.run_steps(stream, store, batch) => true,
         }
     }
 
@@ -106,6 +112,8 @@ struct EntryWriter<'a, 'b> {
     stop_waiting: Option<CancellationToken>,
     checkpoint: Checkpoint,
     step_index: usize,
+    /// Describes the running statement.
+    is_autocommit_write: &'a AtomicBool,
     returns_rows: bool,
     has_released_lock: bool,
     /// The length of `output` before the entries of the running step.
@@ -145,10 +153,14 @@ impl EntryWriter<'_, '_> {
             let is_pragma = store.resolve_sql(&statement.source).is_ok_and(may_be_pragma);
             self.save_checkpoint(stream, is_last_step && !is_pragma, precedes_commit);
             self.step_start_length = self.output.get_length();
+            let is_autocommit_write =
+                stream.is_autocommit() && store.resolve_sql(&statement.source).is_ok_and(is_write);
+            self.is_autocommit_write.store(is_autocommit_write, Ordering::Relaxed);
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(stream.refuse_statement(statement, store, error).await),
             };
+            self.is_autocommit_write.store(false, Ordering::Relaxed);
             outcomes.push(if result.is_ok() {
                 StepOutcome::Succeeded
             } else {

@@ -11,7 +11,7 @@ use futures_util::{
 use pagefork_auth::get_http_status;
 use pagefork_client::ConnectionPermit;
 use pagefork_protocol::cluster::NodeState;
-use pagefork_sqlite::{SqlError, SqlResult, reach_sql_thread};
+use pagefork_sqlite::{ControlStatement, SqlError, SqlResult, reach_sql_thread};
 use pagefork_types::{ErrorCode, Lsn, Result, error};
 use serde::Deserialize;
 use tokio::sync::oneshot;
@@ -19,13 +19,16 @@ use tokio::sync::oneshot;
 use crate::{
     Service, Target,
     baton::{Baton, StreamState},
+    control_statements::classify_single_statement,
     cursor::{ChunkReader, Cursor},
     forwarding,
     limits::{PINNED_STREAM_IDLE_TIMEOUT, Permit, TRANSACTION_IDLE_TIMEOUT},
     output::{JsonBuffer, Output},
     path::Endpoint,
     pinned_streams::{Lease, StreamLookup},
-    request::{Batch, Operation, Request, SqlOperation, Text, check_operation_count, parse_json},
+    request::{
+        Batch, Operation, Request, SqlOperation, SqlSource, Text, check_operation_count, parse_json,
+    },
     sql_store::SqlStore,
     stream::{Checkpoint, Stream, create_repeated_commit_error},
 };
@@ -120,13 +123,13 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
-    let mut active = match resume_stream(service, request, baton, may_commit).await? {
+    let is_rollback = || is_rollback_pipeline(&requests);
+    let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
     let mut output = create_output(service, target);
     let mut is_closed = false;
-    let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
         output.json.write_separator();
@@ -152,8 +155,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
-                is_closed = close_result.is_ok();
-                close_result.clone()
+                is_closed = true;
+                Ok(())
             }
             _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
         };
@@ -164,7 +167,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         }
         output.json.write_raw("}");
         if index == 0 && reads_state_and_closes(&requests[1..]) {
-            close_result = active.stream.prepare_close(was_autocommit).await;
+            active.stream.prepare_close().await;
         }
     }
     active.stream.check_admission()?;
@@ -173,6 +176,19 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     output.json.write_raw("],");
     write_baton_fields(&mut output.json, baton.as_deref());
     Ok(Reply { status: 200, lsn, body: output.take_bytes(), remainder: None })
+}
+
+/// Returns whether `requests` execute or describe `ROLLBACK`, and no other statement.
+fn is_rollback_pipeline(requests: &[Request<'_>]) -> bool {
+    let sources = requests.iter().flat_map(|request| match &request.operation {
+        Operation::Sql(SqlOperation::Describe(source)) => vec![source],
+        operation => operation.list_sources(),
+    });
+    let statements = sources.map(|source| match source {
+        SqlSource::Text(sql) => classify_single_statement(sql),
+        SqlSource::Stored(_) => None,
+    });
+    statements.eq([Some(ControlStatement::Rollback)])
 }
 
 fn reads_state_and_closes(requests: &[Request<'_>]) -> bool {
@@ -201,7 +217,7 @@ async fn serve_cursor(service: &Arc<Service>, request: HttpRequest) -> SqlResult
     let CursorBody { baton, batch } = parse_json(&request.body)?;
     check_operation_count(batch.steps.len())?;
     let may_commit = move |store: &_| batch.may_commit(store);
-    let active = match resume_stream(service, &request, baton, may_commit).await? {
+    let active = match resume_stream(service, &request, baton, may_commit, || false).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
@@ -270,12 +286,14 @@ fn write_baton_fields(json: &mut JsonBuffer, baton: Option<&str>) {
     json.write_raw(r#","base_url":null}"#);
 }
 
-/// Returns the stream, or the reply of the node that holds it. `may_commit` describes the request.
+/// Returns the stream, or the reply of the node that holds it. `may_commit` and `is_rollback` describe
+/// the request.
 async fn resume_stream(
     service: &Service,
     request: &HttpRequest,
     baton: Option<Text<'_>>,
     may_commit: impl FnOnce(&SqlStore) -> bool,
+    is_rollback: impl FnOnce() -> bool,
 ) -> SqlResult<Result<ActiveStream, Reply>> {
     let target = &request.target;
     let baton = baton.map(|Text(text)| service.baton_cipher.decode_baton(target, &text));
@@ -319,6 +337,9 @@ async fn resume_stream(
                     }
                     StreamLookup::Expired => {}
                     StreamLookup::Unknown => is_outcome_known = false,
+                    // After a lost response, the Rust and Python clients have no other baton.
+                    StreamLookup::Reused(_) if is_rollback() => is_outcome_known = false,
+                    StreamLookup::Reused(error) => return Err(error),
                 }
             }
             match recover_lost_stream(recovery_state) {
@@ -409,6 +430,8 @@ impl ActiveStream {
         let Self { mut stream, store, connection_permit, lease } = self;
         if let Some(lease) = lease {
             stream.skip_admission();
+            // A cursor reports no LSN, and the next pipeline must report only its own.
+            stream.session.take_lsn();
             stream.may_repeat_commit = false;
             stream.prerequisite_error = None;
             let is_in_transaction = !stream.session.is_autocommit();

@@ -41,6 +41,8 @@ pub enum StreamLookup<T> {
     Expired,
     /// An earlier request may have committed the stream's transaction.
     Unknown,
+    /// The stream was dropped, and a request that could commit has used the ticket or a later one.
+    Reused(SqlError),
 }
 
 #[derive(Clone, Copy)]
@@ -120,7 +122,9 @@ impl<T> PinnedStreams<T> {
                     if uncommitted_numbers.contains(&ticket.sequence_number) {
                         return Ok(StreamLookup::Expired);
                     }
-                    ticket.check_sequence_number(tombstone.sequence_number)?;
+                    if let Err(error) = ticket.check_sequence_number(tombstone.sequence_number) {
+                        return Ok(StreamLookup::Reused(error));
+                    }
                     return Ok(match tombstone.was_idle {
                         true => StreamLookup::Expired,
                         false => StreamLookup::Unknown,

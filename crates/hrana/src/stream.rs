@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, split_first_statement, yield_after_slice,
+    SqlError, SqlResult, may_commit, split_first_statement, yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -34,15 +34,17 @@ pub struct Stream {
     target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
     abort_reason: Option<String>,
-    /// Set from the loss of a transaction that may have committed until the next statement.
+    /// Set from the loss of a transaction that may have committed until the client ends it.
     pub is_outcome_unknown: bool,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
     pub may_repeat_commit: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
-    /// The first statement that failed in the last operation.
-    first_failure: Option<StatementFailure>,
+    /// Whether a statement of the last operation failed.
+    has_failed_statement: bool,
+    /// Set during a call of the session that began in a transaction.
+    is_call_in_transaction: bool,
     has_released_lock: bool,
     work_tracker: TaskTracker,
     /// Present during a statement or a transaction, so that a stopping node waits for it.
@@ -56,11 +58,6 @@ enum Admission {
     Admitted,
     Pending,
     Refused(Error),
-}
-
-struct StatementFailure {
-    error: SqlError,
-    is_commit: bool,
 }
 
 /// What a baton needs to know about a stream.
@@ -91,7 +88,8 @@ impl Stream {
             may_repeat_commit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
-            first_failure: None,
+            has_failed_statement: false,
+            is_call_in_transaction: false,
             has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
             work_token: None,
@@ -166,10 +164,39 @@ impl Stream {
     }
 
     pub async fn abort_transaction(&mut self, reason: String) {
+        self.abort_reason = Some(reason);
         // If this fails, the client's own ROLLBACK reaches the session and reports the error.
         let _ = self.session.execute_sequence("ROLLBACK").await;
-        self.end_work();
+        self.restore_session();
+    }
+
+    fn record_abort(&mut self, reason: String) {
+        self.restore_session();
         self.abort_reason = Some(reason);
+    }
+
+    /// Returns the session to its state before the transaction or autocommit statement that has ended.
+    fn restore_session(&mut self) {
+        if let Some(state) = self.state_before_transaction.clone()
+            && self.session.is_autocommit()
+        {
+            self.session.restore_state(state);
+        }
+        self.end_work();
+    }
+
+    /// Called after the future of a request was dropped, which may have left a part of its work in the
+    /// transaction. `may_commit` describes that request.
+    pub async fn abort_stopped_request(&mut self, reason: String, may_commit: bool) {
+        let was_in_transaction = std::mem::take(&mut self.is_call_in_transaction);
+        if !self.session.is_autocommit() {
+            self.abort_transaction(reason).await;
+        } else if was_in_transaction {
+            self.record_abort(reason);
+            self.is_outcome_unknown = may_commit;
+        } else if self.session.is_cancelled() {
+            self.restore_session();
+        }
     }
 
     /// Called when the system has failed or refused a prerequisite.
@@ -182,10 +209,7 @@ impl Stream {
     }
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
-        self.first_failure.get_or_insert_with(|| StatementFailure {
-            error: error.clone(),
-            is_commit: classify_single_statement(sql) == Some(ControlStatement::Commit),
-        });
+        self.has_failed_statement = true;
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
@@ -205,28 +229,14 @@ impl Stream {
 
     /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should end
     /// their transaction, and then continue on a new stream as if it had the old one's state. If that
-    /// operation has failed, this either ends the transaction, or returns the error with which `close`
-    /// must fail so that they keep the stream. `was_autocommit` is the state before the operation.
-    pub async fn prepare_close(&mut self, was_autocommit: bool) -> SqlResult<()> {
-        let Some(StatementFailure { error, is_commit }) = self.first_failure.take() else {
-            return Ok(());
-        };
-        if was_autocommit {
+    /// operation has failed, this rolls back before `get_autocommit`, as `close` would after it.
+    pub async fn prepare_close(&mut self) {
+        if self.has_failed_statement {
             if !self.session.is_autocommit() {
                 Box::pin(self.abort_transaction(String::new())).await;
             }
             self.abort_reason = None;
-            return Ok(());
         }
-        let invites_retry = match &error {
-            SqlError::Store(error) => error.code != ErrorCode::OutcomeUnknown,
-            SqlError::Sql { code, .. } => *code != "TRANSACTION_ABORTED",
-        };
-        if is_commit && invites_retry && self.is_autocommit() {
-            // In autocommit, a repeated `commit()` would succeed without a request.
-            self.abort_reason = Some(format!("its commit failed: {error}"));
-        }
-        if self.is_autocommit() { Ok(()) } else { Err(error) }
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -240,7 +250,7 @@ impl Stream {
         output: &mut Output,
         is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
-        self.first_failure = None;
+        self.has_failed_statement = false;
         if let Err(error) = output.reserve_bytes(0).map_err(SqlError::from) {
             if operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
                 self.fail_prerequisite(&error).await;
@@ -265,9 +275,15 @@ impl Stream {
             SqlOperation::Describe(source) => {
                 self.check_admission()?;
                 let sql = store.resolve_sql(source)?;
-                let call = self.begin_call();
+                self.begin_call();
                 let result = self.session.describe(sql).await;
-                self.finish_call(call, "", result.as_ref().err());
+                self.finish_call("", result.as_ref().err());
+                // The Rust and Python clients do not send a statement whose description has failed.
+                if let Err(error) = &result
+                    && !self.session.is_autocommit()
+                {
+                    self.record_failure(sql, error).await;
+                }
                 output.json.write_raw(r#"{"type":"describe","result":"#);
                 output.json.write_description(&result?);
             }
@@ -308,10 +324,10 @@ impl Stream {
             positional: &statement.positional_arguments,
             named: &statement.named_arguments,
         };
-        let call = self.begin_call();
+        self.begin_call();
         let mut visitor = AuthorizedVisitor::new(&self.target.token, visitor);
         let result = self.session.execute(sql, arguments, &mut visitor).await;
-        self.finish_call(call, sql, result.as_ref().err());
+        self.finish_call(sql, result.as_ref().err());
         result
     }
 
@@ -332,9 +348,9 @@ impl Stream {
         // Earlier statements of a sequence that fails may have committed.
         self.skip_admission();
         while let Some((statement, remainder)) = split_first_statement(remaining_sql) {
-            let call = self.begin_call();
+            self.begin_call();
             let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
-            self.finish_call(call, sql, result.as_ref().err());
+            self.finish_call(sql, result.as_ref().err());
             result?;
             *remaining_sql = remainder;
         }
@@ -360,25 +376,24 @@ impl Stream {
     }
 
     /// Precedes each call of the session that can begin or end a transaction.
-    fn begin_call(&mut self) -> SessionCall {
+    fn begin_call(&mut self) {
         self.work_token.get_or_insert_with(|| self.work_tracker.token());
-        let was_autocommit = self.session.is_autocommit();
-        if was_autocommit {
+        self.is_call_in_transaction = !self.session.is_autocommit();
+        if !self.is_call_in_transaction {
             self.state_before_transaction = self.session.export_state();
         }
-        SessionCall { was_autocommit }
     }
 
     /// `request_sql` is all that the client's request executes.
-    fn finish_call(&mut self, call: SessionCall, request_sql: &str, error: Option<&SqlError>) {
+    fn finish_call(&mut self, request_sql: &str, error: Option<&SqlError>) {
         self.end_work();
         self.decide_admission(error);
-        if let Some(error) = error
-            && !call.was_autocommit
+        if std::mem::take(&mut self.is_call_in_transaction)
+            && let Some(error) = error
             && self.session.is_autocommit()
             && !is_expected_end(request_sql, error)
         {
-            self.abort_reason = Some(format!("an earlier statement failed: {error}"));
+            self.record_abort(format!("an earlier statement failed: {error}"));
         }
     }
 
@@ -403,17 +418,22 @@ impl Stream {
             self.target.token.check_key_and_expiry().await?;
         }
         if let Some(reason) = &self.abort_reason {
-            let message = format!("the transaction was aborted and must be rolled back: {reason}");
-            self.is_outcome_unknown = false;
+            let mut message =
+                format!("the transaction was aborted and must be rolled back: {reason}");
+            if self.is_outcome_unknown {
+                message.push_str("; a commit that was sent before that may have been applied");
+            }
+            let may_repeat_commit =
+                self.may_repeat_commit || self.is_outcome_unknown && may_commit(sql);
             let is_rolled_back = self.session.is_autocommit();
             if control_statement == Some(ControlStatement::Rollback) {
-                self.abort_reason = None;
+                (self.abort_reason, self.is_outcome_unknown) = (None, false);
                 return Ok(!is_rolled_back);
             }
             if control_statement == Some(ControlStatement::Commit) && is_rolled_back {
-                self.abort_reason = None;
+                (self.abort_reason, self.is_outcome_unknown) = (None, false);
             }
-            return Err(match self.may_repeat_commit {
+            return Err(match may_repeat_commit {
                 true => create_repeated_commit_error(),
                 false => SqlError::Sql { code: "TRANSACTION_ABORTED", message },
             });
@@ -519,11 +539,6 @@ pub fn create_repeated_commit_error() -> SqlError {
     let message = "the transaction's stream was lost, as when its query node fails. It was rolled \
                    back, unless this request repeats one that committed it";
     error!(OutcomeUnknown, "{message}").into()
-}
-
-#[must_use]
-struct SessionCall {
-    was_autocommit: bool,
 }
 
 struct ResultWriter<'a> {

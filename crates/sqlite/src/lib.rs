@@ -52,7 +52,8 @@ pub use scheduler::{reach_sql_thread, yield_after_slice};
 pub use session::{Session, SessionState};
 pub use spill_file::SpillFile;
 pub use sql_text::{
-    ControlStatement, classify_control_statement, is_query, may_commit, split_first_statement,
+    ControlStatement, classify_control_statement, is_query, is_write, may_commit,
+    split_first_statement,
 };
 pub use statement::{Row, RowVisitor};
 pub use transfer::DatabaseImport;

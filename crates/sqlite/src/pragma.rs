@@ -104,7 +104,10 @@ impl InterceptedPragma {
     pub fn get_result_sql(&self, busy_timeout_millis: u32, lsn: u64) -> Option<String> {
         match self.name.as_str() {
             "busy_timeout" => Some(format!("SELECT {busy_timeout_millis} AS timeout")),
-            "data_version" => Some(format!("SELECT {lsn} AS data_version")),
+            // As in SQLite, it begins a read, which fixes the snapshot of the transaction.
+            "data_version" => Some(format!(
+                "SELECT {lsn} + count(*) AS data_version FROM main.sqlite_schema WHERE 0"
+            )),
             // As in WAL mode, readers keep their snapshot and never block the writer.
             "journal_mode" => Some("SELECT 'wal' AS journal_mode".to_owned()),
             "mmap_size" => Some("SELECT 0 AS mmap_size".to_owned()),

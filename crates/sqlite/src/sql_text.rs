@@ -202,11 +202,31 @@ pub fn is_query(sql: &str) -> bool {
     classify_statement(sql) == StatementKind::Query
 }
 
+pub fn is_write(sql: &str) -> bool {
+    classify_statement(sql).is_write()
+}
+
 pub(crate) fn is_pragma_assignment(sql: &str) -> bool {
     let (keyword, mut tokens) = find_main_keyword(sql);
     is_any(keyword, &["PRAGMA"])
         && !classify_statement(sql).is_write()
         && tokens.any(|token| token == "=")
+}
+
+/// Returns the name and the value in lower case, if `sql` is exactly one assignment of a boolean to a
+/// [`PragmaPolicy::Flag`].
+pub(crate) fn parse_flag_assignment(sql: &str) -> Option<(String, String)> {
+    let mut tokens = Tokens(sql);
+    tokens.accept(&["PRAGMA"]).then_some(())?;
+    let name = tokens.accept_pragma_name().to_ascii_lowercase();
+    let has_parenthesis = tokens.accept(&["("]);
+    (has_parenthesis || tokens.accept(&["="])).then_some(())?;
+    let value = tokens.accept_name().or_else(|| tokens.next())?;
+    let is_match = get_pragma_policy(&name) == PragmaPolicy::Flag
+        && is_any(value, &["0", "1", "off", "on", "false", "true", "no", "yes"])
+        && tokens.accept(&[")"]) == has_parenthesis
+        && !contains_statement(tokens.0);
+    is_match.then(|| (name, value.to_ascii_lowercase()))
 }
 
 /// A statement whose purpose is to change what the statements around it do.
@@ -317,6 +337,17 @@ mod tests {
         ] {
             assert_eq!(classify_statement(sql), expected, "{sql}");
         }
+    }
+
+    #[test]
+    fn parse_only_complete_flag_assignments() {
+        for sql in ["pragma Foreign_Keys=OFF", "PRAGMA main.[foreign_keys] ('off'); -- a"] {
+            assert_eq!(parse_flag_assignment(sql), Some(("foreign_keys".into(), "off".into())));
+        }
+        for suffix in ["", "=", "(0", "= 0)", "= 0.5", "= -1", "= 'on''a'", "= 0; SELECT 1"] {
+            assert_eq!(parse_flag_assignment(&format!("PRAGMA foreign_keys {suffix}")), None);
+        }
+        assert_eq!(parse_flag_assignment("PRAGMA user_version = 1"), None);
     }
 
     #[test]

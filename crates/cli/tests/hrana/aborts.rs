@@ -88,6 +88,7 @@ async fn keep_an_outcome_unknown_across_a_description() {
     stream.clone().query_rows(first, "COMMIT").await;
     fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
     stream.run_pipeline(second, &[json!({"type": "describe", "sql": "COMMIT"})]).await;
+    assert_eq!(stream.execute_sql(second, "SELECT 1").await["type"], "error");
     assert_eq!(stream.execute_sql(second, "COMMIT").await["error"]["code"], "outcome_unknown");
     stream.query_rows(second, INSERT_ITEM).await;
 }
@@ -136,4 +137,21 @@ async fn stop_a_forwarded_request_when_its_client_disconnects() {
     HttpStream::new(MAIN_PATH).run_pipeline(second, &requests.map(create_execute)).await;
     assert_eq!(stream.execute_sql(second, "COMMIT").await["type"], "error");
     assert_eq!(fixture.query_rows("SELECT count(*) FROM items").await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn restore_the_pragmas_that_preceded_an_aborted_transaction() {
+    let fixture = Fixture::start().await;
+    let statements = [
+        "PRAGMA max_page_count = 10",
+        "PRAGMA foreign_keys = OFF",
+        "BEGIN",
+        "PRAGMA ignore_check_constraints = ON",
+        "INSERT INTO items VALUES (50, zeroblob(100000))",
+        "ROLLBACK",
+        "SELECT * FROM pragma_foreign_keys, pragma_ignore_check_constraints",
+    ];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let results = stream.run_pipeline(&fixture.clients[0], &statements.map(create_execute)).await;
+    assert_eq!(extract_rows(&results[6]), json!([["0", "0"]]));
 }

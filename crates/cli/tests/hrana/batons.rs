@@ -25,11 +25,14 @@ async fn continue_transaction_through_either_node() {
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
     let response = stream.post_pipeline(second, &[create_execute("COMMIT")]).await;
     assert!(response.get_lsn().is_some());
-    for sql in [INSERT_ITEM, "COMMIT", "ROLLBACK"] {
-        let response = stream.post_pipeline(first, &[create_execute(sql)]).await;
+    for statements in [&[INSERT_ITEM][..], &["COMMIT"], &["ROLLBACK", INSERT_ITEM]] {
+        let requests: Vec<_> = statements.iter().copied().map(create_execute).collect();
+        let response = stream.post_pipeline(first, &requests).await;
         assert_error(&response, 400, "BATON_REUSED", "already used");
     }
-    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["3"]]));
+    // A client that has lost the response to its commit has no other baton.
+    stream.query_rows(first, "ROLLBACK").await;
+    assert_eq!(stream.query_rows(first, COUNT_ITEMS).await, json!([["3"]]));
 }
 
 #[tokio::test]

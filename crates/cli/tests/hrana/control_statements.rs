@@ -1,12 +1,17 @@
 //! A failed pragma, savepoint or commit never lets later statements run as if it had succeeded.
 
+use std::time::Duration;
+
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::{Value, json};
+use tokio::time::sleep;
 
 use crate::{fixture::*, socket::Socket};
 
 const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
+/// An open transaction repeats its lookup after this time.
+const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Returns the pipeline with which the Rust and Python clients end a transaction.
 fn create_final_requests(statements: &[&str]) -> [Value; 3] {
@@ -64,21 +69,31 @@ async fn end_an_abort_with_any_form_of_rollback() {
 }
 
 #[tokio::test]
-async fn keep_the_stream_of_a_commit_that_can_be_repeated() {
+async fn end_the_transaction_of_a_failed_commit_before_a_close() {
     let fixture = Fixture::start().await;
     let client = &fixture.clients[0];
+    let check_commit = async |stream: &mut HttpStream, expected_code: &str| {
+        let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
+        assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], expected_code);
+        assert_eq!(results[1]["response"]["is_autocommit"], true, "{results:?}");
+        assert_eq!((&results[2]["type"], &stream.baton), (&json!("ok"), &Value::Null));
+    };
+    let mut stream = HttpStream::new(&fixture.create_branch("work").await);
+    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    post_json(client, "/v1/tenants/acme/branches/work/reset", json!({"source": "main"})).await;
+    check_commit(&mut stream, "timeline_replaced").await;
+
+    let [mut stream, mut writer] = create_displaced_transaction(&fixture).await;
+    check_commit(&mut stream, "SQLITE_BUSY").await;
+    writer.query_rows(client, "ROLLBACK").await;
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
+
     fixture
         .query_rows("CREATE TABLE notes (id REFERENCES items DEFERRABLE INITIALLY DEFERRED)")
         .await;
     let statements = ["BEGIN", "INSERT INTO notes VALUES (1)"];
-    let mut stream = HttpStream::new(MAIN_PATH);
     stream.run_pipeline(client, &statements.map(create_execute)).await;
-    let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-    assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
-    stream.query_rows(client, INSERT_ITEM).await;
-    stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-    assert_eq!(stream.baton, Value::Null);
-    assert_eq!(fixture.query_rows("SELECT id FROM notes").await, json!([["1"]]));
+    check_commit(&mut stream, "SQLITE_CONSTRAINT").await;
 
     // The client does not know of a transaction that begins in the same request.
     let requests = create_final_requests(&["BEGIN", "INSERT INTO notes VALUES (2)", "COMMIT"]);
@@ -90,37 +105,58 @@ async fn keep_the_stream_of_a_commit_that_can_be_repeated() {
 }
 
 #[tokio::test]
-async fn fail_the_repetition_of_a_commit_that_rolled_back() {
+async fn set_flags_and_describe_control_statements_without_the_log() {
     let fixture = Fixture::start().await;
-    let client = &fixture.clients[0];
-    let mut stream = HttpStream::new(&fixture.create_branch("work").await);
-    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
-    post_json(client, "/v1/tenants/acme/branches/work/reset", json!({"source": "main"})).await;
-    let requests = create_final_requests(&["COMMIT"]);
-    let results = stream.run_pipeline(client, &requests).await;
-    assert_eq!(results[2]["error"]["code"], "timeline_replaced", "{results:?}");
-    let results = stream.run_pipeline(client, &requests).await;
-    assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], "TRANSACTION_ABORTED");
-    assert_eq!(stream.baton, Value::Null);
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    socket.call_stream(2, json!({"type": "open_stream"})).await;
+    for sql in ["BEGIN", "SAVEPOINT s", INSERT_ITEM] {
+        socket.query_rows(1, sql).await;
+    }
+    sleep(VALIDATION_INTERVAL).await;
+    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(NodeRole::Log)).await;
+    for sql in ["ROLLBACK TO s", "ROLLBACK"] {
+        let response = socket.call_stream(1, json!({"type": "describe", "sql": sql})).await;
+        assert_eq!(response["type"], "response_ok", "{response}");
+        socket.query_rows(1, sql).await;
+    }
+    for sql in ["PRAGMA foreign_keys=off", "PRAGMA main.query_only('1');"] {
+        socket.query_rows(2, sql).await;
+    }
+}
+
+#[tokio::test]
+async fn abort_a_transaction_whose_savepoint_cannot_be_described() {
+    let fixture = Fixture::start().await;
+    let describe = json!({"type": "describe", "sql": "SAVEPOINT s"});
+    let requests = [create_execute("BEGIN"), describe, create_execute("COMMIT")];
+    let mut stream = HttpStream::new("/db/acme/missing/");
+    let results = stream.run_pipeline(&fixture.clients[0], &requests).await;
+    assert_eq!(results[2]["error"]["code"], "TRANSACTION_ABORTED", "{results:?}");
 }
 
 #[tokio::test]
 async fn fail_the_statements_that_were_sent_behind_a_failed_pragma() {
-    const PRAGMA: &str = "PRAGMA foreign_keys = off";
     let fixture = Fixture::start().await;
-    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
-    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(NodeRole::Log)).await;
-    // A deferred BEGIN and its ROLLBACK need no log.
-    let batch = create_batch(&[PRAGMA, "BEGIN"]);
-    socket.send_request(1, 1, json!({"type": "batch", "batch": batch})).await;
-    socket.send_request(2, 1, create_execute("BEGIN")).await;
-    let response = socket.receive_json().await;
-    assert_eq!(
-        response["response"]["result"]["step_errors"][1]["code"], "unavailable",
-        "{response}"
-    );
-    assert_eq!(socket.receive_json().await["error"]["code"], "unavailable");
-    socket.query_rows(1, "BEGIN").await;
+    let mut socket =
+        Socket::open_at(&fixture.clients[0], "/db/acme/missing/", &fixture.token).await;
+    // The pragma needs a lookup, and a deferred BEGIN does not.
+    let batch = create_batch(&["PRAGMA defer_foreign_keys = on", "BEGIN"]);
+    // A socket with 256 unanswered requests is not read.
+    for request_count in [1, 300] {
+        socket.send_request(0, 1, json!({"type": "batch", "batch": batch})).await;
+        for request_id in 1..=request_count {
+            socket.send_request(request_id, 1, create_execute("BEGIN")).await;
+        }
+        let response = socket.receive_json().await;
+        let errors = &response["response"]["result"]["step_errors"];
+        assert_eq!(errors[1]["code"], "branch_not_found", "{response}");
+        for _ in 0..request_count {
+            let response = socket.receive_json().await;
+            assert_eq!(response["error"]["code"], "branch_not_found", "{response}");
+        }
+        socket.query_rows(1, "BEGIN").await;
+        socket.query_rows(1, "ROLLBACK").await;
+    }
 }
 
 #[tokio::test]
@@ -188,4 +224,31 @@ async fn refuse_a_batch_whose_only_effect_is_to_hide_a_table() {
             "{results:?}"
         );
     }
+}
+
+#[tokio::test]
+async fn stop_an_autocommit_write_when_its_cursor_is_closed() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    socket.call_stream(2, json!({"type": "open_stream"})).await;
+    socket.query_rows(2, "BEGIN IMMEDIATE").await;
+    let batch = create_batch(&[INSERT_ITEM]);
+    socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
+    socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
+    socket.query_rows(2, "ROLLBACK").await;
+    assert_eq!(socket.query_rows(1, COUNT_ITEMS).await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn keep_the_stream_of_an_interrupted_cursor() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    socket.query_rows(1, "BEGIN").await;
+    let batch = create_batch(&[ENDLESS_QUERY, INSERT_ITEM]);
+    socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
+    fixture.wait_for_cpu_use(0, true).await;
+    socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
+    let response = socket.call_stream(1, create_execute("COMMIT")).await;
+    assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
+    assert_eq!(socket.query_rows(1, COUNT_ITEMS).await, json!([["0"]]));
 }

@@ -206,3 +206,17 @@ async fn commit_an_rtree_write_after_an_abandoned_query() {
     stream.query_rows(client, "COMMIT").await;
     assert_eq!(fixture.query_rows("SELECT id FROM boxes").await, json!([["1"]]));
 }
+
+#[tokio::test]
+async fn report_no_lsn_of_an_earlier_cursor() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let statements = ["INSERT INTO items DEFAULT VALUES", "BEGIN"];
+    let mut reader = CursorReader::open(&fixture, client, &mut stream, &statements).await;
+    while reader.read_entry().await.is_some() {}
+    let requests = [create_execute(statements[0])];
+    let commit = HttpStream::new(MAIN_PATH).post_pipeline(client, &requests).await;
+    let read = stream.post_pipeline(client, &[create_execute("SELECT * FROM items")]).await;
+    assert_eq!(read.get_lsn().unwrap(), commit.get_lsn().unwrap());
+}

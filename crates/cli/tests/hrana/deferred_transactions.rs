@@ -51,3 +51,54 @@ async fn keep_foreign_keys_deferred_across_a_description() {
         stream.query_rows(client, sql).await;
     }
 }
+
+#[tokio::test]
+async fn keep_foreign_keys_deferred_across_a_schema_reload() {
+    let fixture = Fixture::start().await;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    for sql in [
+        "CREATE TABLE notes (id REFERENCES items ON DELETE RESTRICT)",
+        "PRAGMA defer_foreign_keys = ON",
+        "SELECT 1",
+        "PRAGMA journal_mode = WAL",
+        "BEGIN",
+        "INSERT INTO notes VALUES (1)",
+        INSERT_ITEM,
+        "COMMIT",
+        "PRAGMA defer_foreign_keys = ON",
+        "REPLACE INTO items (id) VALUES (1)",
+    ] {
+        stream.query_rows(&fixture.clients[0], sql).await;
+    }
+}
+
+#[tokio::test]
+async fn keep_the_snapshot_that_data_version_reported() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.query_rows(client, "BEGIN").await;
+    let version = stream.query_rows(client, "PRAGMA data_version").await;
+    fixture.query_rows(INSERT_ITEM).await;
+    assert_eq!(stream.execute_sql(client, INSERT_ITEM).await["error"]["code"], "SQLITE_BUSY");
+    assert_eq!(stream.query_rows(client, "PRAGMA data_version").await, version);
+}
+
+#[tokio::test]
+async fn keep_the_encoding_of_a_database_without_tables() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.clients;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    for sql in [
+        "DROP TABLE items",
+        "SELECT name FROM sqlite_schema",
+        "BEGIN",
+        "PRAGMA encoding = 'UTF-16'",
+        "CREATE TABLE users AS SELECT 'Ada'",
+        "COMMIT",
+    ] {
+        stream.query_rows(first, sql).await;
+    }
+    let rows = HttpStream::new(MAIN_PATH).query_rows(second, "SELECT * FROM users").await;
+    assert_eq!(rows, json!([["Ada"]]));
+}

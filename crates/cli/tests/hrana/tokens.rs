@@ -158,3 +158,23 @@ async fn withhold_rows_while_the_token_cannot_be_confirmed() {
     }
     assert_eq!(last_entry.unwrap()["error"]["code"], "unavailable");
 }
+
+#[tokio::test]
+async fn keep_the_stream_of_a_request_that_its_token_stopped() {
+    let fixture = Fixture::start().await;
+    let (token, token_id) = fixture.create_token(json!({"access": "write"})).await;
+    let mut socket = Socket::open(&fixture.clients[0], &token).await;
+    for sql in ["PRAGMA foreign_keys = OFF", "BEGIN", INSERT_ITEM] {
+        socket.query_rows(1, sql).await;
+    }
+    socket.send_request(1, 1, create_execute(ENDLESS_QUERY)).await;
+    socket.authenticate_with(&fixture.token).await;
+    fixture.wait_for_cpu_use(0, true).await;
+    revoke_token(&fixture, &token_id).await;
+    assert_eq!(socket.receive_json().await["type"], "response_error");
+    let response = socket.call_stream(1, create_execute(INSERT_ITEM)).await;
+    assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
+    socket.query_rows(1, "ROLLBACK").await;
+    assert_eq!(socket.query_rows(1, "SELECT count(*) FROM items").await, json!([["0"]]));
+    assert_eq!(socket.query_rows(1, "PRAGMA foreign_keys").await, json!([["0"]]));
+}

@@ -98,6 +98,7 @@ impl Dispatcher {
                     action,
                     request,
                     may_have_prerequisite,
+                    pong_number: self.round_trips.get_pong_number(),
                     target,
                     token_replacement: self.token_replacement.clone(),
                     store,

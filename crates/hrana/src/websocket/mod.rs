@@ -290,7 +290,8 @@ async fn write_messages(
             _ = ping_requests.changed() => {
                 sink.send(Message::Ping(round_trips.create_ping_payload())).await?;
             }
-            _ = pings.tick() => sink.send(Message::Ping(Bytes::new())).await?,
+            // A client may answer only the last of several pings.
+            _ = pings.tick() => sink.send(Message::Ping(round_trips.create_ping_payload())).await?,
         }
     }
 }

@@ -18,11 +18,17 @@ pub struct RoundTrips {
 }
 
 impl RoundTrips {
-    pub async fn wait_for_pong(&self) {
+    /// Returns the number of the ping, whose pong is still missing after a timeout.
+    pub async fn wait_for_pong(&self) -> u64 {
         self.ping_number.send_modify(|number| *number += 1);
         let ping_number = *self.ping_number.borrow();
         let mut pongs = self.pong_number.subscribe();
         let _ = time::timeout(PONG_TIMEOUT, pongs.wait_for(|&number| number >= ping_number)).await;
+        ping_number
+    }
+
+    pub fn get_pong_number(&self) -> u64 {
+        *self.pong_number.borrow()
     }
 
     pub fn create_ping_payload(&self) -> Bytes {

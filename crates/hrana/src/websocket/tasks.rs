@@ -23,6 +23,8 @@ pub struct StreamJob {
     /// Parsed a second time by the task, because the parsed form borrows from it.
     pub request: Bytes,
     pub may_have_prerequisite: bool,
+    /// Of the last pong that preceded the request.
+    pub pong_number: u64,
     pub target: Arc<Target>,
     /// Cancelled by the next `hello`.
     pub token_replacement: CancellationToken,
@@ -51,13 +53,13 @@ pub struct JobQueue {
     round_trips: Arc<RoundTrips>,
     /// A client that opens a stream for one request sends `close_stream` without waiting for the response.
     is_first_job: bool,
-    /// How many queued requests the client sent before it could know of a failed prerequisite.
-    dependent_job_count: usize,
+    /// The client sent the requests before the pong of this ping without knowing of a failed prerequisite.
+    failure_ping_number: Option<u64>,
 }
 
 impl JobQueue {
     pub fn new(jobs: mpsc::UnboundedReceiver<StreamJob>, round_trips: Arc<RoundTrips>) -> Self {
-        Self { jobs, next_job: None, round_trips, is_first_job: true, dependent_job_count: 0 }
+        Self { jobs, next_job: None, round_trips, is_first_job: true, failure_ping_number: None }
     }
 
     /// Returns whether the client's next request closes the stream.
@@ -72,14 +74,8 @@ impl JobQueue {
     /// Precedes the response to each request.
     async fn finish_job(&mut self, stream: &mut Stream) {
         self.is_first_job = false;
-        if self.dependent_job_count > 0 {
-            self.dependent_job_count -= 1;
-        } else if stream.prerequisite_error.is_some() {
-            Box::pin(self.round_trips.wait_for_pong()).await;
-            self.dependent_job_count = self.jobs.len() + usize::from(self.next_job.is_some());
-        }
-        if self.dependent_job_count == 0 {
-            stream.prerequisite_error = None;
+        if stream.prerequisite_error.is_some() && self.failure_ping_number.is_none() {
+            self.failure_ping_number = Some(Box::pin(self.round_trips.wait_for_pong()).await);
         }
     }
 }
@@ -89,6 +85,9 @@ pub async fn run_stream_jobs(service: Arc<Service>, mut stream: Stream, mut queu
         if matches!(job.action, StreamAction::Close) {
             drop(stream);
             return job.responder.send_acknowledgement("close_stream");
+        }
+        if queue.failure_ping_number.take_if(|number| *number <= job.pong_number).is_some() {
+            stream.prerequisite_error = None;
         }
         let target = job.target.clone();
         let refusal = match &job.action {
@@ -118,15 +117,17 @@ async fn run_job(
 ) -> (Stream, JobQueue) {
     let StreamJob { action, request, target, token_replacement, store, mut responder, .. } = job;
     stream.set_target(&target).await;
-    let Request { operation, .. } = parse_json(&request).expect("the request was parsed before");
-    match (action, operation) {
+    let request: Request<'_> = parse_json(&request).expect("the request was parsed before");
+    match (action, &request.operation) {
         (StreamAction::RunOperation, Operation::Sql(operation)) => {
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
             let mut output = Output::new(permit);
             responder.write_response_prefix(&mut output.json);
-            let task = stream.run_operation(&operation, &store, &mut output, queue.is_closing());
+            let task = stream.run_operation(operation, &store, &mut output, queue.is_closing());
             let result = supervise_job(&target, &token_replacement, pin!(task)).await;
-            abort_stopped_transaction(&mut stream, &result).await;
+            if let Err(error) = &result {
+                Box::pin(abort_stopped_job(&mut stream, &request, &store, error)).await;
+            }
             queue.finish_job(&mut stream).await;
             match result.unwrap_or_else(|error| Err(error.into())) {
                 Ok(()) => {
@@ -140,11 +141,17 @@ async fn run_job(
             let _request_permit = responder.memory_permit.take();
             responder.send_acknowledgement("open_cursor");
             let mut begin_streaming = |_| CancellationToken::new();
-            let task = cursor.run_batch(&mut stream, &store, &batch, &mut begin_streaming);
+            let task = cursor.run_batch(&mut stream, &store, batch, &mut begin_streaming);
             let result = supervise_job(&target, &token_replacement, pin!(task)).await;
-            abort_stopped_transaction(&mut stream, &result).await;
+            let result = result.and_then(|is_complete| match is_complete {
+                true => Ok(()),
+                false => Err(error!(Unavailable, "a cursor was closed during its statement")),
+            });
+            if let Err(error) = &result {
+                Box::pin(abort_stopped_job(&mut stream, &request, &store, error)).await;
+            }
             queue.finish_job(&mut stream).await;
-            if result == Ok(true) {
+            if result.is_ok() {
                 cursor.send_last_chunk();
             }
         }
@@ -166,12 +173,16 @@ async fn supervise_job<T>(
     }
 }
 
-/// A request that was stopped between two statements has left a part of its work in the transaction.
-async fn abort_stopped_transaction<T>(stream: &mut Stream, result: &Result<T>) {
-    if let Err(error) = result
-        && !stream.session.is_autocommit()
-    {
-        Box::pin(stream.abort_transaction(error.message.to_string())).await;
+async fn abort_stopped_job(
+    stream: &mut Stream,
+    request: &Request<'_>,
+    store: &SqlStore,
+    cause: &Error,
+) {
+    stream.abort_stopped_request(cause.message.to_string(), request.may_commit(store)).await;
+    if request.operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
+        let error = error!(Unavailable, "an earlier request failed: {}", cause.message);
+        stream.fail_prerequisite(&error.into()).await;
     }
 }
 
@@ -206,6 +217,7 @@ pub async fn run_cursor_jobs(
     let mut chunk = Chunk { bytes: Bytes::new(), is_last: false };
     while let Some(CursorJob { max_count, responder }) = jobs.recv().await {
         let Some(max_count) = max_count else {
+            drop(reader);
             return responder.send_acknowledgement("close_cursor");
         };
         if chunk.bytes.is_empty() && !chunk.is_last {

@@ -214,6 +214,14 @@ impl Connection {
         self.is_autocommit() && self.get_context().authorizer.may_defer_foreign_keys.get()
     }
 
+    /// Parses the schema and sets `defer_foreign_keys` again, because the end of that read resets it.
+    pub async fn restore_key_deferral(&mut self, runner: &mut Runner<'_>) -> SqlResult<()> {
+        // A statement that needs the schema reports the error.
+        let _ =
+            self.prepare_statement(runner, "SELECT 1 FROM sqlite_schema", SqlSource::Engine).await;
+        self.query_integer(runner, "PRAGMA defer_foreign_keys = ON").await.map(drop)
+    }
+
     pub fn may_have_session_state(&self) -> bool {
         self.has_temporary_database() || self.get_context().authorizer.may_defer_foreign_keys.get()
     }

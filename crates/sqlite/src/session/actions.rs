@@ -11,7 +11,7 @@ use crate::{
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
     sandbox::{MAX_SQL_BYTES, SqlSource},
     scheduler::{set_task_priority, yield_after_slice},
-    sql_text::{StatementKind, may_add_data, may_create_name},
+    sql_text::{StatementKind, classify_control_statement, may_add_data, may_create_name},
     statement::Statement,
 };
 
@@ -75,24 +75,31 @@ impl Session {
         let is_first_access = !self.has_read();
         let was_autocommit = self.is_autocommit();
         let is_description = matches!(action, Action::Describe(_));
-        let must_restore_deferral = is_description
-            && self
-                .connection
-                .as_ref()
-                .is_some_and(|connection| connection.defers_next_transaction());
+        let defers_foreign_keys =
+            self.connection.as_ref().is_some_and(|connection| connection.defers_next_transaction());
+        let needs_validation = match is_description {
+            true => classify_control_statement(sql).is_none(),
+            false => {
+                !matches!(kind, StatementKind::EndTransaction | StatementKind::RollbackToSavepoint)
+            }
+        };
         let mut retry_count = 0;
         loop {
-            let transaction = self.look_up_branch(kind, takes_lock).await?;
+            let transaction = self.look_up_branch(needs_validation, takes_lock).await?;
             let runner = &mut engine.0.stacks.create_runner().await?;
             let mut result =
                 self.attach_connection(runner, transaction, kind, is_description).await;
+            if let Some(connection) = self.connection.as_mut().filter(|_| defers_foreign_keys) {
+                result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
+            }
             if result.is_ok() {
                 result = self.perform_action(runner, sql, kind, &mut action).await;
             }
-            if let Some(connection) = self.connection.as_mut().filter(|_| must_restore_deferral) {
-                // Parsing the schema is a transaction, whose end resets the pragma.
-                let restore = connection.query_integer(runner, "PRAGMA defer_foreign_keys = ON");
-                result = result.and(Box::pin(restore).await.map(drop));
+            // Compilation can read, as for a virtual table.
+            if let Some(connection) =
+                self.connection.as_mut().filter(|_| defers_foreign_keys && is_description)
+            {
+                result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
             let has_conflict = self.finish_statement(runner, kind).await;
             let can_retry =
@@ -188,7 +195,14 @@ impl Session {
     ) -> SqlResult<()> {
         let InterceptedPragma { name, value: Some(value) } = pragma else { return Ok(()) };
         let connection = self.connection.as_mut().expect("a connection was attached");
+        // If the parsed schema has no table, SQLite would write text in another encoding than the header's.
+        // Outside a transaction, the next statement parses the schema again.
+        let has_fixed_encoding = name == "encoding"
+            && !connection.is_autocommit()
+            && Box::pin(connection.query_integer(runner, "PRAGMA schema_version")).await?
+                != Some(0);
         match get_pragma_policy(name) {
+            _ if has_fixed_encoding => {}
             PragmaPolicy::Flag if name == "foreign_keys" && !connection.is_autocommit() => {
                 return Ok(());
             }
@@ -210,8 +224,8 @@ impl Session {
         // `auto_vacuum` can be stored in the database.
         let is_stored =
             connection.get_transaction().is_some_and(|transaction| transaction.is_committed);
-        if !is_stored && !self.unused_state.setting_names.contains(name) {
-            self.unused_state.setting_names.push(name.clone());
+        if !is_stored {
+            self.unused_state.add_setting_name(name);
         }
         self.state.settings.0.insert(name.clone(), value.clone());
         Ok(())

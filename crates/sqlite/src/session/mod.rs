@@ -24,7 +24,7 @@ use crate::{
     connection::Connection,
     counters::SessionCounters,
     pragma::PragmaSettings,
-    sql_text::{StatementKind, classify_statement, split_first_statement},
+    sql_text::{StatementKind, classify_statement, parse_flag_assignment, split_first_statement},
 };
 
 const DEFAULT_BUSY_TIMEOUT_MILLIS: u32 = 5_000;
@@ -46,7 +46,7 @@ impl SessionState {
 /// The state of one SQL connection. Dropping it rolls back its transaction.
 ///
 /// A server runs statements inside [`SqliteEngine::run_task`]. Dropping the future of one stops it and ends the session:
-/// every later call fails.
+/// every later call fails until [`Self::restore_state`].
 pub struct Session {
     engine: SqliteEngine,
     branch: Arc<BranchAddress>,
@@ -121,6 +121,15 @@ impl Session {
                 visitor.visit_columns(&[]);
                 return Ok(ExecutionSummary::default());
             }
+            // The next statement takes a connection that has the new settings.
+            StatementKind::Other { .. } if self.is_autocommit() && self.connection.is_none() => {
+                if let Some((name, value)) = parse_flag_assignment(sql) {
+                    self.unused_state.add_setting_name(&name);
+                    self.state.settings.0.insert(name, value);
+                    visitor.visit_columns(&[]);
+                    return Ok(ExecutionSummary::default());
+                }
+            }
             _ => {}
         }
         if kind == StatementKind::RowChange
@@ -160,6 +169,16 @@ impl Session {
     pub fn is_autocommit(&self) -> bool {
         !self.transaction.has_pending_begin
             && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
+    }
+
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled
+    }
+
+    /// Discards everything but the LSNs, and continues from a result of [`Self::export_state`].
+    pub fn restore_state(&mut self, state: SessionState) {
+        let session = Self::new(self.engine.clone(), (*self.branch).clone(), self.position, state);
+        *self = Self { commit_lsn: self.commit_lsn, read_lsn: self.read_lsn, ..session };
     }
 
     /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.

@@ -35,7 +35,7 @@ impl Session {
     /// Returns the snapshot for the next statement, or `None` if the current one stays.
     pub(super) async fn look_up_branch(
         &mut self,
-        kind: StatementKind,
+        needs_validation: bool,
         takes_lock: bool,
     ) -> SqlResult<Option<Transaction>> {
         let current_info = self
@@ -51,12 +51,7 @@ impl Session {
                 .transaction
                 .validated_at
                 .is_none_or(|time| time.elapsed() >= VALIDATION_INTERVAL);
-            if is_due
-                && !matches!(
-                    kind,
-                    StatementKind::EndTransaction | StatementKind::RollbackToSavepoint
-                )
-            {
+            if is_due && needs_validation {
                 engine.client.open_same_branch(branch, &info).await?;
                 self.transaction.validated_at = Some(Instant::now());
             }

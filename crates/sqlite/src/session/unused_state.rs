@@ -23,6 +23,14 @@ pub(super) struct UnusedState {
     pub setting_names: Vec<String>,
 }
 
+impl UnusedState {
+    pub fn add_setting_name(&mut self, name: &String) {
+        if !self.setting_names.contains(name) {
+            self.setting_names.push(name.clone());
+        }
+    }
+}
+
 impl Session {
     /// Called before each statement.
     pub(super) fn update_unused_state(&mut self, sql: &str) {
