@@ -9,7 +9,7 @@
 
 | The node knows | Answer |
 |---|---|
-| That the baton was used, from one of its last 65,536 ended streams | `BATON_REUSED` |
+| That the baton was used, from one of its last 65,536 ended streams | `BATON_REUSED`, [except for a `ROLLBACK`](bug-lost-commit-response-leaves-python-stuck.md) |
 | That the stream expired while it was idle | `TRANSACTION_ABORTED` |
 | Nothing, and the request has a `COMMIT`, `END` or `RELEASE` | `outcome_unknown` for each statement |
 | Nothing, and the request cannot commit | `TRANSACTION_ABORTED`: no copy of it has committed either |

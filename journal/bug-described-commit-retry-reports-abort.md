@@ -5,6 +5,6 @@
 
 **Cause.** The outcome counted as unknown for one request, and the client sends `describe` first.
 
-**Fix.** A new kind of baton carries that state until the next statement. A new field would have invalidated existing batons.
+**Fix.** A new kind of baton carries that state [until the transaction ends](bug-read-before-commit-retry-reports-abort.md). A new field would have invalidated existing batons.
 
 **Test.** `aborts::keep_an_outcome_unknown_across_a_description` in the Hrana tests. The fix has no cost.

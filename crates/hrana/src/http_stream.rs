@@ -106,7 +106,12 @@ struct ActiveStream {
 pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlResult<Reply> {
     let (target, task_service) = (request.target.clone(), service.clone());
     let request_bytes = request.body.len();
-    target.admit_request().await?;
+    // An open transaction is only slowed, because it could commit after a refused `ROLLBACK TO`.
+    if let Err(error) = target.admit_request().await
+        && !continues_transaction(service, &request)
+    {
+        return Err(error.into());
+    }
     // The body, the forwarding and the quota may have delayed the request since its authentication.
     target.token.check_key_and_expiry().await?;
     let task = async move {
@@ -116,6 +121,22 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
         }
     };
     service.supervise_task(&target, request_bytes, task).await?
+}
+
+/// Returns `false` for a body that is too long to parse outside its tenant's share of the CPU.
+fn continues_transaction(service: &Service, request: &HttpRequest) -> bool {
+    const MAX_BODY_BYTES: usize = 128 * 1024;
+
+    #[derive(Deserialize)]
+    struct BatonField {
+        baton: String,
+    }
+
+    request.body.len() <= MAX_BODY_BYTES
+        && parse_json(&request.body).is_ok_and(|BatonField { baton }| {
+            let baton = service.baton_cipher.decode_baton(&request.target, &baton);
+            matches!(baton, Ok(Baton::Pinned { recovery_state: Some(_), .. }))
+        })
 }
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {

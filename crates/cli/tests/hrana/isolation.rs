@@ -28,6 +28,8 @@ async fn create_other_tenant(fixture: &Fixture, quota: Value) -> [ApiClient; 2] 
 async fn slow_and_then_refuse_a_tenant_over_its_cpu_quota() {
     let fixture = Fixture::start().await;
     let [client, _] = create_other_tenant(&fixture, json!({"sql_cpu_millis_per_second": 50})).await;
+    let mut transaction = HttpStream::new(OTHER_PATH);
+    transaction.query_rows(&client, "SAVEPOINT s").await;
     let mut queries = JoinSet::new();
     for client in vec![client.clone(); 50] {
         queries.spawn(async move {
@@ -47,6 +49,8 @@ async fn slow_and_then_refuse_a_tenant_over_its_cpu_quota() {
         response.status != 200
     };
     wait_until(is_refused, TEST_TIMEOUT).await;
+    // An open transaction is only slowed.
+    transaction.run_pipeline(&client, &[create_execute("ROLLBACK TO s")]).await;
     assert_eq!(fixture.query_rows("SELECT 1").await, json!([["1"]]));
     queries.shutdown().await;
     wait_until(async || post_query().await.status == 200, TEST_TIMEOUT).await;
