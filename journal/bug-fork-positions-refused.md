@@ -12,9 +12,11 @@ A fork with a name that had never been used gave 410 for the LSNs between its fo
 
 ## Fix
 
-A tenant records the LSN and time at which each of its last 1,024 released names lost a timeline. A fork refuses only the positions up to its
+A tenant records the LSN and time at which each of its last 1,024 released names lost a timeline, for the retention period.
+A fork refuses only the positions up to its
 name's last release. One upper bound stands for the evicted names, and another for the time before an upgrade or a forced recovery.
-The model accepts a refusal only under a name that had another timeline, and requires it where that timeline is known to have had the position.
+The model accepts a refusal only under a name that had another timeline, or before a release that may have been evicted.
+It requires it where that timeline is known to have had the position.
 
 ## Rejected options
 
