@@ -217,6 +217,22 @@ impl<'a> History<'a> {
             })
     }
 
+    /// Returns whether the timeline was deleted by `time`, and was undeleted, before its next commit, into a
+    /// name that another timeline lost after `time`.
+    fn may_precede_ambiguous_undelete(&self, timeline_id: TimelineId, time: Timestamp) -> bool {
+        let removals = self.list_timeline_bindings(timeline_id).map(Binding::get_end);
+        let Some(removal) = removals.filter(|removal| removal.start <= time).last() else {
+            return false;
+        };
+        self.list_name_reuses(timeline_id).any(|(binding, earlier)| {
+            let mut commits = self.commits.range((timeline_id, Lsn::ZERO)..(timeline_id, Lsn::MAX));
+            time < earlier.get_end().end
+                && !commits.any(|(_, KnownCommit { interval, .. })| {
+                    removal.end < interval.start && interval.end < binding.creation.start
+                })
+        })
+    }
+
     /// Returns whether a binding may have ended at or after `lsn`, and a retention period before `time`.
     fn may_release_be_evicted(&self, lsn: Lsn, time: Timestamp) -> bool {
         let is_expired =
@@ -325,6 +341,7 @@ impl<'a> History<'a> {
                 candidate_ids.any(|id| {
                     time < self.model.timelines[&id].creation.end
                         || time + self.model.retention < interval.end
+                        || self.may_precede_ambiguous_undelete(id, time)
                 })
             }
             (ErrorCode::TenantNotFound, _) => self.is_tenant_deleted(interval) != Certainty::No,
