@@ -1,31 +1,57 @@
 //! Identifies a branch's parent, whose name may have passed to an unrelated branch.
 
+use std::collections::HashMap;
+
 use pagefork_types::{BranchId, TimelineId};
 
-use crate::{
-    Tenant,
-    timelines::{Branch, list_ancestors},
-};
+use crate::{Tenant, timelines::Branch};
 
-/// Bounds the work of inferring one parent.
-const MAX_INSPECTED_TIMELINES: usize = 64;
+/// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
+const MAX_INSPECTED_ANCESTORS: usize = 64;
 
 impl Tenant {
-    /// Follows live parents only, so an undelete can still close a cycle.
+    /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
     pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
-        let lineage = std::iter::successors(Some(branch), |child| {
-            self.find_parent_by_name(child)
-                .filter(|parent| Some(parent.id.0) == child.parent_id.get_value())
-        });
-        lineage
-            .take(self.live_branches.len())
+        std::iter::successors(Some(branch), |child| self.find_parent(child))
+            .take(MAX_INSPECTED_ANCESTORS)
             .any(|child| child.parent_id.get_value() == Some(ancestor_id.0))
+    }
+
+    /// Branches have no index by ID. This tries the live branch with the parent's name, the parent's
+    /// first timeline, and the newest restorable timeline with that name.
+    fn find_parent(&self, child: &Branch) -> Option<&Branch> {
+        let (name, parent_id) = (child.parent_name.as_ref()?, child.parent_id.get_value()?);
+        let match_parent = |timeline_id: &TimelineId| {
+            let branch = self.timelines.get(timeline_id)?.branch.as_ref();
+            branch.filter(|branch| branch.id.0 == parent_id && !branch.state.is_replaced())
+        };
+        (self.live_branches.get(name).and_then(match_parent))
+            .or_else(|| match_parent(&TimelineId(parent_id)))
+            .or_else(|| {
+                let range = (name.clone(), TimelineId(0))..=(name.clone(), TimelineId(u64::MAX));
+                match_parent(&self.restorable_branches.range(range).next_back()?.1)
+            })
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::V1`, and in a backup.
     pub(crate) fn infer_parent_ids(&mut self) {
-        let parent_ids: Vec<_> =
-            self.timelines.keys().filter_map(|&id| Some((id, self.infer_parent_id(id)?))).collect();
+        // The nearest two distinct branches at or above each timeline that has children. A timeline's
+        // ID is greater than its parent's, so one pass suffices.
+        let mut nearest_branches: HashMap<TimelineId, [Option<&Branch>; 2]> = HashMap::new();
+        let mut parent_ids = Vec::new();
+        for (&timeline_id, timeline) in &self.timelines {
+            let inherited = timeline.link.parent_id.and_then(|id| nearest_branches.get(&id));
+            let mut branches = inherited.copied().unwrap_or_default();
+            if let Some(child) = &timeline.branch {
+                let ancestor = branches.into_iter().flatten().find(|branch| branch.id != child.id);
+                parent_ids
+                    .extend(self.infer_parent_id(child, ancestor).map(|id| (timeline_id, id)));
+                branches = [Some(child), ancestor];
+            }
+            if timeline.child_count > 0 {
+                nearest_branches.insert(timeline_id, branches);
+            }
+        }
         for (timeline_id, parent_id) in parent_ids {
             let branch = self.get_timeline_mut(timeline_id).branch.as_mut();
             branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
@@ -34,12 +60,9 @@ impl Tenant {
 
     /// Prefers the branch of the nearest ancestor timeline. A parent that was reset may have lost that
     /// timeline, and is then recognized by its name and age.
-    fn infer_parent_id(&self, timeline_id: TimelineId) -> Option<BranchId> {
-        let child = self.timelines[&timeline_id].branch.as_ref()?;
+    fn infer_parent_id(&self, child: &Branch, ancestor: Option<&Branch>) -> Option<BranchId> {
         let parent_name = child.parent_name.as_ref()?;
-        list_ancestors(&self.timelines, timeline_id)
-            .take(MAX_INSPECTED_TIMELINES)
-            .find_map(|timeline| timeline.branch.as_ref().filter(|branch| branch.id != child.id))
+        ancestor
             .filter(|ancestor| ancestor.name == *parent_name)
             .or_else(|| {
                 self.find_parent_by_name(child)

@@ -5,6 +5,7 @@ mod commits;
 mod delayed_requests;
 mod fixture;
 mod ownership;
+mod parents;
 mod placement;
 mod quotas;
 mod retention;
