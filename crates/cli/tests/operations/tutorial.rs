@@ -2,11 +2,15 @@
 
 use crate::fixture::{Fixture, REPOSITORY_PATH};
 
-/// Runs the tutorial's shell block that contains `marker`.
-async fn run_tutorial_block(fixture: &Fixture, marker: &str) {
+/// Returns the tutorial's shell block that contains `marker`.
+fn read_tutorial_block(marker: &str) -> String {
     let page = std::fs::read_to_string(format!("{REPOSITORY_PATH}/docs/tutorial.md")).unwrap();
     let mut blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
-    fixture.run_script(blocks.find(|block| block.contains(marker)).unwrap()).await.unwrap();
+    blocks.find(|block| block.contains(marker)).unwrap().to_owned()
+}
+
+async fn run_tutorial_block(fixture: &Fixture, marker: &str) {
+    fixture.run_script(&read_tutorial_block(marker)).await.unwrap();
 }
 
 async fn execute_statements(fixture: &Fixture, script: &str) {
@@ -54,4 +58,45 @@ async fn undo_the_last_commit_at_its_previous_lsn() {
         pagefork branch create acme rescued --lsn $lsn";
     fixture.run_script(script).await.unwrap();
     assert_eq!(fixture.count_users("rescued").await, 2);
+}
+
+#[tokio::test]
+async fn restore_the_rows_of_a_table_that_was_created_again() {
+    let fixture = Fixture::start().await;
+    let script = "DROP TABLE users; CREATE TABLE users (name); CREATE INDEX names ON users (name)";
+    execute_statements(&fixture, script).await;
+    run_tutorial_block(&fixture, "pagefork branch reset").await;
+    assert_eq!(fixture.count_users("main").await, 1);
+}
+
+#[tokio::test]
+async fn skip_the_reset_without_a_new_fork_that_has_the_rows() {
+    for setup in
+        ["pagefork sql acme main 'DELETE FROM users'", "pagefork branch create acme rescued"]
+    {
+        let fixture = Fixture::start().await;
+        fixture.run_script(setup).await.unwrap();
+        execute_statements(&fixture, "DROP TABLE users").await;
+        // An interactive shell continues after an error.
+        let script = format!("set +e\n{}", read_tutorial_block("pagefork branch reset"));
+        let error = fixture.run_script(&script).await.unwrap_err();
+        assert!(error.contains("no such table"), "{setup}: {error}");
+        assert_eq!(fixture.list_branch_names(true).await, [""; 0], "{setup}");
+    }
+}
+
+#[tokio::test]
+async fn copy_back_blobs_and_forward_references_without_a_rowid() {
+    let fixture = Fixture::start().await;
+    let script = "DROP TABLE users;
+        CREATE TABLE users (name TEXT PRIMARY KEY, [user's manager] REFERENCES users,
+            name_length AS (length(name))) WITHOUT ROWID;
+        INSERT INTO users VALUES ('Ada', x'426f62'), (x'426f62', NULL)";
+    execute_statements(&fixture, script).await;
+    fixture.run_script("pagefork branch create acme rescued").await.unwrap();
+    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    let sql = "SELECT * FROM users";
+    let read_rows =
+        async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
+    assert_eq!(read_rows("main").await, read_rows("rescued").await);
 }
