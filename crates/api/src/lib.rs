@@ -86,8 +86,8 @@ pub struct Precondition {
     pub tenant_id: Option<u64>,
     /// The `id` of the live branch that the request changes, or creates a token for.
     pub branch_id: Option<u64>,
-    /// That branch has a TTL.
-    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    /// That branch has a TTL. `false` is encoded by omitting the field.
+    #[serde(skip_serializing_if = "std::ops::Not::not", deserialize_with = "deserialize_true")]
     pub has_ttl: bool,
     /// That of the live branch that the request changes.
     pub timeline_id: Option<u64>,
@@ -95,6 +95,11 @@ pub struct Precondition {
     pub source_timeline_id: Option<u64>,
     /// The branch has no TTL, and the tenant's retention period is not zero.
     pub restorable: bool,
+}
+
+fn deserialize_true<'de, D: Deserializer<'de>>(deserializer: D) -> Result<bool, D::Error> {
+    let value = bool::deserialize(deserializer)?;
+    value.then_some(true).ok_or_else(|| serde::de::Error::custom("only `true` is supported"))
 }
 
 /// Distinguishes a field that is `null` (`Some(None)`) from one that is absent (`None`).

@@ -146,3 +146,31 @@ async fn refuse_a_field_that_does_not_apply() {
         assert!(error.to_string().contains("restorable does not apply"), "{path}: {error}");
     }
 }
+
+#[tokio::test]
+async fn refuse_has_ttl_false() {
+    let fixture = Fixture::start().await;
+    fixture.fork_branch("work", "main").await;
+    let path = format!("/v1/tenants/{TENANT}/branches/work");
+    let headers = [("Pagefork-If", "has_ttl=false")];
+    let response = fixture.admins[0].send_raw(Method::DELETE, &path, &headers, "").await.unwrap();
+    assert_rejected(response.check_status(), 400, "invalid_argument");
+}
+
+#[tokio::test]
+async fn refuse_tenant_id_for_a_deleted_tenant() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    let id = admin.get_tenant(TENANT).await.unwrap().id;
+    let path = format!("/v1/tenants/{TENANT}");
+    admin.send_raw(Method::DELETE, &path, &[], "").await.unwrap().check_status().unwrap();
+    let fields = format!("tenant_id={}", id + 1);
+    for (method, path) in [
+        (Method::DELETE, format!("{path}?purge=true&id={id}")),
+        (Method::POST, format!("{path}/undelete")),
+    ] {
+        let headers = [("Pagefork-If", fields.as_str())];
+        let response = admin.send_raw(method, &path, &headers, "").await.unwrap();
+        assert_rejected(response.check_status(), 400, "invalid_argument");
+    }
+}

@@ -13,7 +13,7 @@ use pagefork_protocol::{
     record::{Record, RecordOutcome},
     tenant::{self, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate},
 };
-use pagefork_types::{MAIN_BRANCH, Result, TenantId, error, validate_tenant_name};
+use pagefork_types::{Error, MAIN_BRANCH, Result, TenantId, error, validate_tenant_name};
 
 use super::{
     error::{RestResult, create_outcome_error},
@@ -143,7 +143,8 @@ pub(super) async fn delete_tenant(
                 .submit_to_controller(&DeleteTenantById { request_key, name, tenant_id, purge })
                 .await?
         }
-        (true, tenant_id, _) => {
+        (true, Some(_), Some(_)) => return Err(create_tenant_id_error().into()),
+        (true, tenant_id, None) => {
             cluster.submit_to_controller(&PurgeTenant { request_key, name, tenant_id }).await?
         }
         (false, None, None) => {
@@ -163,11 +164,17 @@ pub(super) async fn undelete_tenant(
 ) -> RestResult<Json<Tenant>> {
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
-    context.restrict_precondition(&[])?;
+    if context.restrict_precondition(&[])?.tenant_id.is_some() {
+        return Err(create_tenant_id_error().into());
+    }
     let request_key = create_request_key(&context, &("undelete", &name, body.id))?;
     let request = RestoreTenant { request_key, name, tenant_id: body.id.map(TenantId) };
     let entry = context.state.cluster.submit_to_controller(&request).await?;
     Ok(Json(describe_changed_tenant(&context, entry).await?))
+}
+
+fn create_tenant_id_error() -> Error {
+    error!(InvalidArgument, "the precondition tenant_id does not apply to a deleted tenant; use id")
 }
 
 /// Fails only with `OutcomeUnknown`, because any other error would state that nothing was applied.
