@@ -64,13 +64,14 @@ impl RunCommand {
             ttl_seconds: Some(self.ttl),
             ..CreateBranchRequest::default()
         };
+        let fork_time = Instant::now();
         let fork =
             send_with_retries(client, async |it| it.create_branch(&self.tenant, &request).await)
                 .await?;
         let client = &restrict_to_temporary_fork(client, &fork);
         let result = tokio::select! {
             result = self.run_child(client, &fork) => result,
-            never = self.renew_fork(client, &fork.name) => match never {},
+            never = self.renew_fork(client, &fork.name, fork_time) => match never {},
         };
         let delete_fork =
             async |it: &ApiClient| it.delete_branch(&self.tenant, &fork.name, false).await;
@@ -131,30 +132,37 @@ impl RunCommand {
         Ok((status.code().or(signal_code).context("the command has no status")? as u8).into())
     }
 
-    async fn renew_fork(&self, client: &ApiClient, name: &str) -> std::convert::Infallible {
+    async fn renew_fork(
+        &self,
+        client: &ApiClient,
+        name: &str,
+        fork_time: Instant,
+    ) -> std::convert::Infallible {
         let interval = Duration::from_secs(self.ttl) / RENEWALS_PER_TTL;
         let request = UpdateBranchRequest { ttl_seconds: Some(Some(self.ttl)), protected: None };
         let client = &client.with_timeout(interval.max(MIN_RENEWAL_TIMEOUT));
         let renew = async |it: &ApiClient| it.update_branch(&self.tenant, name, &request).await;
-        renew_periodically(client, name, interval, renew).await
+        renew_periodically(client, name, fork_time, interval, renew).await
     }
 }
 
 /// Does not wait for the next `interval` after a transient failure, because the fork could expire first.
+/// `fork_time` is the time of the first attempt to create the fork.
 async fn renew_periodically<T>(
     client: &ApiClient,
     name: &str,
+    fork_time: Instant,
     interval: Duration,
     send_renewal: impl AsyncFn(&ApiClient) -> Result<T, ApiError>,
 ) -> std::convert::Infallible {
-    let mut renewal_time = Instant::now() + interval;
+    let mut renewal_time = fork_time + interval;
     loop {
         time::sleep_until(renewal_time).await;
         // The TTL may count from the first attempt, even if only the last one gets a response.
         renewal_time = Instant::now() + interval;
         if let Err(error) = send_with_retries(client, &send_renewal).await {
             eprintln!("warning: cannot renew the TTL of branch {name}: {error}");
-            if is_transient(&error) {
+            if is_transient(&error) || matches!(error.get_status(), Some(500..)) {
                 renewal_time = Instant::now() + RETRY_DELAY;
             }
         }
@@ -215,8 +223,30 @@ mod tests {
             is_renewed.set(true);
             Ok(())
         };
-        let renewals = renew_periodically(&client, "fork", ttl / RENEWALS_PER_TTL, send_renewal);
+        let renewals = renew_periodically(
+            &client,
+            "fork",
+            Instant::now(),
+            ttl / RENEWALS_PER_TTL,
+            send_renewal,
+        );
         time::timeout(ttl - RETRY_DELAY, renewals).await.unwrap_err();
+        assert!(is_renewed.get());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn renew_before_the_expiry_of_a_fork_whose_response_was_late() {
+        let client = ApiClient::new("http://127.0.0.1", "").unwrap();
+        let (ttl, is_renewed) = (Duration::from_secs(30), std::cell::Cell::new(false));
+        let fork_time = Instant::now();
+        time::sleep(Duration::from_secs(23)).await;
+        let send_renewal = async |_: &ApiClient| {
+            is_renewed.set(true);
+            Ok(())
+        };
+        let renewals =
+            renew_periodically(&client, "fork", fork_time, ttl / RENEWALS_PER_TTL, send_renewal);
+        time::timeout_at(fork_time + ttl, renewals).await.unwrap_err();
         assert!(is_renewed.get());
     }
 
