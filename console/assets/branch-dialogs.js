@@ -11,6 +11,14 @@ import { formatDuration, formatTime } from "./format.js";
 
 const TTL_UNITS = { minutes: 60, hours: 3600, days: 86_400 };
 
+/**
+ * Trims only spaces and tabs, because a name may contain the Unicode spaces that `trim` removes.
+ * @param {HTMLInputElement} input
+ */
+function readBranchName(input) {
+  return input.value.replace(/^[ \t]+|[ \t]+$/g, "");
+}
+
 /** @param {Partial<HTMLInputElement>} properties */
 function createInput(properties) {
   const defaults = { spellcheck: false, autocapitalize: "off" };
@@ -93,7 +101,7 @@ export async function showForkDialog(tenant, parent, signal) {
       method: "POST",
       precondition: { tenant_id: parent.tenant_id, source_timeline_id: parent.timeline_id },
       body: {
-        name: name.value.trim() || undefined,
+        name: readBranchName(name) || undefined,
         parent: parent.name,
         ttl_seconds: ttl.getSeconds(),
         ...getPosition(),
@@ -143,12 +151,12 @@ export async function showResetDialog(tenant, branch, signal) {
   let typedSource;
   source.oninput = () => {
     isSourceEdited = true;
-    typedSource = findBranch(tenant, source.value.trim(), signal);
+    typedSource = findBranch(tenant, readBranchName(source), signal);
     // `resolveSource` reports the error.
     typedSource.catch(() => {});
   };
   const resolveSource = async () => {
-    const name = source.value.trim();
+    const name = readBranchName(source);
     const advice = "Type the source again.";
     const sourceBranch = isSourceEdited
       ? await typedSource.catch((error) => Promise.reject(new Error(`${error.message} ${advice}`)))
@@ -300,7 +308,7 @@ export function showUndeleteDialog(tenant, branch) {
       precondition: { tenant_id: branch.tenant_id },
       body: {
         timeline_id: branch.timeline_id,
-        new_name: name.value.trim() === branch.name ? undefined : name.value.trim(),
+        new_name: readBranchName(name) === branch.name ? undefined : readBranchName(name),
       },
     }),
   });

@@ -182,3 +182,16 @@ declareBrowserTest("offer a fork token Expiry and Delete only on its own forks",
   await selectBranch(page, "own");
   assert.deepEqual(await buttons.allTextContents(), ["Fork", "Expiry", "Delete"]);
 });
+
+declareBrowserTest("keep a Unicode space in the source of a reset", async (page) => {
+  const token = await createTenant("spaces");
+  await createBranch("spaces", "dev");
+  await createBranch("spaces", "base");
+  const source = await createBranch("spaces", "base\u3000");
+  await signIn(page, token);
+  await selectBranch(page, "dev");
+  await openDialog(page, "Reset");
+  await page.getByLabel("Source").fill(` ${source.name} `);
+  await submitDialog(page);
+  assert.equal((await getBranch("spaces", "dev")).parent_id, source.id);
+});
