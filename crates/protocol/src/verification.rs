@@ -64,8 +64,7 @@ define_request!(304, ScrubSegment => ());
 
 pub const MAX_RANGES_PER_DIGEST_REQUEST: usize = 16_384;
 
-/// Returns the digest of each range, or `None` if the replica no longer retains it. Fails with
-/// `Unavailable` if the replica does not reach `wait_lsn` soon.
+/// Fails with `Unavailable` if the replica does not reach `wait_lsn` soon.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ComputeDigests {
     pub segment: SegmentKey,
@@ -73,7 +72,15 @@ pub struct ComputeDigests {
     /// Sorted by timeline ID and `lsn`, and disjoint. At most [`MAX_RANGES_PER_DIGEST_REQUEST`].
     pub ranges: Vec<DigestRange>,
 }
-define_request!(305, ComputeDigests => Vec<Option<u64>>);
+define_request!(305, ComputeDigests => ReplicaDigests);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaDigests {
+    /// The digest of each range, or `None` if the replica no longer retains it.
+    Computed(Vec<Option<u64>>),
+    /// The replica is fenced, because it holds records that the log did not write.
+    Diverged,
+}
 
 /// The digest of a position is the wrapping sum of the checksums of its nonzero pages. That of a range
 /// is the digest at `lsn` minus the digest at `base_lsn`, so only the pages that changed are read.

@@ -6,7 +6,9 @@ use pagefork_layers::{ChangeScan, Segment, VersionScan};
 use pagefork_protocol::{
     backup::{IntervalChanges, ListVersions},
     storage::{MAX_PAGES_PER_READ, ReadPages},
-    verification::{ComputeDigests, DigestRange, MAX_RANGES_PER_DIGEST_REQUEST, ScrubSegment},
+    verification::{
+        ComputeDigests, DigestRange, MAX_RANGES_PER_DIGEST_REQUEST, ReplicaDigests, ScrubSegment,
+    },
 };
 use pagefork_types::{
     ErrorCode, Lsn, PageNumber, Result, SegmentKey, ensure, error, verify_page_checksum,
@@ -30,7 +32,7 @@ impl Node {
     pub async fn compute_digests(
         self: Arc<Self>,
         request: ComputeDigests,
-    ) -> Result<Vec<Option<u64>>> {
+    ) -> Result<ReplicaDigests> {
         let ComputeDigests { segment: key, wait_lsn, ranges } = request;
         ensure!(
             ranges.len() <= MAX_RANGES_PER_DIGEST_REQUEST,
@@ -39,7 +41,9 @@ impl Node {
             ranges.len()
         );
         let segment = self.wait_for_replica(key, wait_lsn).await?;
-        segment.check_fence()?;
+        if segment.is_fenced() {
+            return Ok(ReplicaDigests::Diverged);
+        }
         let scan = ChangeScan::new(&segment, ranges.clone());
         let list_pages = self.run_repair_job(key, scan).await?.into_page_lister();
 
@@ -52,7 +56,7 @@ impl Node {
                 digest => Some(digest?),
             });
         }
-        Ok(digests)
+        Ok(ReplicaDigests::Computed(digests))
     }
 
     pub async fn list_versions(

@@ -15,7 +15,7 @@ use pagefork_protocol::{
         SegmentStatusResponse,
     },
     tenant::Position,
-    verification::{ComputeDigests, CountSegments, ScrubSegment, SegmentCounts},
+    verification::{ComputeDigests, CountSegments, ReplicaDigests, ScrubSegment, SegmentCounts},
 };
 use pagefork_simulated_platform::{DiskCopy, DiskOperation, Simulation, run_simulation};
 use pagefork_storage::admin::CompactEverything;
@@ -364,7 +364,8 @@ fn report_a_log_that_reuses_lsns_and_keep_both_histories() {
                 ranges: Vec::new(),
             };
             let node_id = fixture.find_node_id(&storage_nodes[0]).await;
-            fixture.nodes.cluster.send_to_node(node_id, &request).await.unwrap_err();
+            let response = fixture.nodes.cluster.send_to_node(node_id, &request).await;
+            assert_eq!(response, Ok(ReplicaDigests::Diverged));
             assert!(storage_nodes.iter().map(list_layer_files).eq(layer_files));
             let partition_id = fixture.segment.tenant_id.get_partition_id();
             let request = GetPartitionStatistics { partition_id };

@@ -16,8 +16,8 @@ use pagefork_protocol::{
     cluster::NodeState,
     retention::{GetRetention, Retention, RetentionSnapshot},
     verification::{
-        ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ScrubSegment,
-        SegmentPlacement,
+        ComputeDigests, DigestRange, ListSegments, MAX_RANGES_PER_DIGEST_REQUEST, ReplicaDigests,
+        ScrubSegment, SegmentPlacement,
     },
 };
 use pagefork_types::{
@@ -174,7 +174,7 @@ async fn fetch_digests(
     node_id: NodeId,
     placement: &SegmentPlacement,
     ranges: &[DigestRange],
-) -> Result<Vec<Option<u64>>> {
+) -> Result<ReplicaDigests> {
     let state = cluster.get_map().get_node(node_id).map(|node| node.state);
     ensure!(state == Some(NodeState::Healthy), Unavailable, "the node is unreachable or lost");
     let (segment, wait_lsn) = (placement.key, placement.last_write_lsn);
@@ -182,21 +182,28 @@ async fn fetch_digests(
     let mut digests = Vec::with_capacity(ranges.len());
     for ranges in ranges.chunks(MAX_RANGES_PER_DIGEST_REQUEST) {
         let request = ComputeDigests { segment, wait_lsn, ranges: ranges.to_vec() };
-        digests.extend(cluster.send_to_node(node_id, &request).await?);
+        match cluster.send_to_node(node_id, &request).await? {
+            ReplicaDigests::Computed(chunk) => digests.extend(chunk),
+            ReplicaDigests::Diverged => return Ok(ReplicaDigests::Diverged),
+        }
     }
-    Ok(digests)
+    Ok(ReplicaDigests::Computed(digests))
 }
 
 /// Reports at most one problem per replica.
 fn compare_replicas(
     placement: &SegmentPlacement,
     ranges: &[DigestRange],
-    responses: Vec<Result<Vec<Option<u64>>>>,
+    responses: Vec<Result<ReplicaDigests>>,
 ) -> Verification {
     let (mut problems, mut replicas) = (BTreeMap::new(), Vec::new());
     for (&node_id, response) in placement.replicas.iter().zip(responses) {
         match response {
-            Ok(digests) => replicas.push((node_id, digests)),
+            Ok(ReplicaDigests::Computed(digests)) => replicas.push((node_id, digests)),
+            Ok(ReplicaDigests::Diverged) => {
+                let message = "the replica has diverged from the log, and may hold the only copy of commits; keep its disk";
+                problems.insert(node_id, (ProblemKind::Mismatch, message.to_owned()));
+            }
             Err(error) => {
                 let is_corrupt = error.code == ErrorCode::Corrupt;
                 let kind = if is_corrupt { ProblemKind::Corrupt } else { ProblemKind::Incomplete };
