@@ -39,14 +39,6 @@ def configure_controllers(cluster: Cluster, *flags: str) -> None:
     cluster.run_command("cluster", "status", "--wait")
 
 
-def flip_bit(path: Path, offset: int) -> None:
-    with path.open("r+b") as file:
-        file.seek(offset)
-        value = file.read(1)[0]
-        file.seek(offset)
-        file.write(bytes([value ^ 1]))
-
-
 def create_insert_statement(row_count: int, value_bytes: int) -> str:
     return f"WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < {row_count}) INSERT INTO t SELECT randomblob({value_bytes}) FROM s"
 
@@ -88,3 +80,8 @@ def get_sql_error(cluster: Cluster, tenant: str, statement: str) -> str | None:
     except SqlError as error:
         return str(error)
     return None
+
+
+def get_anonymous_mib(node: Node) -> int:
+    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) // 1024

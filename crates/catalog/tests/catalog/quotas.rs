@@ -144,3 +144,22 @@ fn purge_a_branch_with_many_resets_in_slices() {
     fixture.advance_time(Duration::ZERO);
     assert_eq!(count_timelines(&fixture), 1);
 }
+
+/// A known issue: no quota counts the history that these commits leave in every log node's memory.
+#[test]
+#[should_panic(expected = "uncharged bytes")]
+fn expect_failure_growing_commits_exhaust_log_memory() {
+    const COMMIT_COUNT: u32 = 500;
+    let measure_catalog = |get_page_count: fn(u32) -> u32| {
+        let mut fixture = Fixture::new();
+        for index in 1..=COMMIT_COUNT {
+            let mut commit = fixture.create_commit("main", 1);
+            commit.attributes.page_count = get_page_count(index);
+            fixture.apply_commit(commit).unwrap();
+        }
+        pagefork_types::codec::encode(fixture.get_tenant()).len()
+    };
+    let added_bytes =
+        measure_catalog(|index| index).saturating_sub(measure_catalog(|_| COMMIT_COUNT));
+    assert!(added_bytes < COMMIT_COUNT as usize, "the commits left {added_bytes} uncharged bytes");
+}
