@@ -9,6 +9,6 @@ skipped pages that had been free before.
 file's whole freelist is read. An attached branch whose `secure_delete` is lowered inside a transaction can still keep deleted
 bytes at the end of a new overflow page.
 
-**Cost.** With incremental auto-vacuum, a commit reads every trunk page of the freelist.
+**Cost.** With incremental auto-vacuum, a commit [can read](bug-commit-reads-whole-freelist.md) every trunk page of the freelist.
 
 **Test.** `deleted_rows::erase_free_pages_that_a_rolled_back_statement_filled` in the transfer tests.

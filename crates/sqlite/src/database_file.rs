@@ -152,10 +152,24 @@ impl Transaction {
     }
 
     pub fn read_at(&mut self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        self.read_range(buffer, offset, Self::read_page)
+    }
+
+    /// Like [`Self::read_at`], without the transaction's writes.
+    pub fn read_snapshot_at(&mut self, buffer: &mut [u8], offset: u64) -> SqlResult<()> {
+        self.read_range(buffer, offset, Self::read_snapshot_page)
+    }
+
+    fn read_range(
+        &mut self,
+        buffer: &mut [u8],
+        offset: u64,
+        read_page: impl Fn(&mut Self, PageNumber) -> SqlResult<Option<Bytes>>,
+    ) -> SqlResult<()> {
         for (page_number, page_range, buffer_range) in
             split_by_page(offset, buffer.len(), self.get_page_size())
         {
-            match self.read_page(page_number)? {
+            match read_page(self, page_number)? {
                 Some(page) => buffer[buffer_range].copy_from_slice(&page[page_range]),
                 None => buffer[buffer_range].fill(0),
             }
@@ -201,11 +215,15 @@ impl Transaction {
     /// Returns `None` for a page of zeros.
     fn read_page(&mut self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
         match self.dirty_pages.read_page(page_number)? {
-            None if page_number < self.visible_page_count => {
-                self.read_ahead.read_page(&self.snapshot, page_number).map(Some)
-            }
+            None => self.read_snapshot_page(page_number),
             page => Ok(page),
         }
+    }
+
+    fn read_snapshot_page(&mut self, page_number: PageNumber) -> SqlResult<Option<Bytes>> {
+        (page_number < self.visible_page_count)
+            .then(|| self.read_ahead.read_page(&self.snapshot, page_number))
+            .transpose()
     }
 
     /// Takes the branch lock unless the lookup already has. Fails if the snapshot is not the head.

@@ -14,6 +14,9 @@ use roaring::RoaringBitmap;
 
 use crate::{SqlResult, coroutine, database_file::Transaction};
 
+/// The type of a free page's pointer map entry.
+const PTRMAP_FREEPAGE: u8 = 2;
+
 /// With `base`, also erases the pages that the transaction has added to that freelist.
 pub(crate) fn erase_free_space(
     transaction: &mut Transaction,
@@ -25,28 +28,40 @@ pub(crate) fn erase_free_space(
     let stored_page_size = transaction.get_page_size() as u64;
     // SQLite adds pages only to the first trunk, and takes them from it, so a new or written leaf
     // follows no unwritten trunk.
-    let is_written = |transaction: &Transaction, offset: u64| {
-        let page_number = (offset / stored_page_size) as PageNumber;
-        transaction.dirty_pages.contains_page(page_number)
-    };
     let Some(mut free_space) = read_free_space(transaction, is_written)? else { return Ok(()) };
     let page_size = free_space.get_page_size() as u64;
     let get_offset = |page_number| u64::from(page_number) * stored_page_size;
+    let get_index = |offset: u64| (offset / page_size) as u32;
     // The file's pages that are not within one dirty page.
     let mut other_indexes = RoaringBitmap::new();
-    let mut add_offset = |offset| _ = other_indexes.insert((offset / page_size) as u32);
     if let Some(base) = base {
-        free_space.list_freed_offsets(base).for_each(&mut add_offset);
+        other_indexes.extend(free_space.list_freed_offsets(base).map(get_index));
     }
+    let mut written_indexes = RoaringBitmap::new();
+    for offset in transaction.dirty_pages.list_page_numbers().map(get_offset) {
+        written_indexes.insert_range(get_index(offset)..=get_index(offset + stored_page_size - 1));
+    }
+    let mut free_indexes = RoaringBitmap::from_iter(free_space.list_free_offsets().map(get_index));
     // The exception is auto-vacuum, which takes a specific page from any trunk.
-    if free_space.has_pointer_map() {
+    if has_changed_free_page(transaction, &free_space, &written_indexes - &free_indexes)? {
         read_trunks(transaction, &mut free_space, |_, _| true)?;
+        free_indexes.extend(free_space.list_free_offsets().map(get_index));
     }
+    let candidate_indexes = (free_indexes & &written_indexes) - &other_indexes;
+    let retained_indexes = find_possibly_live_pages(transaction, &free_space, candidate_indexes)?;
     if page_size <= stored_page_size {
-        let erase = |number, page: &mut [u8]| free_space.erase_pages(get_offset(number), page);
+        let erase = |number, stored_page: &mut [u8]| {
+            let offsets = (get_offset(number)..).step_by(page_size as usize);
+            let mut is_changed = false;
+            for (offset, page) in offsets.zip(stored_page.chunks_exact_mut(page_size as usize)) {
+                is_changed |= !retained_indexes.contains(get_index(offset))
+                    && free_space.erase_pages(offset, page);
+            }
+            is_changed
+        };
         transaction.dirty_pages.modify_pages(erase)?;
     } else {
-        transaction.dirty_pages.list_page_numbers().map(get_offset).for_each(add_offset);
+        other_indexes |= written_indexes - retained_indexes;
     }
     let (mut page, page_count) = (Vec::new(), transaction.get_size_bytes() / page_size);
     for index in other_indexes.into_iter().map(u64::from).filter(|&index| index < page_count) {
@@ -58,6 +73,64 @@ pub(crate) fn erase_free_space(
         }
     }
     Ok(())
+}
+
+fn is_written(transaction: &Transaction, offset: u64) -> bool {
+    let page_number = (offset / transaction.get_page_size() as u64) as PageNumber;
+    transaction.dirty_pages.contains_page(page_number)
+}
+
+/// Returns whether one of the pages at `indexes` has changed, although the pointer map marks it as free.
+/// Allocating a page writes its entry, so an unwritten map page describes no rolled-back allocation.
+fn has_changed_free_page(
+    transaction: &mut Transaction,
+    free_space: &FreeSpace,
+    indexes: RoaringBitmap,
+) -> SqlResult<bool> {
+    let page_size = free_space.get_page_size();
+    for offset in indexes.iter().map(|index| u64::from(index) * page_size as u64) {
+        let mut entry_type = [0];
+        if let Some(entry_offset) = free_space.find_pointer_map_entry(offset)
+            && is_written(transaction, entry_offset)
+        {
+            coroutine::yield_if_due()?;
+            transaction.read_at(&mut entry_type, entry_offset)?;
+        }
+        if entry_type == [PTRMAP_FREEPAGE] {
+            // A dirty page can contain several of the file's pages.
+            let (mut page, mut snapshot_page) = (vec![0; page_size], vec![0; page_size]);
+            transaction.read_at(&mut page, offset)?;
+            transaction.read_snapshot_at(&mut snapshot_page, offset)?;
+            if page != snapshot_page {
+                return Ok(true);
+            }
+        }
+    }
+    Ok(false)
+}
+
+/// Returns those of the free pages at `indexes` that have content both before and after the transaction.
+/// A page that a rollback returns to the freelist was zeros before, whereas a corrupt freelist can
+/// reference a page with rows.
+fn find_possibly_live_pages(
+    transaction: &mut Transaction,
+    free_space: &FreeSpace,
+    indexes: RoaringBitmap,
+) -> SqlResult<RoaringBitmap> {
+    let (mut page, mut live_indexes) = (Vec::new(), RoaringBitmap::new());
+    for index in indexes {
+        coroutine::yield_if_due()?;
+        page.resize(free_space.get_page_size(), 0);
+        let offset = u64::from(index) * page.len() as u64;
+        transaction.read_at(&mut page, offset)?;
+        if free_space.erase_pages(offset, &mut page) {
+            transaction.read_snapshot_at(&mut page, offset)?;
+            if free_space.erase_pages(offset, &mut page) {
+                live_indexes.insert(index);
+            }
+        }
+    }
+    Ok(live_indexes)
 }
 
 /// Follows the freelist while `should_read_trunk` accepts the offset of its next trunk. Returns `None`

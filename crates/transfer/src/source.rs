@@ -246,12 +246,17 @@ impl DatabaseFile {
         (!self.stale_tails.is_empty(), scan.find_oversized_row(&self.free_space))
     }
 
+    fn check_unchanged(&self) -> Result<()> {
+        ensure!(self.file.metadata()?.modified()? == self.modified_at, CHANGE_MESSAGE);
+        Ok(())
+    }
+
     /// Returns the content as a branch stores it. The last chunk is an error if the file has changed.
     pub fn read_chunks(&self) -> impl Iterator<Item = Result<Vec<u8>>> {
         (0..self.size_bytes).step_by(CHUNK_BYTES as usize).map(|offset| {
             let mut chunk = vec![0; CHUNK_BYTES.min(self.size_bytes - offset) as usize];
             self.file.read_exact_at(&mut chunk, offset)?;
-            ensure!(self.file.metadata()?.modified()? == self.modified_at, CHANGE_MESSAGE);
+            self.check_unchanged()?;
             if offset == 0 {
                 chunk[..HEADER_BYTES].copy_from_slice(self.header.as_bytes());
             }
@@ -273,6 +278,12 @@ impl DatabaseLock {
     /// Returns whether erasing the free space of `file` is safe. With `checks_integrity`, a corrupt file
     /// is an error.
     pub fn check_file(&self, file: &DatabaseFile, checks_integrity: bool) -> Result<bool> {
+        let result = self.check_structure(file, checks_integrity);
+        // With `immutable=1`, a concurrent checkpoint makes an intact file appear corrupt.
+        file.check_unchanged().and(result)
+    }
+
+    fn check_structure(&self, file: &DatabaseFile, checks_integrity: bool) -> Result<bool> {
         let conflict = find_reference_conflict(&self.0, &file.free_space).map_err(convert_error)?;
         if !checks_integrity {
             return Ok(conflict.is_none());
@@ -351,4 +362,25 @@ pub(crate) fn add_suffix(path: &Path, suffix: &str) -> PathBuf {
     let mut name = path.as_os_str().to_owned();
     name.push(suffix);
     name.into()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn report_a_change_during_the_integrity_check() -> Result<()> {
+        let (directory, progress) = (tempfile::tempdir()?, ProgressBar::hidden());
+        let path = directory.path().join("app.db");
+        let sql = "PRAGMA page_size = 4096; PRAGMA journal_mode = wal; CREATE TABLE items (body)";
+        Connection::open(&path)?.execute_batch(sql)?;
+        File::open(&path)?.set_modified(SystemTime::UNIX_EPOCH)?;
+        let reader = SourceReader { temporary_directory: directory.path(), progress: &progress };
+        let (file, lock) = reader.open_path(&path)?;
+        Connection::open(&path)?
+            .execute_batch("INSERT INTO items VALUES (zeroblob(20000)); PRAGMA wal_checkpoint")?;
+        assert!(lock.check_structure(&file, true).unwrap_err().to_string().contains("corrupt"));
+        assert_eq!(lock.check_file(&file, true).unwrap_err().to_string(), CHANGE_MESSAGE);
+        Ok(())
+    }
 }

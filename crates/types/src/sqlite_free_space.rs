@@ -125,10 +125,6 @@ impl FreeSpace {
         }
     }
 
-    pub fn has_pointer_map(&self) -> bool {
-        self.has_pointer_map
-    }
-
     /// Like [`Self::list_free_offsets`], without the leaves of an `earlier` version of the file.
     pub fn list_freed_offsets(&self, earlier: &Self) -> impl Iterator<Item = u64> {
         let mut leaves = self.leaves.clone();
@@ -171,12 +167,26 @@ impl FreeSpace {
         is_changed
     }
 
+    /// Returns the offset of the pointer map entry that describes the page at `offset`.
+    pub fn find_pointer_map_entry(&self, offset: u64) -> Option<u64> {
+        let page_number = offset / self.page_size + 1;
+        if !self.has_pointer_map || page_number < 2 {
+            return None;
+        }
+        let map_number = self.get_pointer_map_number(page_number);
+        Some((map_number - 1) * self.page_size + 5 * page_number.checked_sub(map_number + 1)?)
+    }
+
     /// `page_number` is at least 2.
     fn is_pointer_map(&self, page_number: u64) -> bool {
+        self.has_pointer_map && page_number == self.get_pointer_map_number(page_number)
+    }
+
+    fn get_pointer_map_number(&self, page_number: u64) -> u64 {
         let interval = self.usable_bytes as u64 / 5 + 1;
         let map_number = (page_number - 2) / interval * interval + 2;
         let is_lock_page = map_number == LOCK_BYTE_OFFSET / self.page_size + 1;
-        self.has_pointer_map && page_number == map_number + u64::from(is_lock_page)
+        map_number + u64::from(is_lock_page)
     }
 }
 

@@ -71,3 +71,17 @@ async fn refuse_a_stale_expression_index() {
     let error = fixture.import_file("acme", "app.db").await.unwrap_err();
     assert_contains(&error, "missing from index t_length");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
+    let fixture = Fixture::start().await;
+    create_corrupt_freelist(&fixture, "app.db", "CREATE TABLE sessions AS SELECT zeroblob(5000)");
+    fixture.create_tenant("acme").await;
+    let arguments = ["import", "acme", "main", "app.db", "--skip-integrity-check"];
+    fixture.run_pagefork(&arguments).await.unwrap();
+    // SQLite overwrites a row of the same size in place.
+    let sql = "BEGIN; UPDATE documents SET body = upper(body); DELETE FROM sessions; COMMIT";
+    fixture.cluster.client.execute_script("acme", "main", sql).await.unwrap();
+    let body = fixture.query_text("acme", "main", "SELECT body FROM documents").await;
+    assert_eq!(body.matches('X').count(), 5000);
+}

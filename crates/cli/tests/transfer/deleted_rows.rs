@@ -157,3 +157,20 @@ async fn erase_free_pages_of_an_upload_after_a_disconnect() {
     };
     wait_until(is_erased, TEST_TIMEOUT).await;
 }
+
+/// The new table's root page comes from the last of several trunks.
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_a_rolled_back_root_page_with_auto_vacuum() {
+    let fixture = Fixture::start().await;
+    let schema = "PRAGMA page_size = 1024; PRAGMA auto_vacuum = incremental;
+        CREATE TABLE padding AS SELECT zeroblob(1000000); DELETE FROM padding;
+        CREATE TABLE other (id)";
+    rusqlite::Connection::open(fixture.get_path("app.db")).unwrap().execute_batch(schema).unwrap();
+    fixture.import_file("acme", "app.db").await.unwrap();
+    let sql = "BEGIN; SAVEPOINT copy; CREATE TABLE copies AS SELECT '@private' AS email;
+        ROLLBACK TO copy; PRAGMA user_version = 1; COMMIT";
+    fixture.cluster.client.execute_script("acme", "main", sql).await.unwrap();
+    fixture.run_pagefork(&["export", "acme", "main", "export.db"]).await.unwrap();
+    let bytes = std::fs::read(fixture.get_path("export.db")).unwrap();
+    assert!(!bytes.windows(8).any(|window| window == b"@private"));
+}
