@@ -12,6 +12,17 @@ const SCRIPT_PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/i
 const READ_AS_APPLICATION: &str = "SET ROLE app; SET app.customer = 'alice';
     SELECT concat(string_agg(customer, ','), ' ', count_documents()) FROM my_documents";
 
+const SCHEMA_SECTION: &str = "CREATE EXTENSION pg_trgm;
+    CREATE TABLE users (name text PRIMARY KEY, partner text REFERENCES users INITIALLY DEFERRED);
+    CREATE INDEX ON users USING gin (name gin_trgm_ops);
+    CREATE FUNCTION set_threshold() RETURNS trigger LANGUAGE plpgsql
+        AS 'BEGIN SET pg_trgm.similarity_threshold = 0.5; RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users INITIALLY DEFERRED
+        FOR EACH ROW EXECUTE FUNCTION set_threshold();
+    GRANT ALL ON FUNCTION public.similarity(text, text) TO app;";
+const DATA_SECTION: &str =
+    "INSERT INTO users VALUES ('alice', 'bob'); INSERT INTO users VALUES ('bob', 'alice');";
+
 /// Returns the schema with its owners, grants and policies, the sequences' values and the rows.
 async fn dump_database(fixture: &Fixture, url: &str) -> String {
     let dump = run_command(fixture.create_command("pg_dump").arg(url)).await;
@@ -61,6 +72,16 @@ pub async fn match_psql(major_version: u8) -> TestResult {
     for name in ["plain", "inserts", "custom"] {
         compare_import(name, &get_path(name), &restored_url).await;
     }
+
+    // Each import is a new session, in which the library of `pg_trgm` is not loaded.
+    let url = fixture.fork_branch("main", "sections", None).await;
+    for script in [SCHEMA_SECTION, DATA_SECTION] {
+        let path = get_path("section");
+        fs::write(&path, script).unwrap();
+        run_command(&mut fixture.create_pagefork_command(&["import", TENANT, "sections", &path]))
+            .await;
+    }
+    assert_eq!(run_psql(&url, "-c", "SELECT count(*) FROM users").await, "2\n");
     Ok(())
 }
 
@@ -104,7 +125,24 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
         ("DO $$ BEGIN SET LOCAL search_path = other; END $$;", "changing search_path"),
-        ("DO $$ BEGIN PERFORM set_config('app.id', '1', true); END $$;", "changing app.id"),
+        ("DO $$ BEGIN PERFORM set_config('app.id', '1', false); END $$;", "changing app.id"),
+        (
+            "CREATE FUNCTION set_context(name text) RETURNS text RETURN set_config(name, '1', true);
+            SELECT set_context('app.id');",
+            "changing app.id",
+        ),
+        (
+            "CREATE FUNCTION stage_rows() RETURNS integer LANGUAGE plpgsql
+                AS 'BEGIN CREATE TEMP TABLE staged () ON COMMIT DROP; RETURN 1; END';
+            CREATE TABLE report AS SELECT stage_rows();",
+            "ON COMMIT in",
+        ),
+        (
+            "BEGIN; SET CONSTRAINTS ALL IMMEDIATE; COMMIT;
+            CREATE CONSTRAINT TRIGGER later AFTER UPDATE ON items INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();",
+            "SET CONSTRAINTS ALL",
+        ),
         (
             "INSERT INTO scratch SELECT length(set_config('timezone', 'Asia/Tokyo', true));",
             "changing timezone",

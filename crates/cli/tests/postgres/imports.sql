@@ -123,3 +123,23 @@ BEGIN;
 INSERT INTO entries VALUES (3);
 INSERT INTO entries VALUES (4);
 COMMIT;
+
+-- A custom setting whose assignments are all local ends with its transaction.
+CREATE TABLE flags (value text DEFAULT current_setting('app.flag', true));
+CREATE FUNCTION set_flag() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN PERFORM set_config(''app.flag'', ''trigger'', true); RETURN NULL; END';
+CREATE TRIGGER set_flag AFTER INSERT ON flags EXECUTE FUNCTION set_flag();
+INSERT INTO flags DEFAULT VALUES;
+INSERT INTO flags DEFAULT VALUES;
+BEGIN;
+DO $$ BEGIN PERFORM set_config('app.flag', 'block', true); END $$;
+INSERT INTO flags DEFAULT VALUES;
+COMMIT;
+INSERT INTO flags DEFAULT VALUES;
+INSERT INTO flags SELECT set_config('app.inserted', 'local', true);
+INSERT INTO flags SELECT current_setting('app.inserted');
+
+-- Deferred and immediate constraints share a name.
+CREATE TABLE orders (id integer CONSTRAINT node_key REFERENCES nodes INITIALLY DEFERRED);
+CREATE TABLE posts (id integer CONSTRAINT node_key REFERENCES nodes, CONSTRAINT deferred_count CHECK (id > 0));
+INSERT INTO posts VALUES (1);

@@ -1,7 +1,8 @@
 //! Detects the state that a function or `DO` block leaves in the session.
 //!
 //! The server reveals neither whether a setting is local nor whether a table has an `ON COMMIT` action.
-//! The import cannot end such state with the script's transaction, and so refuses the script.
+//! The import cannot end such state with the script's transaction, and so refuses the script. The exception
+//! is a custom setting whose assignments are all local.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,7 +14,15 @@ use crate::client_commands::postgres_sql::convert_error;
 /// What the definitions in the database and the script mention, also in strings, which may be dynamic SQL.
 #[derive(Clone, Default, PartialEq)]
 pub struct DefinitionSummary {
+    /// Those that are read or assigned.
     custom_settings: BTreeSet<String>,
+    locally_assigned_settings: BTreeSet<String>,
+    /// Those with an assignment that may outlast its transaction.
+    session_settings: BTreeSet<String>,
+    /// Whether such an assignment computes the name of its setting.
+    has_computed_session_setting: bool,
+    /// Whether any assignment does, so that a string literal may be such a name.
+    has_computed_setting: bool,
     has_commit_action: bool,
     pub has_constraint_trigger: bool,
     pub has_session_user: bool,
@@ -30,12 +39,27 @@ impl DefinitionSummary {
     }
 
     pub fn add_sql(&mut self, sql: &str) {
-        let (sql, mut previous_word) = (sql.to_ascii_lowercase(), "");
-        let words = sql.split(|it: char| !it.is_alphanumeric() && !"_.".contains(it));
+        let (sql, mut previous_word) = (sql.to_ascii_lowercase().replace('"', ""), "");
+        for call in sql.split("set_config").skip(1) {
+            match parse_set_config_text(call) {
+                (Some(name), is_local) => self.add_assignment(name, is_local),
+                (None, is_local) => {
+                    self.has_computed_setting = true;
+                    self.has_computed_session_setting |= !is_local;
+                }
+            }
+        }
+        if self.has_computed_setting {
+            let is_name = |text: &&str| text.contains('.') && text.chars().all(is_name_character);
+            self.custom_settings.extend(sql.split('\'').filter(is_name).map(str::to_owned));
+        }
+        let words = sql.split(|character| !is_name_character(character));
         for word in words.filter(|word| !word.is_empty()) {
             let word = word.trim_start_matches("pg_catalog.");
             match (std::mem::replace(&mut previous_word, word), word) {
-                ("set" | "local" | "set_config", name) if name.contains('.') => {
+                ("set" | "session", name) => self.add_assignment(name, false),
+                ("local", name) => self.add_assignment(name, true),
+                ("current_setting" | "set_config", name) if name.contains('.') => {
                     self.custom_settings.insert(name.to_owned());
                 }
                 ("commit", "drop" | "delete") => self.has_commit_action = true,
@@ -45,24 +69,69 @@ impl DefinitionSummary {
             }
         }
     }
+
+    fn add_assignment(&mut self, name: &str, is_local: bool) {
+        if name.contains('.') {
+            self.custom_settings.insert(name.to_owned());
+            let names = if is_local {
+                &mut self.locally_assigned_settings
+            } else {
+                &mut self.session_settings
+            };
+            names.insert(name.to_owned());
+        }
+    }
+
+    /// Returns the custom settings that have their default at the start of each transaction.
+    pub fn list_local_settings(&self) -> BTreeSet<String> {
+        if self.has_computed_session_setting {
+            return BTreeSet::new();
+        }
+        &self.locally_assigned_settings - &self.session_settings
+    }
+}
+
+/// Returns the setting's name if it is a literal, and whether `is_local` is the literal `true`. `text`
+/// follows the function's name, and its quotes are doubled if it is inside a string.
+fn parse_set_config_text(text: &str) -> (Option<&str>, bool) {
+    let Some(text) = text.trim_start().strip_prefix('(') else { return (None, false) };
+    let mut depth = 1;
+    let end_index = text.find(|character| {
+        depth += i32::from(character == '(') - i32::from(character == ')');
+        depth == 0
+    });
+    let mut arguments = text[..end_index.unwrap_or(0)].split(',').map(str::trim);
+    let literal = arguments.next().and_then(|argument| argument.strip_prefix('\''));
+    let name = literal.map(|literal| literal.trim_end_matches("::text").trim_matches('\''));
+    (name.filter(|name| name.chars().all(is_name_character)), arguments.next_back() == Some("true"))
+}
+
+fn is_name_character(character: char) -> bool {
+    character.is_alphanumeric() || "_.".contains(character)
 }
 
 #[derive(Default)]
 pub struct SessionState {
     settings: BTreeMap<String, String>,
     temporary_tables: BTreeSet<String>,
+    pub has_deferred_trigger: bool,
 }
 
 impl SessionState {
     pub async fn read_state(client: &Client, definitions: &DefinitionSummary) -> Result<Self> {
-        let names = Vec::from_iter(&definitions.custom_settings);
-        let parameters =
-            [(&names as _, Type::TEXT_ARRAY), (&definitions.has_commit_action as _, Type::BOOL)];
+        let names =
+            Vec::from_iter(&definitions.custom_settings - &definitions.list_local_settings());
+        let parameters = [
+            (&names as _, Type::TEXT_ARRAY),
+            (&definitions.has_commit_action as _, Type::BOOL),
+            (&definitions.has_constraint_trigger as _, Type::BOOL),
+        ];
         let rows = client.query_typed(include_str!("read_session_state.sql"), &parameters).await;
         let mut state = Self::default();
         for row in rows.map_err(convert_error)? {
             match row.try_get(0)? {
                 "table" => _ = state.temporary_tables.insert(row.try_get(1)?),
+                "trigger" => state.has_deferred_trigger = true,
                 _ => _ = state.settings.insert(row.try_get(1)?, row.try_get(2)?),
             }
         }
@@ -89,9 +158,17 @@ impl SessionState {
         Ok(())
     }
 
-    /// Fails if `previous` lacks a table that may have an `ON COMMIT` action.
-    pub fn check_temporary_tables(&self, previous: &Self) -> Result<()> {
-        match self.temporary_tables.difference(&previous.temporary_tables).next() {
+    /// Fails if `previous` lacks a table that may have an `ON COMMIT` action, unless `is_named` accepts it.
+    pub fn check_temporary_tables(
+        &self,
+        previous: &Self,
+        is_named: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        match self
+            .temporary_tables
+            .difference(&previous.temporary_tables)
+            .find(|name| !is_named(name))
+        {
             Some(name) => bail!(
                 "ON COMMIT in a function or DO block is not supported, because an import is one \
                  transaction; create the temporary table {name:?} in a separate statement"

@@ -4,7 +4,7 @@
 //! first tokens of a request decide whether it is transaction control.
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio_postgres::Client;
+use tokio_postgres::{Client, types::Type};
 
 use super::{
     ImportConnection,
@@ -19,6 +19,8 @@ use crate::client_commands::{
 const BEGIN_BLOCK: &str = "SAVEPOINT pagefork_block";
 const COMMIT_BLOCK: &str =
     concat!(include_str!("check_constraints.sql"), "; RELEASE pagefork_block");
+const CHECK_CONSTRAINTS: &str = include_str!("check_constraints.sql");
+const FIRE_DEFERRED_TRIGGERS: &str = include_str!("fire_deferred_triggers.sql");
 const ROLL_BACK_BLOCK: &str = "ROLLBACK TO pagefork_block; RELEASE pagefork_block";
 const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
 
@@ -33,6 +35,10 @@ pub struct ImportTransaction<'a> {
     has_session_role: bool,
     /// Whether a `SET` has overridden a `SET LOCAL` in this block.
     has_overridden_setting: bool,
+    /// Whether `SET CONSTRAINTS ALL` has run. Its mode also applies to constraints that are created later.
+    has_default_constraint_mode: bool,
+    /// Whether that mode has outlasted the script's transaction.
+    is_constraint_mode_stale: bool,
     /// Whether the script is between its own `BEGIN` and `COMMIT`.
     is_in_block: bool,
     /// What `SET LOCAL` has replaced. Releasing a savepoint does not restore it.
@@ -57,6 +63,8 @@ impl<'a> ImportTransaction<'a> {
             is_state_stale: false,
             has_session_role: false,
             has_overridden_setting: false,
+            has_default_constraint_mode: false,
+            is_constraint_mode_stale: false,
             is_in_block: false,
             replaced_settings: Vec::new(),
             transaction_tables: Vec::new(),
@@ -84,16 +92,14 @@ impl<'a> ImportTransaction<'a> {
     pub async fn run_statement(&mut self, sql: &str) -> Result<()> {
         // These can have millions of tokens.
         if list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("insert")) {
+            if list_tokens(sql).any(|token| token.eq_ignore_ascii_case("set_config")) {
+                self.add_definitions(sql).await?;
+            }
             self.check_session_user(sql)?;
             execute_statement(self.client, sql).await.map_err(convert_error)?;
             return self.finish_data_statement().await;
         }
-        self.check_data_statements().await?;
-        let previous_definitions = self.definitions.clone();
-        self.definitions.add_sql(sql);
-        if self.definitions != previous_definitions {
-            self.refresh_state().await?;
-        }
+        self.add_definitions(sql).await?;
         self.check_session_user(sql)?;
         let keywords = split_keywords(sql);
         let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
@@ -113,6 +119,13 @@ impl<'a> ImportTransaction<'a> {
                 !(self.has_overridden_setting && tokens.starts_with(&["rollback"])),
                 "ROLLBACK TO after both SET LOCAL and SET of one setting is not supported"
             );
+            ensure!(
+                !(self.is_constraint_mode_stale
+                    && tokens.starts_with(&["create", "constraint", "trigger"])
+                    && is_deferrable(&tokens)),
+                "a deferrable trigger after a transaction with SET CONSTRAINTS ALL is not supported; \
+                 name the constraints instead of ALL"
+            );
             self.record_settings(&tokens).await?;
             run_with_roles(self.client, sql, &tokens).await?;
             self.transaction_tables.extend(find_transaction_table(&tokens).map(str::to_owned));
@@ -128,6 +141,25 @@ impl<'a> ImportTransaction<'a> {
         }
         self.discard_block_state().await?;
         self.connection.check_privilege_warnings()
+    }
+
+    /// Precedes the execution of `sql`.
+    async fn add_definitions(&mut self, sql: &str) -> Result<()> {
+        self.check_data_statements().await?;
+        let previous_definitions = self.definitions.clone();
+        self.definitions.add_sql(sql);
+        if self.definitions != previous_definitions {
+            self.refresh_state().await?;
+            // Until `sql`, these settings could only get local values.
+            for name in &previous_definitions.list_local_settings()
+                - &self.definitions.list_local_settings()
+            {
+                if self.is_in_block && self.state.get_setting(&name).is_some() {
+                    self.replaced_settings.insert(0, (name, None));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// `SET ROLE` replaces `SET SESSION AUTHORIZATION`, and leaves `SESSION_USER` unchanged.
@@ -151,9 +183,10 @@ impl<'a> ImportTransaction<'a> {
     /// Follows an `INSERT` or `COPY`.
     pub async fn finish_data_statement(&mut self) -> Result<()> {
         self.is_state_stale = true;
-        if self.definitions.has_constraint_trigger {
-            self.fire_deferred_triggers().await?;
+        if self.state.has_deferred_trigger {
+            self.run_outside_block(FIRE_DEFERRED_TRIGGERS).await?;
         }
+        self.reset_local_settings().await?;
         self.connection.check_privilege_warnings()
     }
 
@@ -163,19 +196,28 @@ impl<'a> ImportTransaction<'a> {
         }
         let previous_state = self.refresh_state().await?;
         (self.state.check_settings(&previous_state, |_| false))
-            .and(self.state.check_temporary_tables(&previous_state))
+            .and(self.state.check_temporary_tables(&previous_state, |_| false))
             .context("in a preceding INSERT or COPY")
     }
 
     /// Fails if the statement has changed state that its `tokens` do not name.
     async fn finish_statement(&mut self, tokens: &[&str]) -> Result<()> {
-        let may_have_deferred_events = match tokens {
-            ["set", "constraints", ..] => true,
-            ["alter" | "comment" | "grant" | "reset" | "revoke" | "set", ..] => false,
-            _ => self.definitions.has_constraint_trigger,
-        };
-        if may_have_deferred_events {
-            self.fire_deferred_triggers().await?;
+        match tokens {
+            ["set", "constraints", name, ..] => {
+                self.has_default_constraint_mode |= *name == "all";
+                self.run_outside_block(CHECK_CONSTRAINTS).await?;
+            }
+            ["grant", _, "on", "function" | "procedure" | "routine", ..]
+            | ["grant", _, "on", "all", "functions" | "procedures" | "routines", ..]
+                if !tokens.windows(2).any(|window| window == ["grant", "option"]) =>
+            {
+                self.connection.discard_redundant_grant_warnings().await?;
+            }
+            ["alter" | "comment" | "grant" | "reset" | "revoke" | "set", ..] => {}
+            _ if self.definitions.has_constraint_trigger => {
+                self.run_outside_block(FIRE_DEFERRED_TRIGGERS).await?;
+            }
+            _ => {}
         }
         if let ["set" | "reset", "session", "authorization", ..] = tokens {
             let sql = "SELECT current_user <> session_user";
@@ -188,8 +230,12 @@ impl<'a> ImportTransaction<'a> {
             let is_assigned = |name: &str| settings.iter().any(|setting| setting.0 == name);
             self.state.check_settings(&previous_state, is_assigned)?;
         }
-        if !matches!(tokens, ["alter" | "create" | "rollback", ..]) {
-            self.state.check_temporary_tables(&previous_state)?;
+        if !matches!(tokens, ["rollback", ..]) {
+            let is_named = |name: &str| {
+                matches!(tokens, ["alter" | "create", ..])
+                    && tokens.iter().any(|token| token.trim_matches('"') == name)
+            };
+            self.state.check_temporary_tables(&previous_state, is_named)?;
         }
         if self.state.get_setting("client_min_messages") == Some("error") {
             self.client.batch_execute(ENABLE_WARNINGS).await.map_err(convert_error)?;
@@ -206,14 +252,22 @@ impl<'a> ImportTransaction<'a> {
     }
 
     /// Outside a block, each statement is a transaction of the script.
-    async fn fire_deferred_triggers(&self) -> Result<()> {
+    async fn run_outside_block(&self, sql: &str) -> Result<()> {
         if self.is_in_block {
             return Ok(());
         }
-        self.client
-            .batch_execute(include_str!("check_constraints.sql"))
-            .await
-            .map_err(convert_error)
+        self.client.batch_execute(sql).await.map_err(convert_error)
+    }
+
+    /// Returns whether it has reset a setting, which it does only outside a block.
+    async fn reset_local_settings(&self) -> Result<bool> {
+        let names = Vec::from_iter(self.definitions.list_local_settings());
+        if self.is_in_block || names.is_empty() {
+            return Ok(false);
+        }
+        let sql = include_str!("reset_local_settings.sql");
+        let rows = self.client.query_typed(sql, &[(&names, Type::TEXT_ARRAY)]).await;
+        Ok(!rows.map_err(convert_error)?.is_empty())
     }
 
     /// Outside a block, ends what would have ended with the script's transaction.
@@ -222,7 +276,12 @@ impl<'a> ImportTransaction<'a> {
             return Ok(());
         }
         self.has_overridden_setting = false;
-        if self.transaction_tables.is_empty() && self.replaced_settings.is_empty() {
+        self.is_constraint_mode_stale = self.has_default_constraint_mode;
+        let has_reset_setting = self.reset_local_settings().await?;
+        if !has_reset_setting
+            && self.transaction_tables.is_empty()
+            && self.replaced_settings.is_empty()
+        {
             return Ok(());
         }
         while let Some(name) = self.transaction_tables.pop() {
@@ -255,7 +314,7 @@ impl<'a> ImportTransaction<'a> {
         } else {
             // Deferred triggers have run.
             self.state.check_settings(&previous_state, |name| name == "transaction_read_only")?;
-            self.state.check_temporary_tables(&previous_state)?;
+            self.state.check_temporary_tables(&previous_state, |_| false)?;
         }
         self.discard_block_state().await
     }
@@ -289,6 +348,12 @@ fn parse_block_end(tokens: &[&str]) -> Option<(&'static str, bool)> {
         ["and", "chain"] => Some((end_sql, true)),
         _ => None,
     }
+}
+
+fn is_deferrable(tokens: &[&str]) -> bool {
+    tokens.windows(2).any(|window| {
+        window == ["initially", "deferred"] || (window[0] != "not" && window[1] == "deferrable")
+    })
 }
 
 /// Returns the name of the table that the statement creates with `ON COMMIT DROP`.
