@@ -158,13 +158,13 @@ async fn erase_free_pages_of_an_upload_after_a_disconnect() {
     wait_until(is_erased, TEST_TIMEOUT).await;
 }
 
-/// The new table's root page comes from the last of several trunks.
+/// The new table's root page is a leaf of the last of several trunks.
 #[tokio::test(flavor = "multi_thread")]
 async fn erase_a_rolled_back_root_page_with_auto_vacuum() {
     let fixture = Fixture::start().await;
     let schema = "PRAGMA page_size = 1024; PRAGMA auto_vacuum = incremental;
-        CREATE TABLE padding AS SELECT zeroblob(1000000); DELETE FROM padding;
-        CREATE TABLE other (id)";
+        CREATE TABLE padding AS SELECT zeroblob(1000000); INSERT INTO padding VALUES (zeroblob(5000));
+        DELETE FROM padding WHERE rowid = 2; DELETE FROM padding";
     rusqlite::Connection::open(fixture.get_path("app.db")).unwrap().execute_batch(schema).unwrap();
     fixture.import_file("acme", "app.db").await.unwrap();
     let sql = "BEGIN; SAVEPOINT copy; CREATE TABLE copies AS SELECT '@private' AS email;
