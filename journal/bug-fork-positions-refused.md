@@ -14,13 +14,15 @@ A fork with a name that had never been used gave 410 for the LSNs between its fo
 
 A tenant records the LSN and time at which each of its last 1,024 released names lost a timeline, for the retention period.
 A fork refuses only the positions up to its
-name's last release. One upper bound stands for the evicted names, and another for the time before an upgrade or a forced recovery.
-The model accepts a refusal only under a name that had another timeline, or before a release that may have been evicted.
+name's last release. Up to 4,096 evicted names keep only their hash, and share an upper bound.
+One bound applies to every name after that set overflows, and another to the time before an upgrade or a forced recovery.
+The model accepts a refusal only under a name that had another timeline, or before a release of that name that may have been evicted.
 It requires it where that timeline is known to have had the position.
 
 ## Rejected options
 
-A record of every purged name grows without bound. Consulting the records at each read would let later evictions shorten the history of an existing branch.
+A record of every purged name grows without bound. Applying the evicted releases' bound to every name failed the fault test.
+Consulting the records at each read would let later evictions shorten the history of an existing branch.
 
 ## Tests
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{RulesVersion, Tenant, tenant::ApplyContext, timelines::Timeline};
 
 const MAX_RELEASE_COUNT: usize = 1024;
+const MAX_EVICTED_NAME_COUNT: usize = 4096;
 
 /// The tenant's last LSN and the time at which a timeline lost a name.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -25,8 +26,11 @@ pub(crate) struct NameHistory {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     releases: OrdMap<u64, (NameRelease, TimelineId)>,
     release_order: OrdSet<(NameRelease, u64)>,
-    /// An upper bound for each name that `releases` lacks.
+    evicted_hashes: OrdSet<u64>,
+    /// An upper bound for each name of `evicted_hashes`.
     last_evicted_release: NameRelease,
+    /// An upper bound for every other name: `last_evicted_release` when `evicted_hashes` last overflowed.
+    last_overflow_release: NameRelease,
     /// An upper bound for the releases under `RulesVersion::V1`, and those that a forced recovery lost.
     last_unrecorded_release: NameRelease,
 }
@@ -84,6 +88,11 @@ impl Tenant {
             history.release_order.remove_min();
             history.releases.remove(&hash);
             history.last_evicted_release = release;
+            history.evicted_hashes.insert(hash);
+            if history.evicted_hashes.len() > MAX_EVICTED_NAME_COUNT {
+                history.evicted_hashes.clear();
+                history.last_overflow_release = release;
+            }
         }
     }
 
@@ -95,10 +104,12 @@ impl Tenant {
         record_lsn: Lsn,
     ) {
         let (timeline, branch) = self.get_named_timeline(timeline_id);
-        let mut end = match self.name_history.releases.get(&hash_name(&branch.name)) {
+        let (history, hash) = (&self.name_history, hash_name(&branch.name));
+        let mut end = match history.releases.get(&hash) {
             Some(&(_, previous_timeline_id)) if previous_timeline_id == timeline_id => return,
             Some(&(release, _)) => release,
-            None => self.name_history.last_evicted_release,
+            None if history.evicted_hashes.contains(&hash) => history.last_evicted_release,
+            None => history.last_overflow_release,
         };
         end.lsn = end.lsn.min(Lsn(record_lsn.0 - 1));
         let (head_lsn, retained_from) = (timeline.get_head_lsn(), timeline.get_retained_from());

@@ -205,7 +205,7 @@ impl<'a> History<'a> {
         let created_at = self.model.timelines[&timeline_id].creation.end;
         let reusing_bindings = self.list_name_reuses(timeline_id).map(|(binding, _)| binding);
         let mut bindings = (self.list_timeline_bindings(timeline_id))
-            .filter(|binding| self.may_release_be_evicted(lsn, binding.creation.end))
+            .filter(|binding| self.may_release_be_evicted(&binding.name, lsn, binding.creation.end))
             .chain(reusing_bindings);
         lsn != state_lsn
             && bindings.any(|&Binding { creation, .. }| {
@@ -233,11 +233,14 @@ impl<'a> History<'a> {
         })
     }
 
-    /// Returns whether a binding may have ended at or after `lsn`, and a retention period before `time`.
-    fn may_release_be_evicted(&self, lsn: Lsn, time: Timestamp) -> bool {
+    /// Returns whether a binding of `name` may have ended at or after `lsn`, and a retention period before `time`.
+    fn may_release_be_evicted(&self, name: &str, lsn: Lsn, time: Timestamp) -> bool {
         let is_expired =
             |event_time: Timestamp| event_time < time && event_time + self.model.retention < time;
-        self.model.bindings.iter().any(|binding| is_expired(binding.get_end().start))
+        self.model
+            .bindings
+            .iter()
+            .any(|binding| binding.name == name && is_expired(binding.get_end().start))
             && (self.commits.iter()).all(|(&(_, commit_lsn), commit)| {
                 commit_lsn > lsn || is_expired(commit.interval.start)
             })
