@@ -186,7 +186,8 @@ async fn stop_queries_when_their_token_is_revoked_or_expires() {
 
 #[tokio::test]
 async fn let_writers_pass_an_idle_transaction() {
-    let fixture = Fixture::start().await;
+    // A change of the log's leader would drop the locks before their idle timeout.
+    let fixture = Fixture::start_with_config(pagefork_test_support::use_single_nodes).await;
     let [first, second] = &fixture.clients;
     let paths = [fixture.create_branch("contended").await, fixture.create_branch("quiet").await];
     let [mut contended, mut quiet] = paths.each_ref().map(|path| HttpStream::new(path));
