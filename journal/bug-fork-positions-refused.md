@@ -33,3 +33,7 @@ catalog's tests, and the simulator.
 
 Two index entries for each recorded name. A fork with refused positions allocates its commit state at once. Positions below the two bounds are
 refused for unused names too.
+
+Seed 68 of the simulator's `scripts` mode then found a refused time at which the timeline did have its name: the ranges of its reset and of
+its later undelete had been merged. Up to 16 of them now stay apart. `resolve_a_time_between_a_reset_and_its_timelines_undelete` failed
+without that.

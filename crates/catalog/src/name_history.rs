@@ -11,6 +11,8 @@ use serde::{Deserialize, Serialize};
 use crate::{RulesVersion, Tenant, tenant::ApplyContext, timelines::Timeline};
 
 const MAX_RELEASE_COUNT: usize = 1024;
+/// Further ranges before a timeline's next commit extend the last one, and refuse the times in between.
+const MAX_RANGES_PER_HEAD: usize = 16;
 const MAX_EVICTED_NAME_COUNT: usize = 4096;
 
 /// The tenant's last LSN and the time at which a timeline lost a name.
@@ -118,8 +120,9 @@ impl Tenant {
         }
         let ranges = &mut self.get_timeline_mut(timeline_id).get_commits_mut().ambiguous_ranges;
         ranges.retain(|range| range.end.lsn >= retained_from);
+        let range_count = ranges.iter().rev().take_while(|it| it.head_lsn == head_lsn).count();
         match ranges.last_mut() {
-            Some(range) if range.head_lsn == head_lsn => range.end = range.end.max(end),
+            Some(range) if range_count >= MAX_RANGES_PER_HEAD => range.end = range.end.max(end),
             _ => {
                 ranges.reserve_exact(1);
                 ranges.push(AmbiguousRange { head_lsn, start_time, end });

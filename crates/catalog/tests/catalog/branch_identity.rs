@@ -261,3 +261,23 @@ fn infer_the_parents_of_branches_from_version_1() {
         .map(|name| fixture.get_tenant().get_branch(fixture.principal, name).unwrap().parent_id);
     assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
 }
+
+#[test]
+fn resolve_a_time_between_a_reset_and_its_timelines_undelete() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    let times = [(); 2].map(|()| {
+        reset_branch(&mut fixture);
+        fixture.advance_time(Duration::from_secs(1));
+        let time = fixture.catalog.get_time();
+        fixture.advance_time(Duration::from_secs(1));
+        time
+    });
+    fixture.delete_branch("a", false).unwrap();
+    undelete_branch(&mut fixture, "b");
+    undelete_branch(&mut fixture, "a");
+    let [own_time, other_time] =
+        times.map(|it| fixture.open_snapshot("a", Position::Timestamp(it)));
+    own_time.unwrap();
+    assert_eq!(get_error_code(other_time), ErrorCode::PositionNotRetained);
+}
