@@ -6,7 +6,7 @@
 **Cause.** That fix failed the `close` behind a failed `COMMIT`, so that the client kept its transaction. The client's `__exit__` does not
 roll back after a failed commit.
 
-**Fix.** `close` always succeeds. The transaction is rolled back first, and `get_autocommit` says so.
+**Fix.** `close` succeeds after a failed `COMMIT`. The transaction is rolled back first, and `get_autocommit` says so.
 
 **Still open.** The client then sends no request for a repeated `commit()`, which returns as if it had committed. The last release had this after
 `unavailable` and after a deferred foreign key with a further statement. Where it reported "no transaction is active", the silence is new.

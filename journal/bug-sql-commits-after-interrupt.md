@@ -8,4 +8,5 @@
 
 **Test.** `control_statements::stop_an_autocommit_write_when_its_cursor_is_closed` in the Hrana tests.
 
-**Cost.** Closing the cursor of an unfinished autocommit write loses the session's temporary objects.
+**Cost.** Closing the cursor of an unfinished autocommit write loses an HTTP stream's temporary objects.
+A WebSocket stream that has some [keeps the delay](bug-closed-write-cursor-kills-stream.md).

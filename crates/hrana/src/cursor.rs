@@ -66,19 +66,24 @@ impl Cursor {
     }
 
     /// Returns `false` if a statement was interrupted, which ends the session.
+    ///
+    /// With `keeps_stream`, the stream outlives an interrupt. An autocommit write then also gets
+    /// `INTERRUPT_DELAY` if its session cannot be restored.
     pub async fn run_batch(
         &mut self,
         stream: &mut Stream,
         store: &SqlStore,
         batch: &Batch<'_>,
+        keeps_stream: bool,
         begin_streaming: StreamingCallback<'_>,
     ) -> bool {
-        let is_autocommit_write = AtomicBool::new(false);
+        let stops_immediately = AtomicBool::new(false);
         let mut writer = EntryWriter {
-            is_autocommit_write: &is_autocommit_write,
+            stops_immediately: &stops_immediately,
             output: &mut self.output,
             sender: &self.sender,
             begin_streaming,
+            keeps_stream,
             stop_waiting: None,
             checkpoint: Checkpoint::default(),
             step_index: 0,
@@ -89,7 +94,7 @@ impl Cursor {
         };
         let wait_for_interrupt = async {
             self.sender.closed().await;
-            if !is_autocommit_write.load(Ordering::Relaxed) {
+            if !stops_immediately.load(Ordering::Relaxed) {
                 time::sleep(INTERRUPT_DELAY).await;
             }
         };
@@ -109,11 +114,12 @@ struct EntryWriter<'a, 'b> {
     output: &'a mut Output,
     sender: &'a mpsc::Sender<Chunk>,
     begin_streaming: StreamingCallback<'b>,
+    keeps_stream: bool,
     stop_waiting: Option<CancellationToken>,
     checkpoint: Checkpoint,
     step_index: usize,
     /// Describes the running statement.
-    is_autocommit_write: &'a AtomicBool,
+    stops_immediately: &'a AtomicBool,
     returns_rows: bool,
     has_released_lock: bool,
     /// The length of `output` before the entries of the running step.
@@ -155,12 +161,15 @@ impl EntryWriter<'_, '_> {
             self.step_start_length = self.output.get_length();
             let is_autocommit_write =
                 stream.is_autocommit() && store.resolve_sql(&statement.source).is_ok_and(is_write);
-            self.is_autocommit_write.store(is_autocommit_write, Ordering::Relaxed);
+            let interrupt_ends_stream =
+                self.keeps_stream && stream.session.export_state().is_none();
+            self.stops_immediately
+                .store(is_autocommit_write && !interrupt_ends_stream, Ordering::Relaxed);
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(stream.refuse_statement(statement, store, error).await),
             };
-            self.is_autocommit_write.store(false, Ordering::Relaxed);
+            self.stops_immediately.store(false, Ordering::Relaxed);
             outcomes.push(if result.is_ok() {
                 StepOutcome::Succeeded
             } else {

@@ -151,6 +151,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     };
     let mut output = create_output(service, target);
     let mut is_closed = false;
+    let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
         output.json.write_separator();
@@ -176,8 +177,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             }
             Operation::Close => {
                 output.json.write_raw(r#"{"type":"close"}"#);
-                is_closed = true;
-                Ok(())
+                is_closed = close_result.is_ok();
+                close_result.clone()
             }
             _ => Err(error!(InvalidArgument, "this request type requires a WebSocket").into()),
         };
@@ -188,7 +189,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         }
         output.json.write_raw("}");
         if index == 0 && reads_state_and_closes(&requests[1..]) {
-            active.stream.prepare_close().await;
+            let expects_commit = !was_autocommit && requests[0].may_commit(&active.store);
+            close_result = active.stream.prepare_close(expects_commit).await;
         }
     }
     active.stream.check_admission()?;
@@ -274,7 +276,7 @@ async fn run_cursor(
         let _ = baton_sender.take().expect("streaming begins once").send(Ok(baton));
         lease.as_ref().map(Lease::subscribe_to_next_request).unwrap_or_default()
     };
-    if !cursor.run_batch(stream, store, &batch, &mut send_early_baton).await {
+    if !cursor.run_batch(stream, store, &batch, false, &mut send_early_baton).await {
         return;
     }
     match baton_sender {

@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, may_commit, split_first_statement, yield_after_slice,
+    SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
+    yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -41,8 +42,8 @@ pub struct Stream {
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
-    /// Whether a statement of the last operation failed.
-    has_failed_statement: bool,
+    /// Of the statements of the last operation.
+    last_failure: Option<StatementFailure>,
     /// Set during a call of the session that began in a transaction.
     is_call_in_transaction: bool,
     has_released_lock: bool,
@@ -50,6 +51,11 @@ pub struct Stream {
     /// Present during a statement or a transaction, so that a stopping node waits for it.
     work_token: Option<TaskTrackerToken>,
     _permit: Permit,
+}
+
+struct StatementFailure {
+    error: SqlError,
+    is_commit: bool,
 }
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
@@ -88,7 +94,7 @@ impl Stream {
             may_repeat_commit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
-            has_failed_statement: false,
+            last_failure: None,
             is_call_in_transaction: false,
             has_released_lock: false,
             work_tracker: service.work_tracker.clone(),
@@ -209,7 +215,8 @@ impl Stream {
     }
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
-        self.has_failed_statement = true;
+        let is_commit = classify_control_statement(sql) == Some(ControlStatement::Commit);
+        self.last_failure = Some(StatementFailure { error: error.clone(), is_commit });
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
@@ -230,13 +237,20 @@ impl Stream {
     /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should end
     /// their transaction, and then continue on a new stream as if it had the old one's state. If that
     /// operation has failed, this rolls back before `get_autocommit`, as `close` would after it.
-    pub async fn prepare_close(&mut self) {
-        if self.has_failed_statement {
+    ///
+    /// `expects_commit` is whether the operation contained a commit for a transaction that preceded it. If it
+    /// skipped that commit, the transaction stays open, and `close` must fail with the returned error.
+    pub async fn prepare_close(&mut self, expects_commit: bool) -> SqlResult<()> {
+        if let Some(StatementFailure { error, is_commit }) = self.last_failure.take() {
+            if expects_commit && !is_commit && !self.is_autocommit() {
+                return Err(error);
+            }
             if !self.session.is_autocommit() {
                 Box::pin(self.abort_transaction(String::new())).await;
             }
             self.abort_reason = None;
         }
+        Ok(())
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -250,7 +264,7 @@ impl Stream {
         output: &mut Output,
         is_closing: impl Future<Output = bool>,
     ) -> SqlResult<()> {
-        self.has_failed_statement = false;
+        self.last_failure = None;
         if let Err(error) = output.reserve_bytes(0).map_err(SqlError::from) {
             if operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
                 self.fail_prerequisite(&error).await;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::{Value, json};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{fixture::*, socket::Socket};
 
@@ -12,6 +12,8 @@ const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
 /// An open transaction repeats its lookup after this time.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+/// A statement is interrupted this long after its cursor was closed.
+const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the pipeline with which the Rust and Python clients end a transaction.
 fn create_final_requests(statements: &[&str]) -> [Value; 3] {
@@ -251,4 +253,40 @@ async fn keep_the_stream_of_an_interrupted_cursor() {
     let response = socket.call_stream(1, create_execute("COMMIT")).await;
     assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
     assert_eq!(socket.query_rows(1, COUNT_ITEMS).await, json!([["0"]]));
+}
+
+#[tokio::test]
+async fn keep_the_transaction_of_a_batch_that_skipped_its_commit() {
+    let fixture = Fixture::start().await;
+    let client = &fixture.clients[0];
+    let mut stream = HttpStream::new(MAIN_PATH);
+    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+    let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", "COMMIT"]);
+    requests[0]["batch"]["steps"][1]["condition"] = json!({"type": "ok", "step": 0});
+    let results = stream.run_pipeline(client, &requests).await;
+    assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
+    stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
+    assert_eq!(stream.baton, Value::Null);
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["1"]]));
+}
+
+#[tokio::test]
+async fn keep_temporary_tables_when_the_cursor_of_a_short_write_is_closed() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    socket.call_stream(2, json!({"type": "open_stream"})).await;
+    socket.query_rows(1, "CREATE TEMP TABLE staged (id)").await;
+    socket.query_rows(2, "BEGIN IMMEDIATE").await;
+    let batch = create_batch(&[INSERT_ITEM]);
+    socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
+    sleep(Duration::from_millis(100)).await;
+    let close_time = Instant::now();
+    socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
+    socket.query_rows(2, "ROLLBACK").await;
+    let response = socket.call_stream(1, create_execute("SELECT * FROM staged")).await;
+    // On a loaded machine, the write can outlast the delay.
+    if response["type"] != "response_ok" {
+        assert_eq!(response["error"]["code"], "SQLITE_INTERRUPT", "{response}");
+        assert!(close_time.elapsed() >= INTERRUPT_DELAY, "{response}");
+    }
 }

@@ -141,7 +141,7 @@ async fn run_job(
             let _request_permit = responder.memory_permit.take();
             responder.send_acknowledgement("open_cursor");
             let mut begin_streaming = |_| CancellationToken::new();
-            let task = cursor.run_batch(&mut stream, &store, batch, &mut begin_streaming);
+            let task = cursor.run_batch(&mut stream, &store, batch, true, &mut begin_streaming);
             let result = supervise_job(&target, &token_replacement, pin!(task)).await;
             let result = result.and_then(|is_complete| match is_complete {
                 true => Ok(()),
