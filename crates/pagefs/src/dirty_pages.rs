@@ -2,7 +2,7 @@
 //!
 //! Invariant: the pages in memory stay within the node's budget. The others are in an unnamed file.
 //! A page that cannot be written there, as on a full disk, stays in memory as an excess page. At
-//! [`MAX_EXCESS_PAGE_COUNT`], further writes fail or wait for a commit.
+//! [`MAX_EXCESS_PAGE_COUNT`], writes to temporary files fail, and those of WAL or data wait for a commit.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -26,6 +26,8 @@ pub(crate) static ZERO_PAGE: Bytes = Bytes::from_static(&[0; PAGE_SIZE]);
 /// One set of changes takes at most this fraction of the budget, so that it cannot displace all others.
 const MEMORY_SHARE_DIVISOR: usize = 4;
 const MAX_EXCESS_PAGE_COUNT: usize = 128;
+/// The limit for local files that logins, writes and checkpoints need, such as `pg_subtrans`: 64 MiB.
+const MAX_RESERVE_PAGE_COUNT: usize = 8192;
 
 /// The memory for uncommitted pages, shared by all file systems of a node.
 pub struct MemoryBudget {
@@ -136,6 +138,10 @@ impl DirtyPages {
 
     pub(crate) fn is_full(&self) -> bool {
         self.excess_page_numbers.len() >= MAX_EXCESS_PAGE_COUNT
+    }
+
+    pub(crate) fn is_reserve_full(&self) -> bool {
+        self.excess_page_numbers.len() >= MAX_RESERVE_PAGE_COUNT
     }
 
     /// Moves excess pages into the budget or the spill file, until that fails.

@@ -52,14 +52,14 @@ impl Transaction<'_> {
     }
 
     pub fn write_file(&mut self, id: InodeId, offset: u64, data: &[u8]) -> FileResult<()> {
+        let old_inode = self.read_file_inode(id)?;
         if id.domain == Domain::Local {
             let pages = &mut self.file_system.layers[Domain::Local as usize].active;
             pages.relocate_excess_pages();
-            if pages.is_full() {
+            if pages.is_reserve_full() || (old_inode.role == Role::Temporary && pages.is_full()) {
                 return Err(FileError::NoSpace);
             }
         }
-        let old_inode = self.read_file_inode(id)?;
         let end = add_length(offset, data.len() as u64)?;
         let mut inode = old_inode;
         if end > inode.size && !data.is_empty() {

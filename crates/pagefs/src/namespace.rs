@@ -137,8 +137,13 @@ impl Transaction<'_> {
             (true, false) => return Err(FileError::NotPermitted),
             (false, _) => {
                 let kind = if is_directory { Kind::Directory } else { Kind::File };
-                let role = (domain == Domain::Data).then(|| postgres::get_role(name, is_directory));
-                let role = role.unwrap_or_default();
+                let is_temporary = postgres::is_temporary_name(name)
+                    || self.read_directory_inode(parent)?.role == Role::Temporary;
+                let role = match domain {
+                    Domain::Data => postgres::get_role(name, is_directory),
+                    Domain::Local if is_temporary => Role::Temporary,
+                    _ => Role::Other,
+                };
                 self.allocate_inode(domain, &Inode { kind, role, ..Inode::default() })?
             }
         };

@@ -13,7 +13,7 @@ pub(crate) const SEQUENCE_PAGE_SUFFIX: [u8; 8] = 0x1717u64.to_le_bytes();
 pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
 
 /// These files and directory contents are also left out of a base backup.
-const LOCAL_NAME_PREFIXES: [&[u8]; 3] = [b"postmaster.", b"pg_internal.init", b"pgsql_tmp"];
+const LOCAL_NAME_PREFIXES: [&[u8]; 2] = [b"postmaster.", b"pg_internal.init"];
 const LOCAL_PARENTS: [&[u8]; 6] =
     [b"pg_dynshmem", b"pg_notify", b"pg_serial", b"pg_snapshots", b"pg_stat_tmp", b"pg_subtrans"];
 
@@ -26,9 +26,12 @@ const MAX_CONTROL_BYTES: usize = 512;
 const DB_SHUTDOWNED: u32 = 1;
 const DB_IN_PRODUCTION: u32 = 6;
 
+pub(crate) fn is_temporary_name(name: &[u8]) -> bool {
+    matches!(name, [b't', b'0'..=b'9', ..]) || name.starts_with(b"pgsql_tmp")
+}
+
 pub(crate) fn is_local_name(name: &[u8]) -> bool {
-    let is_temporary_relation = matches!(name, [b't', b'0'..=b'9', ..]);
-    is_temporary_relation || LOCAL_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
+    is_temporary_name(name) || LOCAL_NAME_PREFIXES.iter().any(|prefix| name.starts_with(prefix))
 }
 
 pub(crate) fn is_wal_segment_name(name: &[u8]) -> bool {

@@ -9,6 +9,12 @@ containers (container_type, element_type) AS MATERIALIZED (
 text_types (text_type) AS (
     SELECT oid FROM pg_type WHERE typcollation <> 0 OR oid = 'jsonb'::regtype
     UNION SELECT container_type FROM containers JOIN text_types ON element_type = text_type),
+-- The text form of these depends on a setting. That of an enum does not, although its functions are stable.
+mutable_types (mutable_type, is_input) AS (
+    SELECT pg_type.oid, pg_proc.oid = typinput
+    FROM pg_type, unnest(ARRAY[typinput, typoutput]) AS function_id JOIN pg_proc ON pg_proc.oid = function_id
+    WHERE provolatile <> 'i' AND typtype IN ('b', 'p') AND typelem = 0
+    UNION SELECT container_type, is_input FROM containers JOIN mutable_types ON element_type = mutable_type),
 -- These can compare text although the column has no collation. IS TRUE makes the planner hash text_types.
 container_columns (relation, column_number) AS NOT MATERIALIZED (
     SELECT attrelid, attnum FROM pg_attribute WHERE attcollation = 0 AND (atttypid IN (TABLE text_types)) IS TRUE),
@@ -17,7 +23,13 @@ constraints (relation, description, expression_sql) AS (
     FROM pg_class, byte_orders
     WHERE relispartition AND EXISTS (
         SELECT FROM pg_partition_ancestors(oid) JOIN pg_partitioned_table ON partrelid = relid
-        WHERE partexprs IS NOT NULL OR NOT partcollation::oid[] <@ collations OR EXISTS (
+        WHERE partexprs IS NOT NULL OR EXISTS (
+            -- With a deterministic collation, equality and hashes of built-in strings depend only on bytes.
+            SELECT FROM unnest(partcollation::oid[], partclass::oid[]) AS _ (collation_id, class_id)
+            JOIN pg_collation ON pg_collation.oid = collation_id JOIN pg_opclass ON pg_opclass.oid = class_id
+            WHERE collation_id <> ALL (collations) AND (partstrat = 'r' OR NOT collisdeterministic
+                OR opcintype <> ALL ('{text,bpchar,name}'::regtype[]::oid[]))
+        ) OR EXISTS (
             SELECT FROM container_columns WHERE relation = partrelid AND column_number = ANY (partattrs)))
     UNION ALL
     SELECT conrelid, format('constraint %I', conname),
@@ -38,16 +50,16 @@ constraints (relation, description, expression_sql) AS (
         -- A cast through text names no function, but only its result type and its argument.
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, ':resulttype ([0-9]+) :resultcollid [0-9]+ :coerceformat', 'g') AS match
-            JOIN pg_type ON pg_type.oid = match[1]::oid JOIN pg_proc ON pg_proc.oid = typinput
-            WHERE provolatile <> 'i')
+            JOIN mutable_types ON mutable_type = match[1]::oid WHERE is_input)
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type ([1-9][0-9]*)', 'g') AS match
-            JOIN pg_type ON pg_type.oid = match[1]::oid JOIN pg_proc ON pg_proc.oid = typoutput
-            WHERE provolatile <> 'i'))
+            JOIN mutable_types ON mutable_type = match[1]::oid WHERE NOT is_input))
 SELECT format('BEGIN; SELECT %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
         WHERE expression IS NOT NULL; COMMIT',
-    -- A function may name objects of the schema that "$user" is for the table's owner.
-    format($$SELECT FROM set_config('search_path', replace(current_setting('search_path'), '"$user"', %L), true);
+    -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
+    -- so that it hides no object that "postgres" finds.
+    format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
+            concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
         SELECT %L FROM ONLY %s WHERE NOT ($$,
         relowner::regrole, format('a row of %s violates %s', relation::regclass, description), relation::regclass),
     ') LIMIT 1', expression_sql)

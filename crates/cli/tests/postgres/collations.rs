@@ -63,6 +63,31 @@ pub async fn check_every_kind_of_partition(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// Replacing the function simulates another case mapping.
+pub async fn check_constraints_with_casts(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    for (branch, condition) in [
+        ("from-enum", "kind::text = 'system'"),
+        ("to-enum", "name::kind = 'system'"),
+        ("to-array", "numbers::int[] = '{}'"),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        wait_until_stopped(&fixture).await;
+        let sql = format!(
+            "CREATE TYPE kind AS ENUM ('person', 'system');
+            CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN true;
+            CREATE UNLOGGED TABLE users (name text, kind kind, numbers text, CHECK ({condition} OR is_valid(name)));
+            INSERT INTO users VALUES ('person', 'person', '{{1}}');
+            CREATE OR REPLACE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN false"
+        );
+        let session = fixture.connect(0, branch).await;
+        run_query(&session, &sql).await;
+        let result = restart_with_other_libraries(&fixture, branch, session).await;
+        assert_contains(&describe_error(result), "users violates constraint");
+    }
+    Ok(())
+}
+
 pub async fn accept_valid_databases(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE SCHEMA app; SET search_path = public, app;
         ALTER DATABASE legacy SET search_path = public, app;
@@ -107,6 +132,23 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
             "CREATE TYPE color AS ENUM ('red', 'blue'); CREATE DOMAIN paint AS color;
             CREATE TABLE cars (body paint) PARTITION BY LIST (body);
             CREATE TABLE red_cars PARTITION OF cars FOR VALUES IN ('red')",
+        ),
+        (
+            "enum-domain-subpartition",
+            "CREATE TYPE color AS ENUM ('red', 'blue'); CREATE DOMAIN paint AS color;
+            CREATE TABLE cars (region text, body paint) PARTITION BY LIST (region);
+            CREATE TABLE eu_cars PARTITION OF cars FOR VALUES IN ('eu') PARTITION BY LIST (body);
+            CREATE TABLE red_cars PARTITION OF eu_cars FOR VALUES IN ('red')",
+        ),
+        (
+            "owner-schema",
+            "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app;
+            CREATE FUNCTION public.get_max_length() RETURNS int IMMUTABLE RETURN 10;
+            CREATE FUNCTION app.get_max_length() RETURNS int IMMUTABLE RETURN 1;
+            CREATE FUNCTION is_short(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN length($1) <= get_max_length(); END';
+            CREATE TABLE app.users (name text CHECK (is_short(name)));
+            ALTER TABLE app.users OWNER TO app; INSERT INTO app.users VALUES ('ann')",
         ),
         (
             // One transaction could not lock thousands of tables.

@@ -85,6 +85,7 @@ fn main() -> ExitCode {
         collations::check_every_kind_of_partition: [15, 18],
         collations::accept_valid_databases: [15, 18],
         collations::accept_valid_constraints: [15, 18],
+        collations::check_constraints_with_casts: [15, 18],
         collations::skip_checks_with_the_former_libraries: [15, 18],
         commands::import_and_export_dumps: [15, 18],
         commands::refuse_incomplete_exports: [15],

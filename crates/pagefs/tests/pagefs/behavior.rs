@@ -1,6 +1,6 @@
 //! The properties that the model does not cover.
 
-use pagefork_pagefs::{ControlState, Domain, FileError, PAGE_SIZE};
+use pagefork_pagefs::{ControlState, Domain, FileError, MemoryBudget, PAGE_SIZE};
 
 use crate::fixture::{Fixture, Pages, SEGMENT_PATH};
 
@@ -156,6 +156,27 @@ fn limit_the_size_of_temporary_files() {
     create_file(&mut fixture, "base/t1_1", b"");
     fixture.set_file_size("base/t1_1", 7 << 30).unwrap();
     let result = fixture.set_file_size("base/t1_1", 9 << 30);
+    assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
+}
+
+#[test]
+fn reserve_memory_for_server_files_when_pages_cannot_spill() {
+    let budget = MemoryBudget::new(0, "/dev/null".into());
+    let mut fixture = Fixture::open_with_budget(Default::default(), budget).unwrap();
+    for path in ["base", "base/pgsql_tmp", "base/pgsql_tmp/pgsql_tmp1.0.fileset", "pg_subtrans"] {
+        fixture.create_file(path, true).unwrap();
+    }
+    create_file(&mut fixture, "base/t1_1", &vec![1; 1 << 20]);
+    for path in
+        ["base/t1_2", "base/pgsql_tmp/pgsql_tmp1.1", "base/pgsql_tmp/pgsql_tmp1.0.fileset/0.0"]
+    {
+        fixture.create_file(path, false).unwrap();
+        let result = fixture.write_file(path, 0, b"x");
+        assert!(matches!(result, Err(FileError::NoSpace)), "{path}: {result:?}");
+    }
+    create_file(&mut fixture, "base/pg_internal.init.1", b"x");
+    create_file(&mut fixture, "pg_subtrans/0000", &vec![1; 64 << 20]);
+    let result = fixture.write_file("pg_subtrans/0000", 64 << 20, b"x");
     assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
 }
 

@@ -68,7 +68,11 @@ fn find_parent<'a>(files: &Transaction<'_>, path: &'a str) -> FileResult<(InodeI
 
 impl Fixture {
     pub fn open(pages: Pages) -> FileResult<Self> {
-        let budget = Arc::new(MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir()));
+        Self::open_with_budget(pages, MemoryBudget::new(MEMORY_BYTES, std::env::temp_dir()))
+    }
+
+    pub fn open_with_budget(pages: Pages, budget: MemoryBudget) -> FileResult<Self> {
+        let budget = Arc::new(budget);
         let mut read_count = 0;
         let open = |source: PageSource<'_>| FileSystem::open(budget.clone(), source);
         let file_system = run_with_pages(&pages, &mut read_count, open)?;
