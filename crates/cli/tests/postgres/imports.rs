@@ -19,6 +19,8 @@ const SCHEMA_SECTION: &str = "CREATE EXTENSION pg_trgm;
         AS 'BEGIN SET pg_trgm.similarity_threshold = 0.5; RETURN NULL; END';
     CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users INITIALLY DEFERRED
         FOR EACH ROW EXECUTE FUNCTION set_threshold();
+    CREATE FUNCTION similarity(integer) RETURNS integer RETURN 1;
+    GRANT ALL PRIVILEGES ON ALL FUNCTIONS IN SCHEMA public TO app;
     GRANT ALL ON FUNCTION public.similarity(text, text) TO app;";
 const DATA_SECTION: &str =
     "INSERT INTO users VALUES ('alice', 'bob'); INSERT INTO users VALUES ('bob', 'alice');";
@@ -151,6 +153,26 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         (
             "BEGIN; SET LOCAL a.b = 1; SAVEPOINT s; SET a.b = 2; ROLLBACK TO s; END;",
             "ROLLBACK TO after",
+        ),
+        (
+            "SET LOCAL app.id = 1; DO $$ BEGIN EXECUTE format('SET %s = 2', 'app.id'); END $$;",
+            "changing app.id",
+        ),
+        (
+            "SET LOCAL app.id = 1; DO $$ BEGIN EXECUTE 'SET app.' || 'id = 2'; END $$;",
+            "changing app.id",
+        ),
+        (
+            "BEGIN; DO $$ BEGIN SET LOCAL app.id = 1; END $$; DO $$ BEGIN SET app.id = 1; END $$; END;",
+            "may assign app.id for the session",
+        ),
+        (
+            "CREATE FUNCTION update_items() RETURNS trigger LANGUAGE plpgsql
+                AS $$ BEGIN UPDATE items SET id = id WHERE TG_OP = 'INSERT'; RETURN NULL; END $$;
+            CREATE CONSTRAINT TRIGGER update_items AFTER INSERT OR UPDATE ON items INITIALLY DEFERRED
+                FOR EACH ROW EXECUTE FUNCTION update_items();
+            INSERT INTO items VALUES (9);",
+            "a deferred trigger that writes",
         ),
         ("BEGIN READ ONLY; DELETE FROM items; COMMIT;", "read-only transaction"),
         ("GRANT SELECT ON pg_statistic TO other;", "no privileges were granted"),

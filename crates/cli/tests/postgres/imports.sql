@@ -138,6 +138,10 @@ COMMIT;
 INSERT INTO flags DEFAULT VALUES;
 INSERT INTO flags SELECT set_config('app.inserted', 'local', true);
 INSERT INTO flags SELECT current_setting('app.inserted');
+SET /* comment */ app.inserted = 'session';
+INSERT INTO flags SELECT current_setting('app.inserted');
+DO $$ BEGIN EXECUTE 'UPDATE flags' || ' SET ' || 'value = value'; EXECUTE format('UPDATE flags SET %I = value', 'value'); END $$;
+INSERT INTO flags DEFAULT VALUES;
 
 -- Deferred and immediate constraints share a name.
 CREATE TABLE orders (id integer CONSTRAINT node_key REFERENCES nodes INITIALLY DEFERRED);

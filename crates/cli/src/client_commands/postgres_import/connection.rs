@@ -38,12 +38,14 @@ impl ImportConnection {
     }
 
     /// Follows a `GRANT` on functions. Discards the warnings about those that `PUBLIC` may execute and a
-    /// superuser owns: no session can revoke that privilege, so the grantee keeps it.
+    /// superuser owns: no session can revoke that privilege, so the grantee keeps it. A warning has no
+    /// signature, so this checks each overload for which the current role lacks the grant option.
     pub(super) async fn discard_redundant_grant_warnings(&self) -> Result<()> {
         const SQL: &str = "SELECT pg_catalog.bool_and(
                 rolsuper AND pg_catalog.has_function_privilege('public', pg_proc.oid, 'EXECUTE')) IS TRUE
             FROM pg_catalog.pg_proc JOIN pg_catalog.pg_roles ON pg_roles.oid = proowner
-            WHERE proname = pg_catalog.split_part($1, '\"', 2)::pg_catalog.name";
+            WHERE proname = pg_catalog.split_part($1, '\"', 2)::pg_catalog.name
+                AND NOT pg_catalog.has_function_privilege(pg_proc.oid, 'EXECUTE WITH GRANT OPTION')";
         for warning in self.take_privilege_warnings() {
             let rows = self.client.query_typed(SQL, &[(&warning.message(), Type::TEXT)]).await;
             if !rows.map_err(convert_error)?[0].try_get::<_, bool>(0)? {

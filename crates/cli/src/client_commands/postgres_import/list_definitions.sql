@@ -15,4 +15,4 @@ SELECT definition FROM (
     UNION ALL
     SELECT typdefault FROM pg_type
 ) AS definitions (definition)
-WHERE definition ~* 'session_user|local|set_config|commit|constraint|set\s+(session\s+)?[\w"]+\.'
+WHERE definition ~* 'session_user|local|set_config|commit|constraint|\mset\M'

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Result, bail, ensure};
 use tokio_postgres::{Client, types::Type};
 
-use crate::client_commands::postgres_sql::convert_error;
+use crate::client_commands::{postgres_splitter::list_tokens, postgres_sql::convert_error};
 
 /// What the definitions in the database and the script mention, also in strings, which may be dynamic SQL.
 #[derive(Clone, Default, PartialEq)]
@@ -49,6 +49,14 @@ impl DefinitionSummary {
                 }
             }
         }
+        for (index, keyword) in sql.match_indices("set") {
+            let (prefix, suffix) = (&sql[..index], &sql[index + keyword.len()..]);
+            if !prefix.ends_with(is_name_character)
+                && suffix.starts_with([' ', '\t', '\r', '\n', '/', '-'])
+            {
+                self.add_set_command(prefix, suffix);
+            }
+        }
         if self.has_computed_setting {
             let is_name = |text: &&str| text.contains('.') && text.chars().all(is_name_character);
             self.custom_settings.extend(sql.split('\'').filter(is_name).map(str::to_owned));
@@ -67,6 +75,26 @@ impl DefinitionSummary {
                 (_, "session_user") => self.has_session_user = true,
                 _ => {}
             }
+        }
+    }
+
+    /// `prefix` and `suffix` are the text before and after the keyword `SET`.
+    fn add_set_command(&mut self, prefix: &str, suffix: &str) {
+        let tokens = Vec::from_iter(list_tokens(suffix).take(4));
+        let (["session", tokens @ ..] | tokens) = &tokens[..];
+        match tokens {
+            // A format specifier or the end of a string literal precedes the end of the name.
+            [token, ..] | [_, ".", token, ..] if token.starts_with(['%', '\'', '$']) => {
+                // The SET clause of a dynamic UPDATE is not at the start of a statement.
+                let is_concatenated =
+                    prefix.trim_end().trim_end_matches('\'').trim_end().ends_with("||");
+                self.has_computed_session_setting |=
+                    prefix.trim_end().ends_with(['\'', '$', ';']) && !is_concatenated;
+            }
+            [namespace, ".", name, ..] => {
+                self.add_assignment(&format!("{namespace}.{name}"), false)
+            }
+            _ => {}
         }
     }
 

@@ -4,7 +4,7 @@
 //! first tokens of a request decide whether it is transaction control.
 
 use anyhow::{Context, Result, bail, ensure};
-use tokio_postgres::{Client, types::Type};
+use tokio_postgres::{Client, SimpleQueryMessage, types::Type};
 
 use super::{
     ImportConnection,
@@ -21,6 +21,7 @@ const COMMIT_BLOCK: &str =
     concat!(include_str!("check_constraints.sql"), "; RELEASE pagefork_block");
 const CHECK_CONSTRAINTS: &str = include_str!("check_constraints.sql");
 const FIRE_DEFERRED_TRIGGERS: &str = include_str!("fire_deferred_triggers.sql");
+const COUNT_TRIGGER_EVENTS: &str = include_str!("count_trigger_events.sql");
 const ROLL_BACK_BLOCK: &str = "ROLLBACK TO pagefork_block; RELEASE pagefork_block";
 const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
 
@@ -155,6 +156,14 @@ impl<'a> ImportTransaction<'a> {
                 - &self.definitions.list_local_settings()
             {
                 if self.is_in_block && self.state.get_setting(&name).is_some() {
+                    // `check_settings` cannot detect a session assignment of the same value.
+                    let keywords = split_keywords(sql);
+                    let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
+                    ensure!(
+                        list_assigned_settings(&tokens).contains(&(name.clone(), false)),
+                        "the statement may assign {name} for the session while it has a local value, \
+                         which is not supported; use a separate SET statement"
+                    );
                     self.replaced_settings.insert(0, (name, None));
                 }
             }
@@ -207,9 +216,12 @@ impl<'a> ImportTransaction<'a> {
                 self.has_default_constraint_mode |= *name == "all";
                 self.run_outside_block(CHECK_CONSTRAINTS).await?;
             }
-            ["grant", _, "on", "function" | "procedure" | "routine", ..]
-            | ["grant", _, "on", "all", "functions" | "procedures" | "routines", ..]
-                if !tokens.windows(2).any(|window| window == ["grant", "option"]) =>
+            ["grant", _, "on", target @ ..] | ["grant", "all", "privileges", "on", target @ ..]
+                if matches!(
+                    target,
+                    ["function" | "procedure" | "routine", ..]
+                        | ["all", "functions" | "procedures" | "routines", ..]
+                ) && !tokens.windows(2).any(|window| window == ["grant", "option"]) =>
             {
                 self.connection.discard_redundant_grant_warnings().await?;
             }
@@ -256,7 +268,27 @@ impl<'a> ImportTransaction<'a> {
         if self.is_in_block {
             return Ok(());
         }
-        self.client.batch_execute(sql).await.map_err(convert_error)
+        self.fire_triggers(sql).await
+    }
+
+    /// `sql` makes constraints immediate. An event that one of their triggers causes then fires inside that
+    /// trigger, whereas a commit defers it until the trigger has returned.
+    async fn fire_triggers(&self, sql: &str) -> Result<()> {
+        if !self.definitions.has_constraint_trigger {
+            return self.client.batch_execute(sql).await.map_err(convert_error);
+        }
+        let sql = format!("{COUNT_TRIGGER_EVENTS}; {sql}; {COUNT_TRIGGER_EVENTS}");
+        let messages = self.client.simple_query(&sql).await.map_err(convert_error)?;
+        let mut event_counts = messages.iter().filter_map(|message| match message {
+            SimpleQueryMessage::Row(row) => Some(row.get(0)),
+            _ => None,
+        });
+        ensure!(
+            event_counts.next() == event_counts.next_back(),
+            "a deferred trigger that writes to a table with a deferrable trigger is not supported, \
+             because an import is one transaction; use psql"
+        );
+        Ok(())
     }
 
     /// Returns whether it has reset a setting, which it does only outside a block.
@@ -305,7 +337,10 @@ impl<'a> ImportTransaction<'a> {
 
     async fn end_block(&mut self, end_sql: &str) -> Result<()> {
         if std::mem::take(&mut self.is_in_block) {
-            self.client.batch_execute(end_sql).await.map_err(convert_error)?;
+            match end_sql {
+                COMMIT_BLOCK => self.fire_triggers(end_sql).await?,
+                _ => self.client.batch_execute(end_sql).await.map_err(convert_error)?,
+            }
         }
         let previous_state = self.refresh_state().await?;
         if end_sql == ROLL_BACK_BLOCK {
