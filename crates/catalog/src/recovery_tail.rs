@@ -53,11 +53,11 @@ impl Tenant {
         let retention_micros = self.get_retention_period().as_micros() as u64;
         let expired_lsn =
             self.time_index.find_lsn(Timestamp(time.0.saturating_sub(retention_micros)));
+        let ancestors = self.list_surviving_ancestors().into_iter().map(|id| &self.timelines[&id]);
         // Of a purged timeline, only the fork points are retained. One with a TTL may have been purged.
-        let purged_timelines = self.timelines.values().filter(|timeline| {
-            timeline.child_count > 0
-                && (timeline.branch.as_ref())
-                    .is_none_or(|branch| matches!(branch.state, BranchState::Expiring { .. }))
+        let purged_timelines = ancestors.filter(|timeline| {
+            (timeline.branch.as_ref())
+                .is_none_or(|branch| matches!(branch.state, BranchState::Expiring { .. }))
         });
         let mut common_lsn = (self.list_segments().map(|(_, segment)| segment.trimmed_lsn))
             .chain(expired_lsn)
@@ -74,6 +74,24 @@ impl Tenant {
             }
         }
         common_lsn
+    }
+
+    /// Returns the ancestors of the branches without a TTL. The recovery purges the other branches.
+    fn list_surviving_ancestors(&self) -> BTreeSet<TimelineId> {
+        let mut ancestor_ids = BTreeSet::new();
+        for timeline in self.timelines.values() {
+            let Some(branch) = &timeline.branch else { continue };
+            if matches!(branch.state, BranchState::Expiring { .. }) {
+                continue;
+            }
+            let mut parent_id = timeline.link.parent_id;
+            while let Some(id) = parent_id
+                && ancestor_ids.insert(id)
+            {
+                parent_id = self.timelines[&id].link.parent_id;
+            }
+        }
+        ancestor_ids
     }
 
     /// Replays the LSNs after `common_lsn` up to `surviving_lsn`, past the tenant's last LSN.

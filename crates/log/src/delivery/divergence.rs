@@ -57,6 +57,15 @@ impl PartitionMachine {
         let fenced_replicas = leader.delivery.fenced_replicas.read();
         for &(key, _) in fenced_replicas.iter() {
             let Some(segment) = state.catalog.get_segment(key) else { continue };
+            // A backlog that spans a forced recovery can diverge through a superseded record, and no
+            // complete log can return after that recovery.
+            let first_record = segment.list_records_after(segment.trimmed_lsn).next();
+            if first_record.is_some_and(|record| record.lsn < MIN_RECOVERED_LSN)
+                && (state.catalog.get_tenant(key.tenant_id))
+                    .is_some_and(|tenant| tenant.get_last_lsn() >= MIN_RECOVERED_LSN)
+            {
+                continue;
+            }
             let node_ids = segment.list_serving_replicas();
             let fenced_ids = node_ids.iter().filter(|&&id| fenced_replicas.contains(&(key, id)));
             ensure!(

@@ -8,13 +8,13 @@ use pagefork_node::start_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, RemoveNode},
     directory::{DeleteTenant, RestoreTenant},
-    record::MAX_RECORD_PAGE_BYTES,
+    record::{Fork, MAX_RECORD_PAGE_BYTES, Record},
     retention::{GetRetention, ListReplicas, Retention},
     storage::{
         GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment, SegmentStatus,
         SegmentStatusResponse,
     },
-    tenant::Position,
+    tenant::{Position, Principal},
     verification::{ComputeDigests, CountSegments, ReplicaDigests, ScrubSegment, SegmentCounts},
 };
 use pagefork_simulated_platform::{DiskCopy, DiskOperation, Simulation, run_simulation};
@@ -126,6 +126,14 @@ impl Fixture {
         self.tenant.client = create_client(&self.nodes.query_host, self.nodes.cluster.clone());
     }
 
+    async fn create_tenant_in_same_partition(&self) -> TestTenant {
+        let partition_id = self.segment.tenant_id.get_partition_id();
+        let tenants = join_all((2..34).map(|index| TestTenant::create(&self.nodes, index))).await;
+        (tenants.into_iter())
+            .find(|tenant| tenant.get_main_address().tenant_id.get_partition_id() == partition_id)
+            .unwrap()
+    }
+
     /// Asserts the version of each of the branch's first pages.
     async fn check_versions(&self, branch_name: &str, expected_versions: &[u32]) {
         let mut address = self.tenant.get_main_address();
@@ -188,6 +196,59 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
     }
 }
 
+/// Recovers from a log that ends in a superseded commit, a fork `job`, and a fork `step` of that.
+/// Without `ttl_seconds`, the log also purges `job`.
+async fn recover_with_superseded_forks(fixture: &mut Fixture, ttl_seconds: Option<u64>) {
+    let common_disks = fixture.copy_log_disks();
+    fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+    fixture.tenant.write_pages(0..1, 1).await.unwrap();
+    for (name, parent) in [("job", "main"), ("step", "job")] {
+        let record = Record::Fork(Fork {
+            name: Some(name.to_owned()),
+            parent: parent.to_owned(),
+            position: Position::Head,
+            ttl_seconds,
+            if_not_exists: false,
+        });
+        let (client, tenant_id) = (&fixture.tenant.client, fixture.segment.tenant_id);
+        client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();
+    }
+    if ttl_seconds.is_none() {
+        fixture.tenant.delete_branch("job").await.unwrap();
+    }
+    time::sleep(Duration::from_secs(1)).await;
+    let surviving_disks = fixture.copy_log_disks();
+    fixture.restore_log_disks(&common_disks).await;
+    fixture.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
+    fixture.tenant.write_pages(1..3, 10).await.unwrap();
+    time::sleep(SETTLING_DURATION).await;
+    fixture.force_recovery(&surviving_disks).await;
+    time::sleep(SETTLING_DURATION).await;
+}
+
+#[test]
+fn replay_a_superseded_commit_that_precedes_nested_ttl_branches() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        recover_with_superseded_forks(&mut fixture, Some(3600)).await;
+        fixture.check_versions("main", &[1, 0, 0]).await;
+    });
+}
+
+#[test]
+fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let mut other_tenant = fixture.create_tenant_in_same_partition().await;
+        recover_with_superseded_forks(&mut fixture, None).await;
+        let snapshot = fixture.tenant.open_head().await.unwrap();
+        let error = snapshot.read_page_uncached(0).await.unwrap_err();
+        assert!(error.message.contains("diverged"), "{error}");
+        other_tenant.write_pages(0..1, 1).await.unwrap();
+        other_tenant.verify_pages().await;
+    });
+}
+
 #[test]
 fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
     for is_restored in [true, false] {
@@ -221,12 +282,7 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
 fn refuse_commits_of_other_tenants_on_a_log_that_has_lost_entries() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation).await;
-        let partition_id = fixture.segment.tenant_id.get_partition_id();
-        let tenants =
-            join_all((2..34).map(|index| TestTenant::create(&fixture.nodes, index))).await;
-        let mut other_tenant = (tenants.into_iter())
-            .find(|tenant| tenant.get_main_address().tenant_id.get_partition_id() == partition_id)
-            .unwrap();
+        let mut other_tenant = fixture.create_tenant_in_same_partition().await;
         other_tenant.write_pages(0..1, 1).await.unwrap();
         let log_disks = fixture.copy_log_disks();
         fixture.tenant.write_pages(0..1, 1).await.unwrap();
@@ -269,6 +325,7 @@ fn delete_quarantined_files_without_a_manifest_write() {
         node.start_process().await.unwrap();
         disk.set_error_probability(DiskOperation::Sync, 1.0);
         let is_deleted = async || !list_layer_files(node).contains(&layer_file);
+        assert!(!is_deleted().await, "the start deleted layer_file={layer_file:?}");
         wait_until("the quarantined file is deleted", is_deleted).await;
     });
 }
