@@ -163,16 +163,18 @@ declareBrowserTest("list each branch once despite a cycle and a reused name", as
   await createTenant("shapes");
   for (const [name, parent] of [
     ["a", "main"],
-    ["middle", "a"],
-    ["b", "middle"],
+    ["former", "a"],
+    ["b", "former"],
     ["reused", "main"],
     ["orphan", "reused"],
   ]) {
     await createBranch("shapes", name, { parent });
   }
-  await callApi("DELETE", "/v1/tenants/shapes/branches/middle");
+  // A reset does not find an ancestor that was both reset and renamed, and so closes a cycle.
+  await callApi("POST", "/v1/tenants/shapes/branches/former/reset", { source: "a" });
+  await callApi("DELETE", "/v1/tenants/shapes/branches/former");
+  await callApi("POST", "/v1/tenants/shapes/branches/former/undelete", { new_name: "middle" });
   await callApi("POST", "/v1/tenants/shapes/branches/a/reset", { source: "b" });
-  await callApi("POST", "/v1/tenants/shapes/branches/middle/undelete");
   await callApi("DELETE", "/v1/tenants/shapes/branches/reused");
   await createBranch("shapes", "reused");
   await signIn(page, adminToken, "#/tenants/shapes/branches");

@@ -35,8 +35,10 @@ async fn keep_the_parent_after_a_reset_from_a_descendant() {
 
 #[tokio::test]
 async fn list_each_branch_of_a_cycle_once() {
-    let commands = "create acme a, create acme b --parent a, create acme c --parent b,
-        delete acme b, reset acme a --source c, undelete acme b";
+    // A reset does not find an ancestor that was both reset and renamed, and so closes a cycle.
+    let commands = "create acme a, create acme former --parent a, create acme c --parent former,
+        reset acme former --source a, delete acme former, undelete acme former --new-name b,
+        reset acme a --source c";
     assert_tree(commands, "main\na (from c)\n└── b\n    └── c\n").await;
 }
 
