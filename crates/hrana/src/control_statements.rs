@@ -13,14 +13,6 @@ pub fn classify_single_statement(sql: &str) -> Option<ControlStatement> {
     split_first_statement(split_first_statement(sql)?.1).is_none().then_some(statement)
 }
 
-/// Returns whether the first statement of `sql` is a commit or a rollback of the whole transaction.
-pub fn is_transaction_end(sql: &str) -> bool {
-    matches!(
-        classify_control_statement(sql),
-        Some(ControlStatement::Commit | ControlStatement::Rollback)
-    )
-}
-
 /// Returns whether later statements would give other results without the first statement of `sql`.
 pub fn is_prerequisite(sql: &str) -> bool {
     classify_control_statement(sql).is_some_and(|statement| statement != ControlStatement::Commit)

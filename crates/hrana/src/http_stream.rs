@@ -189,8 +189,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         }
         output.json.write_raw("}");
         if index == 0 && reads_state_and_closes(&requests[1..]) {
-            let expects_end = !was_autocommit && requests[0].may_end_transaction(&active.store);
-            close_result = active.stream.prepare_close(expects_end).await;
+            let expects_commit = !was_autocommit && requests[0].may_commit(&active.store);
+            close_result = active.stream.prepare_close(expects_commit).await;
         }
     }
     active.stream.check_admission()?;

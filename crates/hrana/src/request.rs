@@ -12,9 +12,7 @@ use pagefork_types::{Result, ensure, error};
 use serde::{Deserialize, Deserializer, de::Error as _};
 
 use crate::{
-    control_statements::{is_prerequisite, is_transaction_end},
-    limits::MAX_OPERATION_COUNT,
-    sql_store::SqlStore,
+    control_statements::is_prerequisite, limits::MAX_OPERATION_COUNT, sql_store::SqlStore,
 };
 
 pub fn parse_json<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T> {
@@ -106,12 +104,6 @@ impl<'a> Batch<'a> {
 }
 
 impl Request<'_> {
-    pub fn may_end_transaction(&self, store: &SqlStore) -> bool {
-        let is_end =
-            |source: &&SqlSource<'_>| store.resolve_sql(source).is_ok_and(is_transaction_end);
-        self.may_commit(store) || self.operation.list_sources().iter().any(is_end)
-    }
-
     pub fn may_commit(&self, store: &SqlStore) -> bool {
         match &self.operation {
             Operation::Sql(SqlOperation::Execute(Statement { source, .. }))

@@ -11,7 +11,8 @@ use std::sync::Arc;
 
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, may_commit, split_first_statement, yield_after_slice,
+    SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
+    yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
 use tokio::time::Instant;
@@ -21,7 +22,6 @@ use crate::{
     Service, Target,
     control_statements::{
         classify_single_statement, is_expected_end, is_prerequisite, is_system_error,
-        is_transaction_end,
     },
     limits::{LOCK_IDLE_TIMEOUT, Permit},
     output::{JsonBuffer, Output},
@@ -55,7 +55,7 @@ pub struct Stream {
 
 struct StatementFailure {
     error: SqlError,
-    is_end: bool,
+    is_commit: bool,
 }
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
@@ -215,8 +215,8 @@ impl Stream {
     }
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
-        let is_end = is_transaction_end(sql);
-        self.last_failure = Some(StatementFailure { error: error.clone(), is_end });
+        let is_commit = classify_control_statement(sql) == Some(ControlStatement::Commit);
+        self.last_failure = Some(StatementFailure { error: error.clone(), is_commit });
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
@@ -238,11 +238,11 @@ impl Stream {
     /// their transaction, and then continue on a new stream as if it had the old one's state. If that
     /// operation has failed, this rolls back before `get_autocommit`, as `close` would after it.
     ///
-    /// `expects_end` is whether the operation contained a commit or rollback of a transaction that preceded it.
-    /// If it skipped that statement, the transaction stays open, and `close` must fail with the returned error.
-    pub async fn prepare_close(&mut self, expects_end: bool) -> SqlResult<()> {
-        if let Some(StatementFailure { error, is_end }) = self.last_failure.take() {
-            if expects_end && !is_end && !self.is_autocommit() {
+    /// `expects_commit` is whether the operation contained a commit for a transaction that preceded it. If it
+    /// skipped that commit, the transaction stays open, and `close` must fail with the returned error.
+    pub async fn prepare_close(&mut self, expects_commit: bool) -> SqlResult<()> {
+        if let Some(StatementFailure { error, is_commit }) = self.last_failure.take() {
+            if expects_commit && !is_commit && !self.is_autocommit() {
                 return Err(error);
             }
             if !self.session.is_autocommit() {

@@ -1,4 +1,4 @@
-//! `branch tree`. A branch's parent may be deleted, and a reset followed by an undelete can form a cycle.
+//! `branch tree`. A branch's parent may be deleted, and a reset from a distant descendant can form a cycle.
 //! Each branch appears once.
 
 use std::{

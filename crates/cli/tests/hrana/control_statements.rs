@@ -257,20 +257,11 @@ async fn keep_the_stream_of_an_interrupted_cursor() {
 
 #[tokio::test]
 async fn keep_the_transaction_of_a_batch_that_skipped_its_commit() {
-    check_skipped_transaction_end("COMMIT").await;
-}
-
-#[tokio::test]
-async fn keep_the_transaction_of_a_batch_that_skipped_its_rollback() {
-    check_skipped_transaction_end("ROLLBACK").await;
-}
-
-async fn check_skipped_transaction_end(end_sql: &str) {
     let fixture = Fixture::start().await;
     let client = &fixture.clients[0];
     let mut stream = HttpStream::new(MAIN_PATH);
     stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
-    let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", end_sql]);
+    let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", "COMMIT"]);
     requests[0]["batch"]["steps"][1]["condition"] = json!({"type": "ok", "step": 0});
     let results = stream.run_pipeline(client, &requests).await;
     assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
