@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalog, Effects};
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = 3;
 
 /// Selects the effects of records and deadlines. A log begins under the first version, and
 /// `Command::SetRulesVersion` raises it.
@@ -32,11 +32,12 @@ pub enum RulesVersion {
     /// - A branch records its parent's ID, and a reset from a descendant keeps the parent.
     /// - A fork with `if_not_exists` renews an existing branch whose parent is deleted.
     V2,
+    V3,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 }
 
 impl Catalog {
