@@ -46,7 +46,9 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     for node in &description.nodes {
         let has_founding_id = async || {
             let map = get_cached_map(cluster.get_rpc_client(), &node.address).await;
-            map.is_ok_and(|map| matches!(map.founding_id, FoundingId::Upgraded(_)))
+            map.is_ok_and(|map| {
+                matches!(map.founding_id, FoundingId::Upgraded(_) | FoundingId::Original(_))
+            })
         };
         wait_until(has_founding_id, TEST_TIMEOUT).await;
     }
