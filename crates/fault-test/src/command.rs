@@ -33,6 +33,8 @@ use crate::{
 /// Longer than SQLite's busy timeout.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(8);
 const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
+/// Clients run this long before the first fault, so that errors without a cause can show.
+const FAULT_FREE_DURATION: Duration = Duration::from_secs(3);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 
 const EXAMPLES: &str = "\
@@ -50,8 +52,7 @@ pub struct FaultTestCommand {
     /// How long clients run under faults. Ctrl-C ends this phase early, and a second one aborts.
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     duration: u32,
-    /// How long after the faults every branch must have been written, forked and read. An abandoned
-    /// transaction holds its write lock for 90 s.
+    /// How long after the faults every branch must have been written, forked and read.
     #[arg(long, value_name = "SECONDS", default_value_t = 150)]
     recovery_timeout: u32,
     /// The log nodes, and log replicas, of the temporary cluster.
@@ -184,7 +185,9 @@ impl FaultTestCommand {
             async { task.await? }
         }));
         let history = &workload.history;
+        let fault_delay = cluster.map_or(Duration::ZERO, |_| FAULT_FREE_DURATION);
         let faults = async {
+            sleep(fault_delay).await;
             if let Some(cluster) = cluster {
                 let injector = FaultInjector::new(cluster, history, fault_random);
                 injector.inject_faults(&stop_faults).await?;
@@ -200,7 +203,7 @@ impl FaultTestCommand {
         };
         let interrupts = async {
             tokio::select! {
-                () = sleep(Duration::from_secs(self.duration.into())) => {}
+                () = sleep(fault_delay + Duration::from_secs(self.duration.into())) => {}
                 result = ctrl_c() => result?,
             }
             stop_faults.cancel();

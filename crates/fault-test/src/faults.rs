@@ -60,6 +60,7 @@ impl<'a> FaultInjector<'a> {
             let time_us = self.history.get_time_us();
             self.history.write_event(&Event::Fault { time_us, description })?;
             self.inject_fault(fault, &node_ids).await?;
+            self.history.write_event(&Event::FaultEnded { time_us: self.history.get_time_us() })?;
         }
         Ok(())
     }

@@ -6,6 +6,7 @@
 use std::{
     fs::File,
     io::{BufRead, BufReader, Write},
+    ops::Range,
     path::Path,
     time::Instant,
 };
@@ -27,6 +28,10 @@ pub enum Event {
     Fault {
         time_us: u64,
         description: String,
+    },
+    /// Every node of the last `Fault` runs again.
+    FaultEnded {
+        time_us: u64,
     },
     /// A node ended although no fault killed it.
     NodeExit {
@@ -209,12 +214,25 @@ impl HistoryWriter {
 pub struct History {
     pub header: Header,
     pub operations: Vec<Operation>,
-    pub fault_count: usize,
+    /// The start and end of each fault that the test injected.
+    pub fault_periods: Vec<Range<u64>>,
     pub node_exits: Vec<String>,
     pub faults_ended_us: u64,
 }
 
 impl History {
+    /// Returns whether another program injected the faults, at times that the history lacks.
+    pub fn has_external_faults(&self) -> bool {
+        self.fault_periods.is_empty()
+    }
+
+    /// Returns the disjoint periods in which a fault may have been in effect.
+    pub fn list_fault_periods(&self) -> impl Iterator<Item = Range<u64>> {
+        let external_period = self.has_external_faults().then_some(0..u64::MAX);
+        let periods = self.fault_periods.iter().cloned().chain(external_period);
+        periods.map(|period| period.start..period.end.min(self.faults_ended_us))
+    }
+
     pub fn read_file(path: &Path) -> Result<Self> {
         let file = File::open(path).with_context(|| format!("cannot open {}", path.display()))?;
         Self::parse_lines(BufReader::new(file))
@@ -229,7 +247,7 @@ impl History {
         let version = header.format_version;
         ensure!(version == FORMAT_VERSION, "format_version={version}, expected {FORMAT_VERSION}");
         let (mut operations, mut node_exits) = (Vec::new(), Vec::new());
-        let (mut fault_count, mut faults_ended_us) = (0, None);
+        let (mut fault_periods, mut faults_ended_us) = (Vec::new(), None);
         for event in events {
             match event? {
                 Event::Start(_) => bail!("it has a second `start` event"),
@@ -241,12 +259,16 @@ impl History {
                     );
                     operations.push(operation);
                 }
-                Event::Fault { .. } => fault_count += 1,
+                Event::Fault { time_us, .. } => fault_periods.push(time_us..u64::MAX),
+                Event::FaultEnded { time_us } => {
+                    fault_periods.last_mut().context("`fault_ended` precedes every `fault`")?.end =
+                        time_us;
+                }
                 Event::NodeExit { description, .. } => node_exits.push(description),
                 Event::FaultsEnded { time_us } => faults_ended_us = Some(time_us),
             }
         }
         let faults_ended_us = faults_ended_us.context("it has no `faults_ended` event")?;
-        Ok(Self { header, operations, fault_count, node_exits, faults_ended_us })
+        Ok(Self { header, operations, fault_periods, node_exits, faults_ended_us })
     }
 }

@@ -2,8 +2,10 @@
 //!
 //! Every commit appends a unique value to its branch's list, so the lists of a tenant form a tree
 //! (`lists`), and a list's length is its position in the branch's serial order. Checking strict
-//! serializability therefore needs no search (`order`). `replies` checks the remaining rules.
+//! serializability therefore needs no search (`order`). `availability` requires a cause for each
+//! error and stall, and `replies` checks the remaining rules.
 
+mod availability;
 mod lists;
 mod order;
 mod replies;
@@ -50,6 +52,8 @@ pub enum ViolationKind {
     ForeignData,
     IntegrityCheckFailed,
     UnexpectedError,
+    /// Commits fail for longer than the faults explain.
+    Stall,
     NoProgress,
     NodeExit,
 }
@@ -118,6 +122,7 @@ pub fn check_history(history: &History) -> Report {
             replies::check_pages(branches, &last_values, &mut violations);
         for (&number, branch) in branches {
             replies::check_replies(history, branch, &mut violations);
+            availability::check_stalls(history, branch, &mut violations);
             replies::check_progress(history, tenant_index, number, branch, &mut violations);
         }
     }

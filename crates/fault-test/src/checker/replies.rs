@@ -5,25 +5,12 @@ use std::collections::hash_map::Entry;
 use pagefork_sdk::Engine;
 use rustc_hash::FxHashMap;
 
-use super::{BranchHistory, TenantHistory, ViolationKind::*, Violations, order::LastValues};
+use super::{
+    BranchHistory, TenantHistory, ViolationKind::*, Violations, availability::is_error_explained,
+    order::LastValues,
+};
 use crate::history::{History, Operation, Request};
 
-/// The documented results of a fault or of contention.
-const TRANSIENT_ERROR_CODES: [&str; 12] = [
-    "no_response",
-    "unavailable",
-    "outcome_unknown",
-    "storage_full",
-    "quota_exceeded",
-    "SQLITE_BUSY",
-    "TRANSACTION_ABORTED",
-    "STREAM_EXPIRED",
-    // connection_failure, disk_full, too_many_connections and serialization_failure.
-    "08006",
-    "53100",
-    "53300",
-    "40001",
-];
 /// The SQLSTATE for a tenant or branch that does not exist, or that the token cannot see.
 const INVALID_CATALOG_NAME: &str = "3D000";
 /// The SQLSTATE with which PostgreSQL ends its sessions on `SIGTERM`.
@@ -67,7 +54,7 @@ fn get_requested_lsn(operation: &Operation) -> Option<u64> {
 /// A history does not record the faults that are injected from outside, but a query node that stops
 /// leaves a request unanswered. The test's own faults include no `SIGTERM`.
 fn is_near_node_outage(history: &History, operation: &Operation) -> bool {
-    history.fault_count == 0
+    history.has_external_faults()
         && operation.start_us < history.faults_ended_us
         && history.operations.iter().any(|other| {
             other.end_us.abs_diff(operation.end_us) <= MAX_SHUTDOWN_US
@@ -125,7 +112,7 @@ pub fn check_replies(history: &History, branch: &BranchHistory, violations: &mut
                 && operation.start_us <= deletion.get_effect_deadline_us()
         });
         let violation = match (error.code.as_str(), get_requested_lsn(operation)) {
-            (code, _) if TRANSIENT_ERROR_CODES.contains(&code) => None,
+            (code, _) if is_error_explained(history, branch, operation, code) => None,
             ("tenant_not_found" | INVALID_CATALOG_NAME, _)
                 if operation.request == Request::ReadWithForeignToken =>
             {

@@ -33,7 +33,7 @@ impl Statistics {
     pub(super) fn count_operations(history: &History, tenants: &[TenantHistory]) -> Self {
         let mut statistics = Self {
             fault_phase_seconds: history.faults_ended_us / 1_000_000,
-            fault_count: history.fault_count,
+            fault_count: history.fault_periods.len(),
             operation_count: history.operations.len(),
             max_fork_depth: tenants.iter().map(compute_max_depth).max().unwrap_or(0),
             ..Self::default()

@@ -25,9 +25,9 @@ impl TestHistory {
             markers: vec!["own".into()],
             engines: vec![Engine::Sqlite],
         };
-        let (operations, node_exits) = Default::default();
+        let (operations, fault_periods, node_exits) = Default::default();
         let mut history =
-            Self(History { header, operations, fault_count: 0, node_exits, faults_ended_us: 0 });
+            Self(History { header, operations, fault_periods, node_exits, faults_ended_us: 0 });
         history.add_commit(0, &[], 10);
         history.add_fork(0, 1, None, 10);
         history.add_commit(0, &[10], 20);
@@ -48,6 +48,18 @@ impl TestHistory {
             request,
             reply: Reply::default(),
         })
+    }
+
+    fn add_operation_at(&mut self, request: Request, start_seconds: u64) -> &mut Operation {
+        let operation = self.add_operation(0, request);
+        operation.start_us = start_seconds * SECOND_US;
+        operation.end_us = operation.start_us + 1;
+        operation
+    }
+
+    fn add_fault(&mut self, start_seconds: u64, end_seconds: u64) {
+        self.0.fault_periods.push(start_seconds * SECOND_US..end_seconds * SECOND_US);
+        self.0.faults_ended_us = end_seconds * SECOND_US;
     }
 
     fn add_commit(&mut self, branch: u64, read_list: &[u64], value: u64) -> &mut Operation {
@@ -321,7 +333,7 @@ fn detect_postgres_shutdown_unless_a_query_node_stops() {
         (6, 100, 1, &[UnexpectedError]),
     ] {
         let mut history = TestHistory::new();
-        history.0.fault_count = fault_count;
+        history.0.fault_periods = vec![0..u64::MAX; fault_count];
         history.0.faults_ended_us = faults_ended_seconds * SECOND_US;
         set_error(history.add_operation(0, HEAD_READ), "57P01");
         let unanswered_read = history.add_operation(0, HEAD_READ);
@@ -376,5 +388,56 @@ fn apply_postgres_rules_only_to_postgres_tenants() {
             OperationError { code: "3D000".into(), message: String::new(), may_be_applied: false };
         history.add_operation(0, HEAD_READ).reply.error = Some(error);
         history.assert_violations(&expected_kinds);
+    }
+}
+
+#[test]
+fn detect_error_that_no_fault_explains() {
+    for (code, start_seconds, expected_kinds) in [
+        ("unavailable", 9, &[UnexpectedError][..]),
+        ("unavailable", 10, &[]),
+        ("no_response", 49, &[]),
+        ("no_response", 50, &[UnexpectedError]),
+        ("storage_full", 15, &[UnexpectedError]),
+        ("SQLITE_BUSY", 15, &[UnexpectedError]),
+    ] {
+        let mut history = TestHistory::new();
+        history.add_fault(10, 20);
+        set_error(history.add_operation_at(HEAD_READ, start_seconds), code);
+        history.assert_violations(expected_kinds);
+    }
+}
+
+#[test]
+fn detect_conflict_without_concurrent_writer() {
+    // `main` commits after 2 s, and another branch after 3 s.
+    for (start_seconds, expected_kinds) in [(2, &[][..]), (3, &[UnexpectedError])] {
+        let mut history = TestHistory::new();
+        history.add_fault(10, 20);
+        for _ in 0..2 {
+            set_error(history.add_operation_at(APPEND, start_seconds), "SQLITE_BUSY");
+        }
+        history.assert_violations(expected_kinds);
+    }
+}
+
+#[test]
+fn detect_stall_that_spans_faults() {
+    for (stall_seconds, commit_seconds, expected_kinds) in
+        [(55, None, &[][..]), (90, None, &[Stall]), (90, Some(55), &[])]
+    {
+        let mut history = TestHistory::new();
+        for seconds in 10..10 + stall_seconds {
+            if seconds % 2 == 0 {
+                history.add_fault(seconds, seconds + 1);
+            }
+            let append = history.add_operation_at(APPEND, seconds);
+            if commit_seconds == Some(seconds) {
+                append.reply.lsn = Some(40);
+            } else {
+                set_error(append, "unavailable");
+            }
+        }
+        history.assert_violations(expected_kinds);
     }
 }
