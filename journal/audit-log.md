@@ -18,7 +18,7 @@ All were reasoned about, not measured.
 | The controller in the background, and a log line at once | **Chosen** |
 
 The cost is that a query node that dies loses the events of its last 100 ms, or of a whole controller outage, from the stored
-log. Its log file has them.
+log. Its log file has them. [A later fix](bug-audit-log-misses-deletion.md) ended that.
 
 A single ring would let one tenant erase everyone's events by creating 50,000 tokens. Eviction therefore takes the oldest event
 of whoever has the most. Requests without a genuine token are not stored, because anyone could send them; the count of status 401

@@ -13,15 +13,16 @@ An undeleted timeline resolved the positions at which it had been deleted. A for
 
 ## Fix
 
-An undelete into a name that another timeline had last refuses the LSNs after its head, and the times from its deletion on, up to
-[that name's release](bug-fork-positions-refused.md). No data becomes unreachable, because those positions equal the head.
+A branch refuses [the positions at which it did not exist](bug-fork-positions-refused.md).
 
-The bug remains for a successor's fork point, and for the history that an undeleted timeline had before its deletion. Both must be readable, so
-the request would have to name a branch ID.
+No fix exists for a successor's fork point, or for the history that an undeleted branch had under another name. A client of the former `preview` and a
+client of the new one send the same request for `/db/acme/preview/at/P/`, with the same tenant token. The first needs an error. The second needs the fork
+point, which is the only way to undo a first commit, and after the parent's purge the only copy of that data. Its readability protects data, so it stays,
+and the manual says that a position refers to the name's current branch. A token for one branch is refused by its successor.
 
 ## Rejected options
 
-Refusing those positions too breaks the undo of a first commit, and the purpose of an undelete.
+Refusing those positions breaks that undo, and the purpose of an undelete. Moving a head fork's `fork_lsn` past the deletion leaves forks at an explicit LSN.
 
 ## Tests
 
@@ -30,4 +31,4 @@ Refusing those positions too breaks the undo of a first commit, and the purpose 
 
 ## Cost
 
-One range for each such undelete.
+One range for each undelete.

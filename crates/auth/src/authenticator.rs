@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     convert::Infallible,
     path::Path,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::Duration,
 };
 
@@ -33,6 +33,9 @@ use crate::{
 
 /// About 400 bytes each. Only tokens with a valid signature are cached.
 const MAX_CACHED_TOKENS: usize = 65_536;
+const MAX_CACHED_NAMES: usize = 16_384;
+/// See [`Authenticator::check_refusal_limit`].
+const MAX_REFUSAL_COUNT: u64 = 100;
 /// After this wait for a revocation check, a request proceeds to its own request to the catalog.
 const ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -69,6 +72,8 @@ struct AuthenticatorState {
     directory: Arc<DirectoryMirror>,
     verified_tokens: Cache<String, Arc<VerifiedToken>>,
     revocation_statuses: Cache<(TenantId, Principal), Arc<RevocationStatus>>,
+    /// The names without `BranchInfo::has_nested_name`. None of them can gain it.
+    unambiguous_names: Cache<(TenantId, String), ()>,
 }
 
 impl Authenticator {
@@ -86,6 +91,7 @@ impl Authenticator {
             cluster,
             verified_tokens: Cache::new(MAX_CACHED_TOKENS),
             revocation_statuses: Cache::new(MAX_CACHED_TOKENS),
+            unambiguous_names: Cache::new(MAX_CACHED_NAMES),
         }))
     }
 
@@ -220,6 +226,45 @@ impl Authenticator {
                 Actor::Token { tenant_id: grant.tenant_id, token_id: grant.token_id }
             }
         })
+    }
+
+    /// Counts a request with an expired or revoked `token`, and returns its refusal after
+    /// [`MAX_REFUSAL_COUNT`] of them. No quota limits such requests, so they could flood the audit log.
+    pub async fn check_refusal_limit(&self, token: &str) -> Result<()> {
+        let token = self.verify_signature(token)?;
+        let mut result = token.check_validity(self.0.clock.get_time());
+        if let (Ok(()), Grant::Tenant(grant)) = (&result, &token.claims.grant) {
+            let principal = Principal::from_token(grant.token_id, grant.scope, grant.creators);
+            result = self.refuse_revoked_token(grant.tenant_id, principal).await;
+        }
+        match result {
+            Err(_) if token.refusal_count.fetch_add(1, Ordering::Relaxed) < MAX_REFUSAL_COUNT => {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Returns `BranchInfo::has_nested_name`, or false if `principal` sees no branch `name`.
+    pub async fn has_nested_name(
+        &self,
+        tenant_id: TenantId,
+        principal: Principal,
+        name: &str,
+    ) -> Result<bool> {
+        let key = (tenant_id, name.to_owned());
+        if self.0.unambiguous_names.get(&key).is_some() {
+            return Ok(false);
+        }
+        let request = GetBranch { tenant_id, principal, name: name.to_owned() };
+        match Box::pin(self.0.cluster.query_partition(tenant_id.get_partition_id(), &request)).await
+        {
+            Ok(branch) if branch.has_nested_name => return Ok(true),
+            Ok(_) => self.0.unambiguous_names.insert(key, ()),
+            Err(error) if error.code == ErrorCode::BranchNotFound => {}
+            Err(error) => return Err(error),
+        }
+        Ok(false)
     }
 
     pub async fn read_current_keys(&self) -> Result<TokenKeys> {

@@ -9,7 +9,7 @@
 //!
 //! The grant of a token that another token created also has `by`, the IDs of its creators.
 
-use std::time::Duration;
+use std::{sync::atomic::AtomicU64, time::Duration};
 
 use jsonwebtoken::{Algorithm, DecodingKey, EncodingKey, Header, Validation};
 use pagefork_protocol::{
@@ -69,6 +69,8 @@ pub(crate) struct VerifiedToken {
     pub key: TokenKey,
     /// The version of the keys that verified it.
     pub keys_version: u64,
+    /// See `Authenticator::check_refusal_limit`.
+    pub refusal_count: AtomicU64,
 }
 
 impl VerifiedToken {
@@ -167,7 +169,12 @@ impl TokenSigner {
             .map(|decoded| decoded.claims)
             .filter(|claims| claims.get_key_kind() == key.kind)
             .ok_or_else(create_error)?;
-        Ok(VerifiedToken { claims, key: key.clone(), keys_version: self.keys.version })
+        Ok(VerifiedToken {
+            claims,
+            key: key.clone(),
+            keys_version: self.keys.version,
+            refusal_count: AtomicU64::new(0),
+        })
     }
 }
 

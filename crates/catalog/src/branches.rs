@@ -15,6 +15,7 @@ use pagefork_types::{
 
 use crate::{
     RulesVersion, Tenant,
+    absent_positions::NameRelease,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
     nested_names::NameRule,
     tenant::{ApplyContext, validate_duration},
@@ -89,7 +90,7 @@ impl Tenant {
             return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
         }
 
-        self.check_nesting(&name, name_rule)?;
+        self.check_nesting(principal, &name, name_rule)?;
         let fork_point = self.resolve_position(
             parent_timeline,
             fork.position,
@@ -119,7 +120,7 @@ impl Tenant {
         let mut name = format!("branch-{}", self.last_lsn.0 + 1);
         for suffix in 2.. {
             if !self.live_branches.contains_key(name.as_str())
-                && self.check_nesting(&name, name_rule).is_ok()
+                && self.check_nesting(Principal::Admin, &name, name_rule).is_ok()
             {
                 break;
             }
@@ -324,7 +325,7 @@ impl Tenant {
             AlreadyExists,
             "branch {new_name:?} already exists; restore it under another name"
         );
-        self.check_nesting(new_name, name_rule)?;
+        self.check_nesting(principal, new_name, name_rule)?;
 
         let lsn = self.allocate_lsn();
         if context.rules_version >= RulesVersion::V2 {
@@ -341,6 +342,12 @@ impl Tenant {
             branch.id = BranchId(lsn.0);
         }
         self.attach_branch(timeline_id, branch);
+        if context.rules_version >= RulesVersion::V3 {
+            let end = NameRelease { lsn: Lsn(lsn.0 - 1), time: context.now };
+            self.add_ambiguous_range(timeline_id, deleted_at, end);
+            let branch = self.get_branch(principal, new_name)?.into();
+            return Ok(RecordOutcome::Branch { branch, created: false });
+        }
         self.record_ambiguous_range(timeline_id, deleted_at, lsn);
         Ok(self.create_branch_outcome(timeline_id, false))
     }

@@ -69,7 +69,15 @@ impl Tenant {
     fn describe_branch_to(&self, principal: Principal, timeline_id: TimelineId) -> BranchInfo {
         let (_, branch) = self.get_named_timeline(timeline_id);
         let is_deletion_denied = !has_permission(principal, branch, Permission::Delete);
-        BranchInfo { is_deletion_denied, ..self.describe_branch(timeline_id) }
+        let mut info = BranchInfo { is_deletion_denied, ..self.describe_branch(timeline_id) };
+        self.complete_branch_info(&mut info);
+        info
+    }
+
+    /// Sets the fields that the outcomes before `RulesVersion::V3` lack.
+    pub(crate) fn complete_branch_info(&self, info: &mut BranchInfo) {
+        info.has_nested_name = self.has_nested_name(&info.name);
+        info.undelete_lsn = self.timelines[&info.timeline_id].get_undelete_lsn();
     }
 
     /// For a narrowly scoped token, this visits every branch.

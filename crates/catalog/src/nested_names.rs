@@ -6,10 +6,16 @@
 use std::ops::Bound;
 
 use arcstr::ArcStr;
-use pagefork_protocol::{record::Record, tenant::Engine};
+use pagefork_protocol::{
+    record::Record,
+    tenant::{Engine, Principal},
+};
 use pagefork_types::{Result, TimelineId, error};
 
-use crate::Tenant;
+use crate::{
+    Tenant,
+    access::{Permission, require_tenant_scope},
+};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum NameRule {
@@ -28,24 +34,57 @@ impl NameRule {
 }
 
 impl Tenant {
+    /// Returns the names that start with `prefix`: those of live branches, and those of restorable ones.
+    fn list_prefixed_names(
+        &self,
+        prefix: &str,
+    ) -> (impl Iterator<Item = &str>, impl Iterator<Item = &str>) {
+        let has_prefix = move |name: &&str| name.starts_with(prefix);
+        let live_entries =
+            self.live_branches.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
+        let deleted_entries =
+            self.restorable_branches.range((ArcStr::from(prefix), TimelineId(0))..);
+        (
+            live_entries.map(|(name, _)| name.as_str()).take_while(has_prefix),
+            deleted_entries.map(|(name, _)| name.as_str()).take_while(has_prefix),
+        )
+    }
+
+    /// See `BranchInfo::has_nested_name`. Only names from before this rule have one, and none gains one.
+    pub(crate) fn has_nested_name(&self, name: &str) -> bool {
+        let prefix = [name, "/"].concat();
+        let (live_names, deleted_names) = self.list_prefixed_names(&prefix);
+        self.engine == Engine::Sqlite
+            && live_names.chain(deleted_names).any(|other| !other[prefix.len()..].contains('/'))
+    }
+
     /// Fails if a URL of one branch could reach another once a branch is called `name`. The URL of a
-    /// deleted branch counts for as long as that branch can be restored.
-    pub(crate) fn check_nesting(&self, name: &str, rule: NameRule) -> Result<()> {
+    /// deleted branch counts for as long as that branch can be restored. The error names only a branch that
+    /// `principal` can list.
+    pub(crate) fn check_nesting(
+        &self,
+        principal: Principal,
+        name: &str,
+        rule: NameRule,
+    ) -> Result<()> {
         if rule == NameRule::AllowNesting {
             return Ok(());
         }
-        let prefix = ArcStr::from([name, "/"].concat());
-        let is_nested = |other: &&ArcStr| other.starts_with(prefix.as_str());
-        let live_range = (Bound::Included(prefix.as_str()), Bound::Unbounded);
-        let next_live = self.live_branches.range::<_, str>(live_range).next();
-        let next_deleted = self.restorable_branches.range((prefix.clone(), TimelineId(0))..).next();
+        let prefix = [name, "/"].concat();
+        let (mut live_names, mut deleted_names) = self.list_prefixed_names(&prefix);
         let mut directories = name.match_indices('/').map(|(index, _)| &name[..index]);
         let live_name = (directories.find(|directory| self.live_branches.contains_key(*directory)))
-            .or(next_live.map(|(other, _)| other).filter(is_nested).map(ArcStr::as_str));
-        let obstacle = if let Some(other) = live_name {
+            .or(live_names.next());
+        let deleted_name = deleted_names.next();
+        let is_visible =
+            |other: &&str| self.find_branch(principal, other, Permission::Describe).is_ok();
+        let obstacle = if let Some(other) = live_name.filter(is_visible) {
             format!("branch {other:?} exists")
-        } else if let Some(other) = next_deleted.map(|(other, _)| other).filter(is_nested) {
+        } else if let Some(other) = deleted_name.filter(|_| require_tenant_scope(principal).is_ok())
+        {
             format!("the deleted branch {other:?} is not purged")
+        } else if live_name.or(deleted_name).is_some() {
+            "a conflicting name is in use".to_owned()
         } else {
             return Ok(());
         };

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Tenant,
+    absent_positions::AmbiguousRange,
     access::{Permission, has_permission, require_permission},
     deadlines::Deadline,
-    name_history::AmbiguousRange,
     optional_id::OptionalId,
     tenant::ApplyContext,
 };
@@ -260,6 +260,8 @@ impl Tenant {
             protected: matches!(branch.state, BranchState::Protected),
             parent_id: branch.parent_id.get_value().map(BranchId),
             is_deletion_denied: false,
+            has_nested_name: false,
+            undelete_lsn: None,
         }
     }
 

@@ -32,6 +32,7 @@ pub enum RulesVersion {
     /// - A branch records its parent's ID, and a reset from a descendant keeps the parent.
     /// - A fork with `if_not_exists` renews an existing branch whose parent is deleted.
     V2,
+    /// - A position before a fork's creation or an undelete is refused, whatever data the name had.
     V3,
 }
 
@@ -64,6 +65,9 @@ impl Catalog {
                 tenant.extend_replaced_timelines();
                 tenant.infer_parent_ids();
             });
+        }
+        if self.rules_version < RulesVersion::V3 && version >= RulesVersion::V3 {
+            self.modify_all_tenants(effects, |tenant, _| tenant.name_history = Default::default());
         }
         self.rules_version = self.rules_version.max(version);
     }

@@ -4,6 +4,8 @@
 //! segments, and a path is parsed from both ends. The same client drops the last segment of a URL
 //! that has no trailing slash. A branch's own URL therefore writes `/` as `~`, which no name
 //! contains: it stays one segment, and without that segment it names no other branch.
+//!
+//! No name ends with `/`, so a final `~` only states that the name is complete.
 
 use std::borrow::Cow;
 
@@ -16,9 +18,10 @@ const SLASH_SUBSTITUTE: &str = "~";
 const RESERVED_CHARACTERS: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 
-/// Returns the path of a branch's URL, with its trailing slash.
-pub fn format_branch_path(tenant_name: &str, branch_name: &str) -> String {
-    let segment = branch_name.replace('/', SLASH_SUBSTITUTE);
+/// Returns the path of a branch's URL, with its trailing slash. See `BranchInfo::has_nested_name`.
+pub fn format_branch_path(tenant_name: &str, branch_name: &str, has_nested_name: bool) -> String {
+    let terminator = if has_nested_name { SLASH_SUBSTITUTE } else { "" };
+    let segment = branch_name.replace('/', SLASH_SUBSTITUTE) + terminator;
     format!("/db/{tenant_name}/{}/", utf8_percent_encode(&segment, RESERVED_CHARACTERS))
 }
 
@@ -79,7 +82,9 @@ pub fn parse_database_path(path: &str) -> Result<DatabasePath<'_>> {
             (branch, Position::Lsn(Lsn(lsn)))
         }
     };
-    let branch_name = decode_name(branch)?.replace(SLASH_SUBSTITUTE, "/");
+    let branch = decode_name(branch)?;
+    let branch_name =
+        branch.strip_suffix(SLASH_SUBSTITUTE).unwrap_or(&branch).replace(SLASH_SUBSTITUTE, "/");
     validate_branch_name(&branch_name)?;
     Ok(DatabasePath { tenant_name: decode_name(tenant)?, branch_name, position })
 }
@@ -108,8 +113,8 @@ mod tests {
     #[test]
     fn parse_formatted_paths() {
         let names = ["main", "v2", "at", "v2/pipeline", "x/at/5", "x/at", "a%2Fb#1", "@größe/分支"];
-        for name in names {
-            let path = format_branch_path("t", name);
+        for (name, has_nested_name) in names.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let path = format_branch_path("t", name, has_nested_name);
             for endpoint in ["v2", "v2/pipeline", "v3/cursor", "/v3/pipeline"] {
                 let head_path = format!("{path}{endpoint}");
                 assert_eq!(parse_path(&head_path), Ok((name.into(), Position::Head)));

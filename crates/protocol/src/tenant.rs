@@ -150,6 +150,12 @@ pub struct BranchInfo {
     /// Whether the request's principal lacks the permission to delete it or change its TTL.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub is_deletion_denied: bool,
+    /// Whether a live or restorable SQLite branch has this name followed by `/` and one more component.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub has_nested_name: bool,
+    /// See `SnapshotInfo::undelete_lsn`. `None` for a deleted branch.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub undelete_lsn: Option<Lsn>,
 }
 
 /// A deleted branch, or a timeline that a reset replaced, while it can be restored.

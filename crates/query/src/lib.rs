@@ -89,7 +89,9 @@ pub async fn start_query_node(
     };
     let authenticator =
         Authenticator::start(&join_secret, &environment, cluster.clone(), &data_directory).await;
-    let audit_queue = AuditQueue::start(environment.clone(), cluster.clone(), &mut registry);
+    let audit_queue =
+        AuditQueue::start(environment.clone(), cluster.clone(), &data_directory, &mut registry)
+            .await;
 
     let protocols = ["http/1.1", pagefork_postgres::ALPN_PROTOCOL];
     let tls_acceptor = certificate.as_ref().map(|it| it.create_acceptor(&protocols));

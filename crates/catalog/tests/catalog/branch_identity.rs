@@ -8,7 +8,7 @@ use pagefork_protocol::{
     record::{Fork, Record, RecordOutcome},
     tenant::{DeletedBranchInfo, Position, Principal},
 };
-use pagefork_types::ErrorCode;
+use pagefork_types::{ErrorCode, Lsn};
 
 use crate::fixture::*;
 
@@ -151,8 +151,33 @@ fn refuse_positions_of_a_former_branch_with_the_same_name() {
 }
 
 #[test]
-fn resolve_positions_at_which_the_name_had_no_other_timeline() {
-    let mut fixture = Fixture::new();
+fn resolve_the_fork_point_and_each_position_since_the_creation_of_any_name() {
+    for rules_version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::CURRENT] {
+        for name in ["unused", "reused"] {
+            let mut fixture = Fixture::with_rules(rules_version);
+            let fork_lsn = fixture.write_branch("main", 1).unwrap();
+            fixture.fork_branch("reused", "main").unwrap();
+            fixture.delete_branch("reused", true).unwrap();
+            fixture.set_rules(RulesVersion::CURRENT);
+            fixture.fork_branch("other", "main").unwrap();
+            let creation_lsn = Lsn(fixture.fork_branch(name, "main").unwrap().timeline_id.0);
+            fixture.write_branch("other", 2).unwrap();
+            let head_lsn = fixture.write_branch(name, 3).unwrap();
+            for lsn in (fork_lsn.0..head_lsn.0).map(Lsn) {
+                let result = fixture.open_snapshot(name, Position::Lsn(lsn));
+                if lsn == fork_lsn || lsn >= creation_lsn {
+                    assert_eq!(result.unwrap().attributes.page_count, 1);
+                } else {
+                    assert_eq!(get_error_code(result), ErrorCode::PositionNotRetained);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn replay_version_2_positions_at_which_the_name_had_no_other_timeline() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V2);
     let fork_lsn = fixture.write_branch("main", 1).unwrap();
     for name in ["reused", "other"] {
         fixture.fork_branch(name, "main").unwrap();
@@ -200,7 +225,7 @@ fn refuse_positions_of_an_expired_name_after_its_eviction_or_an_upgrade() {
 
 #[test]
 fn refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete() {
-    for (new_name, expected_error) in [("a", Some(ErrorCode::PositionNotRetained)), ("b", None)] {
+    for new_name in ["a", "b"] {
         let mut fixture = Fixture::new();
         fixture.fork_branch("a", "main").unwrap();
         let head_lsn = fixture.write_branch("a", 1).unwrap();
@@ -219,7 +244,7 @@ fn refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete() {
         fixture.apply_command(RecordCommand { undelete_lsn, ..command }).unwrap();
         for position in [Position::Lsn(lsn), Position::Timestamp(time)] {
             let error = fixture.open_snapshot(new_name, position).err();
-            assert_eq!(error.map(|error| error.code), expected_error);
+            assert_eq!(error.map(|error| error.code), Some(ErrorCode::PositionNotRetained));
         }
         for position in [Position::Lsn(head_lsn), Position::Timestamp(undelete_time)] {
             let snapshot = fixture.open_snapshot(new_name, position).unwrap();

@@ -64,6 +64,11 @@ async fn refuse_a_deletion_that_cannot_be_undone() {
     }
     client.delete_branch(TENANT, "restorable", false).await.unwrap();
     let update = UpdateBranchRequest { ttl_seconds: Some(Some(3600)), protected: None };
+    assert_rejected(
+        client.update_branch(TENANT, "permanent", &update).await,
+        400,
+        "invalid_argument",
+    );
     admin.update_branch(TENANT, "expiring", &update).await.unwrap();
     assert_rejected(
         client.delete_branch(TENANT, "expiring", false).await,

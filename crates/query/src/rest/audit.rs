@@ -2,70 +2,42 @@
 //!
 //! Every REST request that can change something and has a genuine token becomes an event, whatever
 //! its outcome. The exceptions are the bulk of all requests: forks, and deletions of branches with a
-//! TTL. An event goes to the node's log at once, and to the controller in the background.
+//! TTL. An event goes to the node's log and to the `AuditQueue` before the response.
 
-use std::{
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::sync::{Arc, OnceLock};
 
 use axum::{
     Json,
     extract::{Request, State},
     http::{Method, Uri},
     middleware::Next,
-    response::Response,
+    response::{IntoResponse, Response},
 };
 use pagefork_api::{self as api, AuditEventList, AuditOptions};
 use pagefork_auth::{Actor, redact_tokens};
-use pagefork_membership::Cluster;
-use pagefork_platform::Environment;
-use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent, ListAuditEvents};
+use pagefork_protocol::audit::{AuditEvent, ListAuditEvents};
 use pagefork_types::RequestScope;
-use prometheus_client::{metrics::counter::Counter, registry::Registry};
-use tokio::{sync::mpsc, time};
+use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
+use tokio::sync::oneshot;
 
 use super::{
     RestState,
-    error::{PublicCode, RestResult},
+    audit_queue::EventCompletion,
+    error::{PublicCode, RestError, RestResult},
     paging::PageRequest,
     request::{NoFields, RestRequest, get_bearer_token},
     time::convert_to_api_time,
     tokens::format_token_id,
 };
 
-const MAX_QUEUED_EVENTS: usize = 16_384;
-const MAX_BATCH_EVENTS: usize = 512;
-/// Bounds the controller's writes for one query node.
-const BATCH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_FIELD_BYTES: usize = 512;
-
-pub(crate) struct AuditQueue {
-    sender: mpsc::Sender<AuditEvent>,
-    dropped_events: Counter,
-}
-
-impl AuditQueue {
-    pub fn start(environment: Environment, cluster: Cluster, registry: &mut Registry) -> Self {
-        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
-        tokio::spawn(async move {
-            let mut events = Vec::new();
-            while receiver.recv_many(&mut events, MAX_BATCH_EVENTS).await > 0 {
-                let batch_id = environment.random.generate_u64();
-                let batch = AppendAuditEvents { batch_id, events: std::mem::take(&mut events) };
-                while let Err(error) = cluster.submit_to_controller(&batch).await {
-                    tracing::warn!(%error, "cannot store audit events yet");
-                    time::sleep(BATCH_INTERVAL).await;
-                }
-                time::sleep(BATCH_INTERVAL).await;
-            }
-        });
-        let dropped_events = Counter::default();
-        let help = "Audit events that only this node's log holds, because the queue was full";
-        registry.register("pagefork_audit_events_dropped", help, dropped_events.clone());
-        Self { sender, dropped_events }
-    }
-}
+/// Covers the longest tenant name and the longest branch name with every byte encoded.
+const MAX_PATH_BYTES: usize = 1024;
+/// No route accepts more parameters, or needs a longer one.
+const MAX_PARAMETER_COUNT: usize = 4;
+const MAX_PARAMETER_BYTES: usize = 64;
+const ENCODED_CHARACTERS: &AsciiSet =
+    &CONTROLS.add(b' ').add(b'%').add(b'/').add(b'?').add(b'#').add(b'&');
 
 /// What a handler adds to its request's event. Bodies are not recorded, because one may hold a secret.
 #[derive(Default)]
@@ -79,11 +51,9 @@ pub(super) struct AuditNote {
 /// Records its event when dropped, so also if the client leaves before the response.
 struct PendingEvent {
     state: Arc<RestState>,
-    actor: Actor,
-    method: Method,
-    uri: Uri,
+    event: AuditEvent,
     note: Arc<AuditNote>,
-    outcome: &'static str,
+    channels: Option<(EventCompletion, oneshot::Sender<()>)>,
 }
 
 pub(super) async fn audit_request(
@@ -99,49 +69,78 @@ pub(super) async fn audit_request(
     let Some(actor) = state.authenticator.identify_actor(token).await else {
         return run_request(request).await;
     };
-    let (method, uri, note) = (request.method().clone(), request.uri().clone(), Arc::default());
-    let mut event = PendingEvent { state, actor, method, uri, note, outcome: "outcome_unknown" };
-    request.extensions_mut().insert(event.note.clone());
+    if let Err(error) = state.authenticator.check_refusal_limit(token).await {
+        return RestError::from(error).into_response();
+    }
+    let event = create_event(&state, actor, method, uri);
+    let completion = state.audit_queue.clone().begin_event(event.clone()).await;
+    let (durability_sender, durability) = oneshot::channel();
+    let channels = Some((completion, durability_sender));
+    let mut pending = PendingEvent { state, event, note: Arc::default(), channels };
+    request.extensions_mut().insert(pending.note.clone());
     let response = run_request(request).await;
-    event.outcome = response.extensions().get().map_or("ok", |&PublicCode(code)| code);
+    pending.event.outcome =
+        response.extensions().get().map_or("ok", |&PublicCode(code)| code).to_owned();
+    drop(pending);
+    let _ = durability.await;
     response
 }
 
 impl Drop for PendingEvent {
     fn drop(&mut self) {
-        if self.note.is_exempt.get().is_some() {
-            return;
-        }
-        let (actor_tenant_id, actor) = match self.actor {
-            Actor::Admin { key_id } => (None, format!("admin:{key_id}")),
-            Actor::Token { tenant_id, token_id } => {
-                (Some(tenant_id), format!("token:{}", format_token_id(tenant_id, token_id)))
-            }
-        };
-        let path = self.uri.path_and_query().map_or("", |path| path.as_str());
-        let tenant =
-            self.uri.path().strip_prefix("/v1/tenants/").and_then(|it| it.split('/').next());
+        let channels = self.channels.take().filter(|_| self.note.is_exempt.get().is_none());
+        let Some((completion, durability_sender)) = channels else { return };
+        let get_note =
+            |note: &OnceLock<String>| note.get().map(|text| sanitize_field(text, MAX_FIELD_BYTES));
         let event = AuditEvent {
             time: self.state.environment.clock.get_time(),
-            actor_tenant_id,
-            actor,
-            tenant: self.note.tenant.get().map(String::as_str).or(tenant).map(sanitize_field),
-            action: sanitize_field(&format!("{} {path}", self.method)),
-            detail: self.note.detail.get().map(|detail| sanitize_field(detail)),
-            outcome: self.outcome.to_owned(),
+            tenant: get_note(&self.note.tenant).or(self.event.tenant.take()),
+            detail: get_note(&self.note.detail),
+            ..self.event.clone()
         };
         let AuditEvent { actor, tenant, action, detail, outcome, .. } = &event;
         tracing::info!(target: "audit", actor, tenant, action, detail, outcome);
-        let queue = &self.state.audit_queue;
-        if queue.sender.try_send(event).is_err() {
-            queue.dropped_events.inc();
-        }
+        let _ = completion.send((event, durability_sender));
     }
 }
 
-fn sanitize_field(text: &str) -> String {
+/// Returns the event of a request that has not ended.
+fn create_event(state: &RestState, actor: Actor, method: &Method, uri: &Uri) -> AuditEvent {
+    let (actor_tenant_id, actor) = match actor {
+        Actor::Admin { key_id } => (None, format!("admin:{key_id}")),
+        Actor::Token { tenant_id, token_id } => {
+            (Some(tenant_id), format!("token:{}", format_token_id(tenant_id, token_id)))
+        }
+    };
+    // The path and the query are normalized, so that no spelling of a request hides a part of it.
+    let encode_text =
+        |text: &str| utf8_percent_encode(&redact_tokens(text), ENCODED_CHARACTERS).to_string();
+    let segments = uri
+        .path()
+        .split('/')
+        .map(|segment| encode_text(&percent_decode_str(segment).decode_utf8_lossy()));
+    let path = sanitize_field(&Vec::from_iter(segments).join("/"), MAX_PATH_BYTES);
+    let mut action = format!("{method} {path}");
+    let parameters = form_urlencoded::parse(uri.query().unwrap_or_default().as_bytes());
+    for (index, (name, value)) in parameters.take(MAX_PARAMETER_COUNT).enumerate() {
+        action.push(if index == 0 { '?' } else { '&' });
+        action += &sanitize_field(&encode_text(&format!("{name}={value}")), MAX_PARAMETER_BYTES);
+    }
+    let tenant = path.strip_prefix("/v1/tenants/").and_then(|it| it.split('/').next());
+    AuditEvent {
+        time: state.environment.clock.get_time(),
+        actor_tenant_id,
+        actor,
+        tenant: tenant.map(|tenant| sanitize_field(tenant, MAX_FIELD_BYTES)),
+        action,
+        detail: None,
+        outcome: "outcome_unknown".to_owned(),
+    }
+}
+
+fn sanitize_field(text: &str, max_bytes: usize) -> String {
     let text = redact_tokens(text);
-    text[..text.floor_char_boundary(MAX_FIELD_BYTES)].to_owned()
+    text[..text.floor_char_boundary(max_bytes)].to_owned()
 }
 
 /// List administrative actions, newest first (admin)

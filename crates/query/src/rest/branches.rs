@@ -262,7 +262,13 @@ async fn append_branch_record(
 fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> Branch {
     Branch {
         id: info.id.0,
-        url: context.format_branch_url(info.tenant_id, tenant, &info.name, info.engine),
+        url: context.format_branch_url(
+            info.tenant_id,
+            tenant,
+            &info.name,
+            info.engine,
+            info.has_nested_name,
+        ),
         name: info.name,
         tenant_id: info.tenant_id.0,
         timeline_id: info.timeline_id.0,

@@ -2,6 +2,7 @@
 //! handler only translates between JSON and one or two requests to it.
 
 mod audit;
+mod audit_queue;
 mod backup;
 mod branches;
 mod cluster_metrics;
@@ -51,7 +52,7 @@ use utoipa_axum::{
     routes,
 };
 
-pub(crate) use self::audit::AuditQueue;
+pub(crate) use self::audit_queue::AuditQueue;
 use self::error::RestError;
 use crate::{console, readiness::Readiness};
 
@@ -62,7 +63,7 @@ pub(crate) struct RestState {
     pub address: String,
     pub client: Client,
     pub authenticator: Authenticator,
-    pub audit_queue: AuditQueue,
+    pub audit_queue: Arc<AuditQueue>,
     pub engine: SqliteEngine,
     pub postgres: PostgresService,
     /// Without a trailing slash.

@@ -200,11 +200,13 @@ impl RequestContext {
         tenant: &str,
         branch: &str,
         engine: Engine,
+        has_nested_name: bool,
     ) -> String {
         let base_url = self.get_base_url();
         let preferred_url = self.state.choose_branch_base_url(tenant_id, branch, &base_url);
         if engine == Engine::Sqlite {
-            return preferred_url.unwrap_or(base_url) + &format_branch_path(tenant, branch);
+            return preferred_url.unwrap_or(base_url)
+                + &format_branch_path(tenant, branch, has_nested_name);
         }
         // A `public_url` may name an HTTP proxy, which does not carry PostgreSQL's protocol.
         let host = (preferred_url.as_deref().filter(|_| self.state.public_url.is_none()))
@@ -224,8 +226,7 @@ impl RequestContext {
         parse_fields(&lines.join(&b'&'), "Pagefork-If header")
     }
 
-    /// For a change without a record. Fails if the precondition has a field other than `tenant_id` and
-    /// `supported_fields`.
+    /// Fails if the precondition has a field other than `tenant_id` and `supported_fields`.
     pub fn restrict_precondition(&self, supported_fields: &[&str]) -> Result<Precondition> {
         let precondition = self.get_precondition()?;
         let Precondition {
@@ -276,6 +277,9 @@ impl RequestContext {
 
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
+        if matches!(record, Record::UpdateBranch { .. }) {
+            self.restrict_precondition(&["branch_id", "has_ttl", "timeline_id"])?;
+        }
         let record = add_precondition(record, self.get_precondition()?);
         let key = idempotency::create_record_key(&self.headers, &record)?;
         let (state, record) = (&self.state, &record);

@@ -98,7 +98,7 @@ pub(super) async fn get_tenant(
 ) -> RestResult<Json<Tenant>> {
     context.require_admin(Some(&name))?;
     let (info, _) = context.run_with_access(&name, |access| context.fetch_tenant(access)).await?;
-    Ok(Json(describe_tenant(&context, name, info)))
+    Ok(Json(describe_tenant(&context, name, info).await))
 }
 
 /// Change a tenant's settings (admin)
@@ -116,7 +116,7 @@ pub(super) async fn update_tenant(
     match context.append_record(&name, Record::UpdateTenant(update)).await? {
         RecordOutcome::Tenant(info) => {
             context.state.client.get_tenant_quota(info.id).refresh_grant().await;
-            Ok(Json(describe_tenant(&context, name, *info)))
+            Ok(Json(describe_tenant(&context, name, *info).await))
         }
         outcome => Err(create_outcome_error(&outcome).into()),
     }
@@ -186,13 +186,17 @@ async fn describe_changed_tenant(
     let (info, _) = context.fetch_tenant(access).await.map_err(|cause| {
         error!(OutcomeUnknown, "the change was applied, but the tenant cannot be read: {cause}")
     })?;
-    Ok(describe_tenant(context, entry.name, info))
+    Ok(describe_tenant(context, entry.name, info).await)
 }
 
-fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
+async fn describe_tenant(context: &RequestContext, name: String, info: TenantInfo) -> Tenant {
+    let lookup =
+        context.state.authenticator.has_nested_name(info.id, Principal::Admin, MAIN_BRANCH);
+    // The URL of a branch with a nested name is valid for every branch.
+    let has_nested_name = lookup.await.unwrap_or(true);
     Tenant {
         id: info.id.0,
-        url: context.format_branch_url(info.id, &name, MAIN_BRANCH, info.engine),
+        url: context.format_branch_url(info.id, &name, MAIN_BRANCH, info.engine, has_nested_name),
         query_urls: context.list_query_urls(info.id),
         name,
         engine: convert_engine(info.engine),

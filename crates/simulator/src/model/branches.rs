@@ -42,6 +42,8 @@ pub struct Binding {
     pub branch_id: BranchId,
     pub timeline_id: TimelineId,
     pub creation: Interval,
+    /// The LSNs after the timeline's head and before the fork, reset or undelete that created the binding.
+    pub absent_lsns: std::ops::Range<u64>,
     /// The name has certainly existed since this time. A reset keeps it.
     pub name_created_at: Timestamp,
     pub removal: Option<Interval>,
@@ -173,7 +175,7 @@ impl TenantModel {
     fn apply_branch_outcome(&mut self, record: &Record, interval: Interval, branch: &BranchInfo) {
         if let Some((source, position)) = get_source(record) {
             let parent_id = self.find_binding(source).expect("the source exists").timeline_id;
-            self.add_timeline(branch, Some(parent_id), interval);
+            self.add_timeline(branch, Some(parent_id));
             let link = self.timelines[&parent_id].link;
             let result = Ok(ResolvedPosition { link, lsn: branch.fork_lsn, tag: None });
             self.lookups.push(Lookup { name: source.to_owned(), position, interval, result });
@@ -224,14 +226,9 @@ impl TenantModel {
         assert!(is_expected, "{branch:?} must expire in {expected:?}");
     }
 
-    pub fn add_timeline(
-        &mut self,
-        branch: &BranchInfo,
-        parent_id: Option<TimelineId>,
-        creation: Interval,
-    ) {
+    pub fn add_timeline(&mut self, branch: &BranchInfo, parent_id: Option<TimelineId>) {
         let link = TimelineLink { id: branch.timeline_id, parent_id, fork_lsn: branch.fork_lsn };
-        let previous = self.timelines.insert(link.id, TimelineModel { link, creation });
+        let previous = self.timelines.insert(link.id, TimelineModel { link });
         assert!(
             previous.is_none(),
             "tenant_id={}: {link:?} reuses the ID of {previous:?}",
@@ -255,6 +252,8 @@ impl TenantModel {
             branch_id: branch.id,
             timeline_id: branch.timeline_id,
             creation,
+            absent_lsns: branch.head_lsn.0 + 1
+                ..branch.undelete_lsn.map_or(branch.timeline_id.0, |lsn| lsn.0),
             name_created_at: creation.end,
             removal: None,
             expires_at: branch.expires_at,

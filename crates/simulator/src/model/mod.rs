@@ -70,7 +70,6 @@ pub struct TenantDeletion {
 #[derive(Debug)]
 pub struct TimelineModel {
     pub link: TimelineLink,
-    pub creation: Interval,
 }
 
 pub struct CommitAttempt {

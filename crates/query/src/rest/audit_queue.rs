@@ -1,0 +1,168 @@
+//! Delivers audit events to the controller. See journal/bug-audit-log-misses-deletion.md.
+//!
+//! Invariants, unless the disk fails or the queue overflows:
+//! - An event has a file from before its request runs until the controller has stored it. A restarted node
+//!   delivers the remaining files, so a crash can repeat an event, but does not lose it.
+//! - Before the response, the controller has stored the event, or its file is synced.
+//!
+//! Format: each line of a file is a version of its event, in JSON. The last complete one counts.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use pagefork_membership::Cluster;
+use pagefork_platform::{Environment, FileSystem, IoMode};
+use pagefork_protocol::audit::{AppendAuditEvents, AuditEvent};
+use prometheus_client::{metrics::counter::Counter, registry::Registry};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time,
+};
+
+const MAX_QUEUED_EVENTS: usize = 16_384;
+const MAX_BATCH_EVENTS: usize = 512;
+/// Bounds the controller's writes for one query node.
+const BATCH_INTERVAL: Duration = Duration::from_millis(5);
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How long a response waits for the controller.
+const DELIVERY_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(crate) struct AuditQueue {
+    environment: Environment,
+    directory: PathBuf,
+    /// Each event has a channel that closes once the controller has stored it.
+    sender: mpsc::Sender<(AuditEvent, oneshot::Sender<()>)>,
+    dropped_events: Counter,
+}
+
+/// Takes the final version of an event, and a channel that closes once that is durable. Dropping it
+/// discards the event.
+pub(super) type EventCompletion = oneshot::Sender<(AuditEvent, oneshot::Sender<()>)>;
+
+impl AuditQueue {
+    pub async fn start(
+        environment: Environment,
+        cluster: Cluster,
+        data_directory: &Path,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let (sender, mut receiver) = mpsc::channel(MAX_QUEUED_EVENTS);
+        let random = environment.random.clone();
+        tokio::spawn(async move {
+            let mut entries = Vec::new();
+            while receiver.recv_many(&mut entries, MAX_BATCH_EVENTS).await > 0 {
+                let next_batch_time = time::Instant::now() + BATCH_INTERVAL;
+                let (events, acknowledgements): (_, Vec<_>) = entries.drain(..).unzip();
+                let batch = AppendAuditEvents { batch_id: random.generate_u64(), events };
+                while let Err(error) = cluster.submit_to_controller(&batch).await {
+                    tracing::warn!(%error, "cannot store audit events yet");
+                    time::sleep(RETRY_DELAY).await;
+                }
+                drop(acknowledgements);
+                time::sleep_until(next_batch_time).await;
+            }
+        });
+        let dropped_events = Counter::default();
+        let help = "Audit events that only this node's log holds, because the queue was full";
+        registry.register("pagefork_audit_events_dropped", help, dropped_events.clone());
+        let directory = data_directory.join("audit");
+        let queue = Arc::new(Self { environment, directory, sender, dropped_events });
+        for (file_name, event) in queue.access_directory(read_events).await.unwrap_or_default() {
+            let (queue, delivery) = (queue.clone(), event.map(|event| queue.enqueue_event(event)));
+            tokio::spawn(async move { queue.remove_delivered_file(file_name, delivery).await });
+        }
+        queue
+    }
+
+    /// Returns once `event` would be delivered after a crash of the process.
+    pub(super) async fn begin_event(self: Arc<Self>, event: AuditEvent) -> EventCompletion {
+        let (start_sender, start_receiver) = oneshot::channel();
+        // A task, so that a disconnect cancels no step.
+        tokio::spawn(async move {
+            let file_name =
+                format!("{:020}-{:016x}", event.time.0, self.environment.random.generate_u64());
+            self.append_version(&file_name, &event, false).await;
+            let (completion, final_version): (EventCompletion, _) = oneshot::channel();
+            drop(start_sender.send(completion));
+            let mut pending_delivery = None;
+            if let Ok((event, _durability_sender)) = final_version.await {
+                let mut delivery = self.enqueue_event(event.clone());
+                if time::timeout(DELIVERY_TIMEOUT, &mut delivery).await.is_err() {
+                    self.append_version(&file_name, &event, true).await;
+                    pending_delivery = Some(delivery);
+                }
+            }
+            self.remove_delivered_file(file_name, pending_delivery).await;
+        });
+        start_receiver.await.expect("the task sends the completion")
+    }
+
+    /// The returned channel closes once the controller has stored `event`, or the queue has dropped it.
+    fn enqueue_event(&self, event: AuditEvent) -> oneshot::Receiver<()> {
+        let (acknowledgement, delivery) = oneshot::channel();
+        if self.sender.try_send((event, acknowledgement)).is_err() {
+            self.dropped_events.inc();
+        }
+        delivery
+    }
+
+    async fn append_version(&self, file_name: &str, event: &AuditEvent, needs_sync: bool) {
+        let line = format!("\n{}", serde_json::to_string(event).expect("an event has no map"));
+        let path = self.directory.join(file_name);
+        self.access_directory(move |file_system, directory| {
+            let file = (file_system.open_file(&path, IoMode::Buffered))
+                .or_else(|_| file_system.create_file(&path, IoMode::Buffered))?;
+            file.write_all_at(line.as_bytes(), file.get_length()?)?;
+            if needs_sync {
+                file.sync_data()?;
+                file_system.sync_directory(directory)?;
+            }
+            Ok(())
+        })
+        .await;
+    }
+
+    async fn remove_delivered_file(
+        &self,
+        file_name: String,
+        delivery: Option<oneshot::Receiver<()>>,
+    ) {
+        if let Some(delivery) = delivery {
+            let _ = delivery.await;
+        }
+        self.access_directory(|file_system, directory| {
+            file_system.remove_file(&directory.join(file_name))
+        })
+        .await;
+    }
+
+    /// Only logs an error, because a full disk must not prevent deletions and revocations.
+    async fn access_directory<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&dyn FileSystem, &Path) -> io::Result<T> + Send + 'static,
+    ) -> Option<T> {
+        let (file_system, directory) =
+            (self.environment.file_system.clone(), self.directory.clone());
+        let result =
+            self.environment.run_blocking(move || operation(&*file_system, &directory)).await;
+        result.inspect_err(|error| tracing::warn!(%error, "cannot access the audit directory")).ok()
+    }
+}
+
+/// Returns the name and the event of each file, oldest first.
+fn read_events(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+) -> io::Result<Vec<(String, Option<AuditEvent>)>> {
+    file_system.create_directory(directory)?;
+    let read_event = |file_name: String| {
+        let bytes = file_system.read_file(&directory.join(&file_name))?.unwrap_or_default();
+        let mut lines = bytes.rsplit(|&byte| byte == b'\n');
+        Ok((file_name, lines.find_map(|line| serde_json::from_slice(line).ok())))
+    };
+    file_system.list_directory(directory)?.into_iter().map(read_event).collect()
+}
