@@ -4,15 +4,16 @@
  *
  * - A commit waits for its WAL flush, also with synchronous_commit=off, and for that of the sequence
  *   values that it has taken.
+ * - A commit begins only after the node has confirmed the session's token.
  * - Only a superuser changes or locks the rows of a system catalog with a query.
  * - A session that starts with pagefork.read_only=on cannot write; see read_only_hooks.h.
  * - The page file system learns of a schema change before its commit record is written.
  */
 #include <string.h>
-#include <unistd.h>
 
 #include "magic_block.h"
 #include "message_boundaries.h"
+#include "node_calls.h"
 #include "read_only_hooks.h"
 #include "server_api.h"
 
@@ -27,10 +28,16 @@ static bool has_called_nextval;
 /* A top-level definition is running. With CONCURRENTLY, it commits several transactions. */
 static bool is_definition_uncommitted;
 
-/* The file does not exist. The lookup of its name in the data directory is the message. */
 static void report_schema_change(void) {
-    access("pagefork.schema_change", F_OK);
+    call_node("report_schema_change");
     schema_state = SCHEMA_CHANGE_REPORTED;
+}
+
+static void begin_commit(void) {
+    if (call_node("begin_commit") != CALL_SUCCEEDED) {
+        raise_error(INSUFFICIENT_PRIVILEGE, "cannot execute %s: the session or its token has ended",
+                    "COMMIT");
+    }
 }
 
 static void flush_inserted_wal(void) {
@@ -57,6 +64,10 @@ static void handle_transaction_event(int event, void *argument) {
         if (schema_state == SCHEMA_CHANGED || is_definition_uncommitted) {
             report_schema_change();
             is_definition_uncommitted = false;
+        }
+        /* An exiting backend only drops its temporary tables. */
+        if (!proc_exit_inprogress) {
+            begin_commit();
         }
     } else if (is_commit && has_called_nextval) {
         /* One WAL record covers 32 values, and the transaction that wrote it may never commit. */

@@ -2,16 +2,19 @@
 //!
 //! Invariant: a backend receives `SIGTERM` at most [`EXIT_TIMEOUT`] after its [`Backend`] is dropped.
 //! A signal needs no connection slot, lock or running postmaster, and a paused backend handles it
-//! before it reads another request.
+//! before it reads another request. From then on it cannot begin a commit.
 
 use std::{
     io::{self, IoSliceMut},
     mem::MaybeUninit,
     os::fd::{AsRawFd, OwnedFd},
+    pin::pin,
     sync::Arc,
     time::Duration,
 };
 
+use pagefork_auth::TokenLease;
+use pagefork_volume::{ClientBackend, Volume};
 use rustix::{
     net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, sockopt},
     process::{self, Pid, PidfdFlags, Signal},
@@ -19,17 +22,21 @@ use rustix::{
 use tokio::{
     io::{AsyncWriteExt, Interest},
     net::UnixStream,
+    sync::watch,
     time,
 };
 
-use crate::wire;
+use crate::{token_lease::wait_for_confirmation, wire};
 
 /// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub struct Backend {
     pub process: BackendProcess,
+    pid: Pid,
     stream: Option<UnixStream>,
+    registration: Option<Arc<ClientBackend>>,
+    is_terminated: watch::Sender<bool>,
 }
 
 /// Holds a pidfd.
@@ -55,7 +62,26 @@ impl Backend {
         let pid = stream.async_io(Interest::READABLE, || receive_ssl_refusal(&stream)).await?;
         let process = BackendProcess(process::pidfd_open(pid, PidfdFlags::empty())?.into());
         sockopt::set_socket_passcred(&stream, false)?;
-        Ok(Self { process, stream: Some(stream) })
+        let is_terminated = watch::Sender::new(false);
+        Ok(Self { process, pid, stream: Some(stream), registration: None, is_terminated })
+    }
+
+    /// Makes each of the backend's commits wait for a confirmation of `lease`.
+    pub fn register_client(&mut self, volume: &Volume, lease: Arc<TokenLease>) {
+        let is_terminated = self.is_terminated.subscribe();
+        self.registration = Some(volume.add_client_backend(
+            self.pid.as_raw_pid() as u32,
+            Box::new(move || {
+                let (lease, mut is_terminated) = (lease.clone(), is_terminated.clone());
+                Box::pin(async move {
+                    tokio::select! {
+                        biased;
+                        _ = is_terminated.wait_for(|&is_terminated| is_terminated) => false,
+                        result = wait_for_confirmation(&lease) => result.is_ok(),
+                    }
+                })
+            }),
+        ));
     }
 
     pub fn get_stream(&mut self) -> &mut UnixStream {
@@ -90,14 +116,19 @@ impl Drop for Backend {
         let (Some(mut stream), process) = (self.stream.take(), self.process.clone()) else {
             return;
         };
+        let (registration, is_terminated) = (self.registration.take(), self.is_terminated.clone());
         tokio::spawn(async move {
-            let wait_for_exit = async {
+            let mut wait_for_exit = pin!(async {
                 stream.shutdown().await?;
                 tokio::io::copy(&mut stream, &mut tokio::io::sink()).await
-            };
-            if time::timeout(EXIT_TIMEOUT, wait_for_exit).await.is_err() {
+            });
+            if time::timeout(EXIT_TIMEOUT, &mut wait_for_exit).await.is_err() {
                 process.send_signal(Signal::TERM);
+                is_terminated.send_replace(true);
+                // An error also means that the process has exited.
+                let _ = wait_for_exit.await;
             }
+            drop(registration);
         });
     }
 }

@@ -101,6 +101,9 @@ async fn run_session(
         server.volume.confirm_ownership(start_time).await?;
         return protocol.send_response(client, &response).await;
     };
+    if let Some(lease) = &token.lease {
+        backend.register_client(&server.volume, lease.clone());
+    }
     let _registration = service.cancel_keys.add_key(cancel_key, backend.process.clone());
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;

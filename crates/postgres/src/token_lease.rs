@@ -1,9 +1,9 @@
 //! Confirms a session's token and branch from its authentication to its end.
 //!
-//! Invariant: the owner relays no request and no response unless [`pagefork_auth::TokenLease`] confirms
-//! the token. While the log is unreachable, the session waits.
+//! Invariant: the owner relays no request and no response, and lets no commit begin, unless
+//! [`pagefork_auth::TokenLease`] confirms the token. While the log is unreachable, the session waits.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use pagefork_types::{Error, ErrorCode, Result};
 use tokio::time;
@@ -15,7 +15,7 @@ const BRANCH_CHECK_INTERVAL: Duration = Duration::from_secs(3);
 pub struct TokenLease<'a> {
     service: &'a Service,
     request: &'a SessionRequest,
-    lease: Option<pagefork_auth::TokenLease>,
+    pub lease: Option<Arc<pagefork_auth::TokenLease>>,
 }
 
 impl<'a> TokenLease<'a> {
@@ -23,7 +23,7 @@ impl<'a> TokenLease<'a> {
         let SessionRequest { token, branch, .. } = request;
         let create_lease =
             |token| service.authenticator.create_lease(token, branch.tenant_id, branch.principal);
-        Self { service, request, lease: token.as_deref().map(create_lease) }
+        Self { service, request, lease: token.as_deref().map(create_lease).map(Arc::new) }
     }
 
     /// Returns why the session must end.
@@ -44,12 +44,7 @@ impl<'a> TokenLease<'a> {
 
     pub async fn confirm_token(&self) -> Result<()> {
         let Some(lease) = &self.lease else { return Ok(()) };
-        loop {
-            match lease.confirm_token().await {
-                Err(error) if error.code == ErrorCode::Unavailable => {}
-                result => return result,
-            }
-        }
+        wait_for_confirmation(lease).await
     }
 
     async fn wait_until_branch_is_inaccessible(&self) -> Error {
@@ -64,6 +59,15 @@ impl<'a> TokenLease<'a> {
             {
                 return error;
             }
+        }
+    }
+}
+
+pub async fn wait_for_confirmation(lease: &pagefork_auth::TokenLease) -> Result<()> {
+    loop {
+        match lease.confirm_token().await {
+            Err(error) if error.code == ErrorCode::Unavailable => {}
+            result => return result,
         }
     }
 }

@@ -18,7 +18,9 @@ use rustc_hash::FxHashMap;
 use tokio::time;
 use tokio_util::sync::CancellationToken;
 
-use crate::{commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy};
+use crate::{
+    backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
+};
 
 /// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -38,6 +40,7 @@ pub(crate) struct Branch {
     pub gid: u32,
     pub state: Mutex<BranchState>,
     pub commits: Commits,
+    pub backends: ClientBackends,
     /// Held during an ownership check, so that concurrent callers share the next one.
     pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
@@ -150,6 +153,7 @@ impl Branch {
             gid: user.1,
             state: Mutex::new(state),
             commits: Commits::default(),
+            backends: ClientBackends::default(),
             check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),

@@ -4,6 +4,7 @@
 //! Invariants: a FUSE thread never waits for the network. The process that serves the mount never
 //! accesses it with a system call, because it could not be killed while it waits for its own reply.
 
+mod backends;
 mod branch;
 mod commits;
 mod cpu_meter;
@@ -14,5 +15,6 @@ mod ownership;
 mod policy;
 mod volume;
 
+pub use backends::{ClientBackend, CommitAuthorizer};
 pub use mount::{Mount, MountConfig};
 pub use volume::Volume;

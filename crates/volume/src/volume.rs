@@ -11,7 +11,7 @@ use pagefork_types::{Error, Lsn, Result};
 use tokio::sync::OnceCell;
 
 use crate::{
-    Mount,
+    ClientBackend, CommitAuthorizer, Mount,
     branch::{Branch, convert_file_error},
     policy::Phase,
 };
@@ -99,6 +99,11 @@ impl Volume {
     /// a commit or another check began after `since`.
     pub async fn confirm_ownership(&self, since: Instant) -> Result<()> {
         self.0.branch.confirm_ownership(since).await
+    }
+
+    /// Marks a process as a client's backend. The caller keeps the result until the process has exited.
+    pub fn add_client_backend(&self, pid: u32, authorizer: CommitAuthorizer) -> Arc<ClientBackend> {
+        self.0.branch.backends.add_backend(pid, authorizer)
     }
 
     /// Fails with the cause before any file operation fails because of it.

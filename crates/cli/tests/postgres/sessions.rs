@@ -154,6 +154,35 @@ pub async fn confirm_tokens_after_a_pause_of_the_owner(major_version: u8) -> Tes
     Ok(())
 }
 
+/// The statement waits for a lock whose holder exits at the end of the pause. The first `INSERT` loads
+/// every page that the second one needs, so the backend reaches its commit without the node.
+pub async fn refuse_commit_after_a_pause_of_the_owner(major_version: u8) -> TestResult {
+    const INSERT_ROW: &str = "INSERT INTO items SELECT 1 FROM pg_advisory_xact_lock(1)";
+    let fixture = Fixture::start(major_version).await?;
+    let (observer, holder) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    run_query(&observer, "CREATE TABLE items (id integer)").await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    run_query(&session, INSERT_ROW).await;
+    run_query(&holder, "SELECT pg_advisory_lock(1)").await;
+    let [_, holder_pid] = find_processes(&fixture, &holder).await;
+
+    let (result, ()) = tokio::join!(try_query(&session, INSERT_ROW), async {
+        wait_for_row_count(&observer, "pg_locks WHERE NOT granted", 1).await;
+        let cluster = &fixture.cluster;
+        cluster.pause_node(fixture.get_node_id(0)).unwrap();
+        let admin = cluster.create_client(1, &cluster.get_description().admin_token);
+        admin.revoke_token(TENANT, &token.id).await.unwrap();
+        time::sleep(REVOCATION_DELAY).await;
+        kill_process(holder_pid, Signal::TERM).unwrap();
+        cluster.resume_node(fixture.get_node_id(0)).unwrap();
+    });
+    assert_contains(&describe_error(result), "revoked");
+    wait_for_row_count(&observer, "pg_stat_activity WHERE usename = 'postgres'", 1).await;
+    assert_eq!(run_query(&observer, "SELECT count(*) FROM items").await, "1");
+    Ok(())
+}
+
 /// One commit is sent to the paused log node. The other statement starts after its token's lease has ended.
 pub async fn hold_statements_during_a_log_outage(major_version: u8) -> TestResult {
     /// Exceeds the timeout of one request to the log.

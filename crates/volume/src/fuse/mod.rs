@@ -104,7 +104,7 @@ impl Filesystem for FuseAdapter {
         Ok(())
     }
 
-    fn lookup(&self, _: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+    fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if parent == INodeNo::ROOT {
             let volume_id = unwrap_or_reply!(reply, parse_volume_name(name).ok_or(Errno::ENOENT));
             let root = Node::File(InodeId::ROOT);
@@ -112,10 +112,10 @@ impl Filesystem for FuseAdapter {
             return reply.entry(&CACHE_TTL, &target.create_attributes(root, true, 0), GENERATION);
         }
         let (target, parent) = unwrap_or_reply!(reply, self.find_file(parent));
-        let name = name.as_bytes().to_vec();
+        let (name, pid) = (name.as_bytes().to_vec(), request.pid());
         self.run_request(async move {
             let (attributes, ttl) =
-                unwrap_or_reply!(reply, target.look_up_name(parent, &name).await);
+                unwrap_or_reply!(reply, target.look_up_name(parent, &name, pid).await);
             reply.entry_with_ttls(&CACHE_TTL, &ttl, &attributes, GENERATION);
         });
     }

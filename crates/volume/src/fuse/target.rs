@@ -15,8 +15,9 @@ use crate::branch::{Branch, OperationResult};
 /// A read-only file in each volume's root. Opening it commits all WAL written so far, and its content
 /// is the resulting LSN in decimal.
 const LSN_FILE_NAME: &str = "pagefork.lsn";
-/// It never exists. A session looks it up before it writes the commit record of a schema change.
-const SCHEMA_CHANGE_FILE_NAME: &str = "pagefork.schema_change";
+/// The lookup of `pagefork.call.METHOD.PID` is a call from `crates/postgres/assets/node_calls.h`.
+const CALL_PREFIX: &[u8] = b"pagefork.call.";
+const CALL_SUCCEEDED: Errno = Errno::EEXIST;
 pub const CACHE_TTL: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 pub const ROOT_ATTRIBUTES: FileAttr = FileAttr {
     ino: INodeNo::ROOT,
@@ -103,21 +104,38 @@ impl Target {
         &self,
         parent: InodeId,
         name: &[u8],
+        pid: u32,
     ) -> Result<(FileAttr, Duration), Errno> {
         if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
             let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
             return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
         }
-        if parent == InodeId::ROOT && name == SCHEMA_CHANGE_FILE_NAME.as_bytes() {
-            let count = &mut self.branch.state.lock().schema_change_count;
-            *count = count.wrapping_add(1);
-            return Err(Errno::ENOENT);
+        if parent == InodeId::ROOT
+            && let Some(suffix) = name.strip_prefix(CALL_PREFIX)
+        {
+            let method = suffix.split(|&byte| byte == b'.').next().unwrap_or_default();
+            return Err(self.handle_call(method, pid).await);
         }
         let lookup = self.branch.run_transaction(|files| {
             Ok(files.find_file(parent, name)?.inspect(|file| files.add_reference(file.inode_id)))
         });
         let metadata = convert_result(lookup.await)?;
         Ok((metadata.map_or(ABSENT_ATTRIBUTES, |file| self.convert_metadata(file)), CACHE_TTL))
+    }
+
+    async fn handle_call(&self, method: &[u8], pid: u32) -> Errno {
+        match method {
+            b"report_schema_change" => {
+                let count = &mut self.branch.state.lock().schema_change_count;
+                *count = count.wrapping_add(1);
+                CALL_SUCCEEDED
+            }
+            b"begin_commit" => match self.branch.begin_backend_commit(pid).await {
+                true => CALL_SUCCEEDED,
+                false => Errno::EACCES,
+            },
+            _ => Errno::EINVAL,
+        }
     }
 
     pub async fn create_file(
