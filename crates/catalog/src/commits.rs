@@ -85,7 +85,7 @@ impl Tenant {
         }
         let written_bytes = pages.as_bytes().len() as u64;
         let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
-        self.charge_storage(written_bytes, may_use_storage_reserve)?;
+        self.charge_storage(written_bytes, may_use_storage_reserve, context.rules_version)?;
 
         // Pages past the base's page_count are zeros already, and need no tombstone.
         discards.push(attributes.page_count..base_attributes.page_count);

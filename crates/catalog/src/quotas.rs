@@ -8,14 +8,14 @@
 //!   collected.
 
 use pagefork_protocol::{
-    quota::{Quota, UsageCounters},
+    quota::{Quota, StorageState, UsageCounters},
     record::Record,
     tenant::{Engine, Principal, TenantUsage, TimelineAttributes},
 };
 use pagefork_types::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{Tenant, timelines::BranchState};
+use crate::{RulesVersion, Tenant, timelines::BranchState};
 
 /// A tenant may have this many timelines without a live branch, or `max_branches` if that is more.
 const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
@@ -59,6 +59,21 @@ impl Tenant {
     /// Returns what counts against `max_storage_bytes`.
     pub fn get_storage_bytes(&self) -> u64 {
         self.storage.existing_bytes.min(self.storage.measured_bytes)
+    }
+
+    pub fn get_storage_state(&self) -> StorageState {
+        if self.get_storage_bytes() < self.settings.quota.max_storage_bytes {
+            StorageState::WithinQuota
+        } else if self.storage.used_reserve_bytes < self.get_reserve_bytes() {
+            StorageState::QuotaReached
+        } else {
+            StorageState::ReserveExhausted
+        }
+    }
+
+    fn get_reserve_bytes(&self) -> u64 {
+        let base_bytes = self.get_storage_bytes().saturating_sub(self.storage.used_reserve_bytes);
+        MIN_STORAGE_RESERVE_BYTES + 2 * base_bytes
     }
 
     /// Returns whether the tenant is so close to its storage quota that a precise value matters.
@@ -149,15 +164,22 @@ impl Tenant {
     }
 
     /// Charges a write, or fails and changes nothing. No later step of its record may fail.
-    pub(crate) fn charge_storage(&mut self, bytes: u64, may_use_reserve: bool) -> Result<()> {
+    pub(crate) fn charge_storage(
+        &mut self,
+        bytes: u64,
+        may_use_reserve: bool,
+        rules_version: RulesVersion,
+    ) -> Result<()> {
+        // PostgreSQL cannot start, read or drop a table while one of its commits is refused. Its query
+        // node refuses statements instead, by `get_storage_state`.
+        let is_admitted = self.engine != Engine::Sqlite && rules_version >= RulesVersion::V3;
+        let reserve_bytes = if is_admitted { u64::MAX } else { self.get_reserve_bytes() };
         let (stored_bytes, max_bytes) =
             (self.get_storage_bytes(), self.settings.quota.max_storage_bytes);
         let account = &mut self.storage;
         if stored_bytes.saturating_add(bytes) <= max_bytes {
             account.used_reserve_bytes = 0;
         } else if bytes > 0 {
-            let base_bytes = stored_bytes.saturating_sub(account.used_reserve_bytes);
-            let reserve_bytes = MIN_STORAGE_RESERVE_BYTES + 2 * base_bytes;
             ensure!(
                 may_use_reserve && account.used_reserve_bytes + bytes <= reserve_bytes,
                 StorageQuotaExceeded,

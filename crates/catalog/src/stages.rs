@@ -90,7 +90,7 @@ impl Tenant {
         let range = first_write.page_number..last_write.page_number + 1;
         stage.check_no_overlap(range.clone())?;
         let written_bytes = pages.as_bytes().len() as u64;
-        self.charge_storage(written_bytes, stage.may_use_storage_reserve)?;
+        self.charge_storage(written_bytes, stage.may_use_storage_reserve, context.rules_version)?;
 
         self.allocate_lsn();
         let mut stage = self.remove_stage(stage_id).expect("the stage was found");

@@ -8,7 +8,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     ControlState, DirtyPages, Domain, FileResult, InodeId, MemoryBudget, PageSource, Transaction,
-    postgres,
+    format::PAGE_BYTES, postgres,
 };
 
 /// A domain's changes, newest first.
@@ -31,7 +31,7 @@ pub struct FileSystem {
     budget: Arc<MemoryBudget>,
     /// Indexed by domain.
     pub(crate) layers: [Layers; 3],
-    pub(crate) is_storage_full: bool,
+    pub(crate) added_page_count: u64,
     /// The last whole content of each page that is partly overwritten.
     pub(crate) torn_pages: FxHashMap<PageNumber, Bytes>,
     pub(crate) reference_counts: FxHashMap<InodeId, u64>,
@@ -61,7 +61,7 @@ impl FileSystem {
         let mut file_system = Self {
             layers: Domain::ALL.map(create_layers),
             budget,
-            is_storage_full: false,
+            added_page_count: 0,
             torn_pages: FxHashMap::default(),
             reference_counts: FxHashMap::default(),
             init_fork_ids: FxHashSet::default(),
@@ -78,10 +78,9 @@ impl FileSystem {
         self.is_new
     }
 
-    /// While this is set, relations fail to grow with `NoSpace`, except during recovery. PostgreSQL can
-    /// still start, take checkpoints and drop tables.
-    pub fn set_is_storage_full(&mut self, is_storage_full: bool) {
-        self.is_storage_full = is_storage_full;
+    /// Returns by how much relations have been extended since [`Self::open`], except during recovery.
+    pub fn get_added_bytes(&self) -> u64 {
+        self.added_page_count * PAGE_BYTES
     }
 
     /// Returns the state of `pg_control`, including uncommitted writes.

@@ -144,12 +144,13 @@ impl Transaction<'_> {
             let mut superblock = self.read_superblock(domain)?;
             superblock.used_page_count =
                 superblock.used_page_count.saturating_sub(old_count).saturating_add(new_count);
+            let is_new_data =
+                self.file_system.control.is_in_production && inode.role == Role::Relation;
+            if is_new_data {
+                self.added_page_count += new_count.saturating_sub(old_count);
+            }
             let is_full = match domain {
-                Domain::Data => {
-                    self.file_system.is_storage_full
-                        && self.file_system.control.is_in_production
-                        && inode.role == Role::Relation
-                }
+                Domain::Data => self.is_storage_full && is_new_data,
                 Domain::Wal => false,
                 // Directories may grow, so that files can be removed at the limit.
                 Domain::Local => {

@@ -20,6 +20,8 @@ pub struct Transaction<'a> {
     discards: Vec<PageRange>,
     /// A page of which the operation wrote only the first part, with its previous content.
     pub(crate) torn_page: Option<(PageNumber, Bytes)>,
+    pub(crate) is_storage_full: bool,
+    pub(crate) added_page_count: u32,
 }
 
 impl FileSystem {
@@ -36,9 +38,12 @@ impl FileSystem {
             pages: FxHashMap::default(),
             discards: Vec::new(),
             torn_page: None,
+            is_storage_full: false,
+            added_page_count: 0,
         };
         let output = operation(&mut transaction)?;
-        let Transaction { pages, discards, torn_page, .. } = transaction;
+        let Transaction { pages, discards, torn_page, added_page_count, .. } = transaction;
+        self.added_page_count += u64::from(added_page_count);
         for range in discards {
             self.torn_pages.retain(|page_number, _| !range.contains(page_number));
             self.get_layers_mut(range.start).active.discard_pages(range);
@@ -57,6 +62,11 @@ impl FileSystem {
 }
 
 impl Transaction<'_> {
+    /// If this is set, the operation fails with `NoSpace` to extend a relation, except during recovery.
+    pub fn set_is_storage_full(&mut self, is_storage_full: bool) {
+        self.is_storage_full = is_storage_full;
+    }
+
     fn find_page(&self, page_number: PageNumber) -> FileResult<Option<Bytes>> {
         if let Some(page) = self.pages.get(&page_number) {
             return Ok(Some(page.clone()));

@@ -5,6 +5,7 @@
  * Each statement starts in a read-only transaction. A session can leave that mode within a statement,
  * so the check of function calls does not depend on it.
  */
+#pragma once
 #include <fnmatch.h>
 #include <string.h>
 

@@ -4,11 +4,12 @@
 #include <stddef.h>
 #include <stdint.h>
 
-/* utils/elog.h and utils/errcodes.h (SQLSTATEs 25006 and 42501) */
+/* utils/elog.h and utils/errcodes.h (SQLSTATEs 25006, 42501 and 53100) */
 enum { ERROR = 21 };
 enum {
     READ_ONLY_SQL_TRANSACTION = 2 + (5 << 6) + (6 << 24),
     INSUFFICIENT_PRIVILEGE = 4 + (2 << 6) + (5 << 12) + (1 << 24),
+    DISK_FULL = 5 + (3 << 6) + (1 << 12),
 };
 /* access/xact.h */
 enum { XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
@@ -23,6 +24,7 @@ enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };
 enum { FIRST_GENERATED_ID = 10000, FIRST_NORMAL_ID = 16384 };
 /* catalog/pg_proc.h, nodes/parsenodes.h and storage/lockdefs.h */
 enum { PROVOLATILE_VOLATILE = 'v', RTE_RELATION = 0, ACCESS_SHARE_LOCK = 1, ROW_EXCLUSIVE_LOCK = 3 };
+enum { ACL_INSERT = 1, ACL_UPDATE = 4, ACL_DELETE = 8 };
 /* utils/guc.h and libpq/pqcomm.c */
 enum { PGC_BACKEND = 4, MESSAGE_HEADER_BYTES = 5, SEND_BUFFER_BYTES = 8192 };
 
@@ -55,6 +57,25 @@ struct LockStmt {
     int lock_mode;
 };
 
+/* The last fields of RTEPermissionInfo, or before version 16 of RangeTblEntry. */
+struct RequiredAccess {
+#if MAJOR_VERSION >= 16
+    bool includes_children;
+    uint64_t privileges;
+#else
+    bool is_lateral, includes_children, is_in_from_clause;
+    uint32_t privileges;
+#endif
+    uint32_t user_id;
+    void *selected_columns, *inserted_columns, *updated_columns;
+};
+
+struct RTEPermissionInfo {
+    int type;
+    uint32_t relation_id;
+    struct RequiredAccess access;
+};
+
 struct RangeTblEntry {
     int type;
 #if MAJOR_VERSION >= 17
@@ -67,6 +88,11 @@ struct RangeTblEntry {
 #endif
     char relation_kind;
     int lock_mode;
+#if MAJOR_VERSION < 16
+    /* From tablesample to eref. */
+    uint64_t unused_words[21];
+    struct RequiredAccess access;
+#endif
 };
 
 typedef void AnalyzeQuery(void *parse_state, struct Query *query, void *jumble_state);
@@ -105,6 +131,8 @@ extern bool IsCatalogRelationOid(uint32_t relation_id);
 extern bool IsTransactionBlock(void);
 extern bool superuser(void);
 extern void SetTempNamespaceState(uint32_t namespace_id, uint32_t toast_namespace_id);
+extern int64_t GetCurrentStatementStartTimestamp(void), GetCurrentTimestamp(void);
+extern uintptr_t pg_trigger_depth(void *unused_call_info);
 extern uint64_t GetXLogInsertRecPtr(void);
 extern void XLogFlush(uint64_t position);
 extern AnalyzeQuery *post_parse_analyze_hook;

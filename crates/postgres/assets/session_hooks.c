@@ -7,6 +7,7 @@
  * - A commit begins only after the node has confirmed the session's token.
  * - Only a superuser changes or locks the rows of a system catalog with a query.
  * - A session that starts with pagefork.read_only=on cannot write; see read_only_hooks.h.
+ * - At the storage quota, only statements that free space can write; see storage_quota.h.
  * - The page file system learns of a schema change before its commit record is written.
  */
 #include <string.h>
@@ -16,6 +17,7 @@
 #include "node_calls.h"
 #include "read_only_hooks.h"
 #include "server_api.h"
+#include "storage_quota.h"
 
 static bool is_read_only;
 /* Of the relations that statements have affected. */
@@ -87,11 +89,7 @@ static void handle_transaction_event(int event, void *argument) {
  * privileges of its owner, a superuser. `range_table` includes the relations under each view. The
  * script of a trusted extension runs as the superuser.
  */
-static bool check_catalog_access(struct List *range_table,
-#if MAJOR_VERSION >= 16
-                                 struct List *permissions __attribute__((unused)),
-#endif
-                                 bool must_raise) {
+static bool check_catalog_access(struct List *range_table, bool must_raise) {
     for (int index = 0; range_table != NULL && index < range_table->length; index++) {
         const struct RangeTblEntry *entry = range_table->elements[index];
         if (entry->kind == RTE_RELATION && entry->lock_mode > ACCESS_SHARE_LOCK &&
@@ -106,6 +104,24 @@ static bool check_catalog_access(struct List *range_table,
     return true;
 }
 
+static bool check_relations(struct List *range_table,
+#if MAJOR_VERSION >= 16
+                            struct List *permissions,
+#endif
+                            bool must_raise) {
+#if MAJOR_VERSION >= 16
+    const struct RTEPermissionInfo *entry;
+#else
+    const struct RangeTblEntry *entry;
+    struct List *permissions = range_table;
+#endif
+    for (int index = 0; permissions != NULL && index < permissions->length; index++) {
+        entry = permissions->elements[index];
+        check_relation_quota(entry->relation_id, &entry->access);
+    }
+    return check_catalog_access(range_table, must_raise);
+}
+
 static void count_relation(uint32_t relation_id) {
     uint32_t namespace_id = get_rel_namespace(relation_id);
     if (namespace_id != 0) {
@@ -118,6 +134,7 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
     (void)column_number, (void)argument;
     if (access == OAT_FUNCTION_EXECUTE) {
         has_called_nextval |= object_id == NEXTVAL_ID;
+        check_function_quota(object_id);
     } else if (class_id == PG_DATABASE_ID && access == OAT_DROP) {
         /* The database becomes unusable before the commit. */
         report_schema_change();
@@ -132,6 +149,9 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
 static void detect_schema_change(void *statement, const char *text, bool is_tree_read_only,
                                  int context, void *parameters, void *environment, void *receiver,
                                  void *completion) {
+    if (context != PROCESS_UTILITY_SUBCOMMAND) {
+        check_command_quota(statement);
+    }
     bool is_definition = context != PROCESS_UTILITY_SUBCOMMAND &&
                          GetCommandLogLevel(statement) == LOGSTMT_DDL && !superuser();
     unsigned previous_permanent_count = permanent_count, previous_temporary_count = temporary_count;
@@ -177,7 +197,7 @@ static void select_hooks(bool becomes_read_only, void *extra) {
 /* No other library has set a hook yet, so there is no earlier one to call. */
 void _PG_init(void) {
     RegisterXactCallback(handle_transaction_event, NULL);
-    ExecutorCheckPerms_hook = check_catalog_access;
+    ExecutorCheckPerms_hook = check_relations;
     install_message_hook();
     /* Only the startup packet can set it, and a parallel worker inherits it. */
     DefineCustomBoolVariable("pagefork.read_only", "Whether the session has a read token.", NULL,

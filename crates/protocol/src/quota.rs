@@ -205,7 +205,17 @@ pub struct QuotaGrant {
     pub connection_count: u64,
     /// The connections that it may open beyond those, because the tenant is far below its quota.
     pub spare_connection_count: u64,
-    pub is_storage_full: bool,
+    pub storage_state: StorageState,
+}
+
+/// A tenant's storage, relative to `max_storage_bytes`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StorageState {
+    #[default]
+    WithinQuota,
+    QuotaReached,
+    /// It has also used up the reserve for deletions.
+    ReserveExhausted,
 }
 
 /// Lists the recently active tenants of a partition, by descending [`TenantLoad::get_utilization`].

@@ -2,9 +2,13 @@
 
 use std::{
     pin::Pin,
-    sync::{Arc, Weak},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
+use pagefork_protocol::quota::StorageState;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
@@ -16,6 +20,8 @@ pub type CommitAuthorizer =
 
 pub struct ClientBackend {
     authorize_commit: CommitAuthorizer,
+    /// Whether its last writing statement is one that may extend relations at the storage quota.
+    is_freeing_space: AtomicBool,
 }
 
 /// The keys are process IDs in the node's namespace.
@@ -24,7 +30,7 @@ pub(crate) struct ClientBackends(Mutex<FxHashMap<u32, Weak<ClientBackend>>>);
 
 impl ClientBackends {
     pub fn add_backend(&self, pid: u32, authorize_commit: CommitAuthorizer) -> Arc<ClientBackend> {
-        let backend = Arc::new(ClientBackend { authorize_commit });
+        let backend = Arc::new(ClientBackend { authorize_commit, is_freeing_space: false.into() });
         let mut backends = self.0.lock();
         backends.retain(|_, backend| backend.strong_count() > 0);
         backends.insert(pid, Arc::downgrade(&backend));
@@ -37,6 +43,23 @@ impl ClientBackends {
 }
 
 impl Branch {
+    /// Returns the state by which the process accepts or refuses a writing statement.
+    pub fn begin_backend_write(&self, pid: u32, is_freeing_space: bool) -> StorageState {
+        let Some(backend) = self.backends.find_backend(pid) else {
+            return StorageState::WithinQuota;
+        };
+        backend.is_freeing_space.store(is_freeing_space, Relaxed);
+        self.quota.get_storage_state()
+    }
+
+    /// Returns whether the process must not extend relations, which ends a statement that was accepted
+    /// within the quota.
+    pub fn is_growth_refused(&self, pid: u32) -> bool {
+        self.quota.get_storage_state() != StorageState::WithinQuota
+            && (self.backends.find_backend(pid))
+                .is_some_and(|backend| !backend.is_freeing_space.load(Relaxed))
+    }
+
     /// Returns whether the process may write a commit record.
     pub async fn begin_backend_commit(&self, pid: u32) -> bool {
         let Some(backend) = self.backends.find_backend(pid) else { return true };

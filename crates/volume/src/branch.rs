@@ -33,7 +33,7 @@ const MAX_PREFETCH_DISTANCE: u64 = 8;
 
 pub(crate) struct Branch {
     pub client: Client,
-    quota: TenantQuota,
+    pub quota: TenantQuota,
     pub cpu_meter: Arc<CpuMeter>,
     pub claim: OwnershipClaim,
     pub uid: u32,
@@ -237,7 +237,6 @@ impl Branch {
     ) -> OperationResult<T> {
         self.check_is_unfenced()?;
         let BranchState { file_system, head, policy, .. } = &mut *self.state.lock();
-        file_system.set_is_storage_full(self.quota.is_storage_full());
         match operation(file_system, policy, &|number| fetched.find_page(head, number)) {
             Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
                 Err(self.fence_branch(convert_file_error(error)))

@@ -2,12 +2,15 @@
 //!
 //! WAL alone makes a transaction durable, so persisting only shortens the next recovery and lets old WAL
 //! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
-//! has written much WAL of its own, so a throwaway branch never copies them.
+//! has written much of its own, so a throwaway branch never copies them.
 
 use pagefork_pagefs::{ControlState, Domain, FileSystem};
 
 /// A new fork stops deferring once it has written this much WAL.
 const MAX_DEFERRED_WAL_BYTES: u64 = 16 << 20;
+/// It also stops once it has extended relations by this much. Unlogged tables write no WAL, and the
+/// storage quota counts only what is committed.
+const MAX_DEFERRED_ADDED_BYTES: u64 = 32 << 20;
 /// Dirty pages of this size are persisted without waiting for a checkpoint.
 const PERSIST_DIRTY_BYTES: u64 = 32 << 20;
 /// With dirty pages of this size, a write waits until they are persisted.
@@ -66,7 +69,8 @@ impl PersistPolicy {
             return Urgency::Blocking;
         }
         if self.phase == Phase::Deferring
-            && get_written_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+            && (get_written_wal_bytes(file_system) >= MAX_DEFERRED_WAL_BYTES
+                || file_system.get_added_bytes() >= MAX_DEFERRED_ADDED_BYTES)
         {
             self.phase = Phase::Persisting;
         }

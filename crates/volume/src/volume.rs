@@ -123,7 +123,7 @@ impl Volume {
         let Attachment { mount, volume_id, branch, detachment, .. } = &*self.0;
         let detach = async || {
             if is_clean_stop && let Err(error) = self.persist_after_stop().await {
-                tracing::debug!(%error, "cannot persist a stopped branch");
+                tracing::warn!(%error, "cannot persist a stopped branch; its unlogged tables will be empty");
             }
             mount.detach_branch(*volume_id, branch).await;
         };

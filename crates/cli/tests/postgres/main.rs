@@ -22,6 +22,7 @@ mod sandbox;
 mod sequences;
 mod sessions;
 mod storage;
+mod storage_quota;
 mod unlogged;
 
 use std::{env, process::ExitCode};
@@ -125,6 +126,9 @@ fn main() -> ExitCode {
         storage::serve_other_branches_while_reads_wait: [15],
         storage::collect_dropped_tables_and_old_wal: [15, 18],
         storage::refuse_growth_at_the_storage_quota: [15, 18],
+        storage_quota::accept_only_statements_that_free_space: [15, 18],
+        storage_quota::read_and_drop_without_a_reserve: [15, 18],
+        storage_quota::count_and_keep_unlogged_rows_of_a_fork: [18],
         unlogged::keep_rows_after_failed_start: [15, 18],
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],

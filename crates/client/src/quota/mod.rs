@@ -15,7 +15,9 @@ use std::{
     time::Duration,
 };
 
-use pagefork_protocol::quota::{PerRate, Quota, QuotaGrant, Rate, UsageCounters, UsageReport};
+use pagefork_protocol::quota::{
+    PerRate, Quota, QuotaGrant, Rate, StorageState, UsageCounters, UsageReport,
+};
 use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, TokenBucket,
 };
@@ -64,7 +66,7 @@ struct QuotaState {
     /// The limits that were in force when `unreported_usage` began.
     unreported_rate_limits: PerRate<u64>,
     connections: ConnectionCounts,
-    is_storage_full: bool,
+    storage_state: StorageState,
     /// Whether the first report has ended or timed out.
     is_initialized: bool,
     is_report_queued: bool,
@@ -84,7 +86,7 @@ impl TenantQuota {
             unreported_usage: UsageCounters::default(),
             unreported_rate_limits: rate_limits,
             connections: ConnectionCounts::default(),
-            is_storage_full: false,
+            storage_state: StorageState::WithinQuota,
             is_initialized: false,
             is_report_queued: false,
             reported_at: now,
@@ -144,9 +146,9 @@ impl TenantQuota {
         (bucket.get_rate(), bucket.get_balance(Instant::now()) < 0.0)
     }
 
-    /// Returns whether the tenant had reached `max_storage_bytes` at the last report.
-    pub fn is_storage_full(&self) -> bool {
-        self.0.state.lock().is_storage_full
+    /// Returns the state at the last report.
+    pub fn get_storage_state(&self) -> StorageState {
+        self.0.state.lock().storage_state
     }
 
     /// Fetches the tenant's current quota from the leader.
@@ -272,8 +274,8 @@ impl TenantQuota {
         let state = &mut *guard;
         state.is_initialized = true;
         state.connections.apply_grant(grant.as_ref(), state.quota.max_connections);
-        if let Some(QuotaGrant { quota, balances, shares, is_storage_full, .. }) = grant {
-            (state.quota, state.is_storage_full) = (quota, is_storage_full);
+        if let Some(QuotaGrant { quota, balances, shares, storage_state, .. }) = grant {
+            (state.quota, state.storage_state) = (quota, storage_state);
             for rate in Rate::ALL {
                 let (limit, share) = (quota.get_rate_limit(rate), f64::from(shares[rate]));
                 let unreported_cost = state.unreported_usage.used[rate];

@@ -112,7 +112,7 @@ impl Account {
             connection_count,
             spare_connection_count: u64::from(has_spares) * max_connections
                 / SPARE_CONNECTION_DIVISOR,
-            is_storage_full: false,
+            storage_state: Default::default(),
         }
     }
 

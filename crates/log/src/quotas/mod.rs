@@ -67,8 +67,7 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Op
             .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
         let grant =
             account.apply_report((request.client_id, request.sequence_number), report, quota, now);
-        let is_storage_full = tenant.get_storage_bytes() >= tenant.get_quota().max_storage_bytes;
-        Some(QuotaGrant { is_storage_full, ..grant })
+        Some(QuotaGrant { storage_state: tenant.get_storage_state(), ..grant })
     };
     Ok(request.reports.iter().map(apply_report).collect())
 }

@@ -137,7 +137,7 @@ fn track_the_control_file() {
 #[test]
 fn refuse_relation_growth_with_full_storage_except_during_recovery() {
     let mut fixture = Fixture::create();
-    fixture.file_system.set_is_storage_full(true);
+    fixture.is_storage_full = true;
     create_file(&mut fixture, "base/1", &[1; 4 * PAGE_SIZE]);
     let mut page = [0; PAGE_SIZE];
     page[16] = 6;

@@ -24,6 +24,7 @@ pub type Tree = BTreeMap<String, Option<Vec<u8>>>;
 pub struct Fixture {
     pub pages: Pages,
     pub file_system: FileSystem,
+    pub is_storage_full: bool,
     pub budget: Arc<MemoryBudget>,
     /// The number of pages that operations have asked for.
     pub read_count: usize,
@@ -76,7 +77,7 @@ impl Fixture {
         let mut read_count = 0;
         let open = |source: PageSource<'_>| FileSystem::open(budget.clone(), source);
         let file_system = run_with_pages(&pages, &mut read_count, open)?;
-        Ok(Self { pages, file_system, budget, read_count })
+        Ok(Self { pages, file_system, budget, read_count, is_storage_full: false })
     }
 
     /// Has committed the directories `base`, `global` and `pg_wal`.
@@ -99,7 +100,10 @@ impl Fixture {
         operation: impl Fn(&mut Transaction<'_>) -> FileResult<T>,
     ) -> FileResult<T> {
         run_with_pages(&self.pages, &mut self.read_count, |source| {
-            self.file_system.run_transaction(source, &operation)
+            self.file_system.run_transaction(source, |files| {
+                files.set_is_storage_full(self.is_storage_full);
+                operation(files)
+            })
         })
     }
 

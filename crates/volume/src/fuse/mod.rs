@@ -15,7 +15,7 @@ use std::{
 };
 
 use fuser::*;
-use pagefork_pagefs::{Domain, FileError, InodeId};
+use pagefork_pagefs::{Domain, FileError, InodeId, Transaction};
 use rustix::fs::OFlags;
 use tokio::runtime::Handle;
 
@@ -303,7 +303,7 @@ impl Filesystem for FuseAdapter {
 
     fn write(
         &self,
-        _: &Request,
+        request: &Request,
         number: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -317,16 +317,21 @@ impl Filesystem for FuseAdapter {
         let length = data.len() as u32;
         let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::DSYNC);
         let flush = Flush::from_write(data, is_synchronous);
+        let is_growth_refused = branch.is_growth_refused(request.pid());
+        let write_data = move |files: &mut Transaction<'_>, data: &[u8]| {
+            files.set_is_storage_full(is_growth_refused);
+            files.write_file(id, offset, data)
+        };
         // The first attempt borrows the request's buffer.
         let mut result =
             branch.try_operation(&FetchedPages::default(), |file_system, _, source| {
-                file_system.run_transaction(source, |files| files.write_file(id, offset, data))
+                file_system.run_transaction(source, |files| write_data(files, data))
             });
         let retry_data =
             matches!(result, Ok(Err(FileError::MissingPages(_)))).then(|| data.to_vec());
         self.run_request(async move {
             if let Some(data) = retry_data {
-                result = branch.run_transaction(|files| files.write_file(id, offset, &data)).await;
+                result = branch.run_transaction(|files| write_data(files, &data)).await;
             }
             unwrap_or_reply!(reply, convert_result(result));
             if let Some(ticket) = branch.handle_write(id.domain, flush) {
@@ -338,7 +343,7 @@ impl Filesystem for FuseAdapter {
 
     fn fallocate(
         &self,
-        _: &Request,
+        request: &Request,
         number: INodeNo,
         _: FileHandle,
         offset: u64,
@@ -350,8 +355,12 @@ impl Filesystem for FuseAdapter {
         if !flags.is_empty() {
             return reply.error(Errno::EOPNOTSUPP);
         }
+        let is_growth_refused = branch.is_growth_refused(request.pid());
         self.run_request(async move {
-            let extend = branch.run_transaction(|files| files.extend_file(id, offset, length));
+            let extend = branch.run_transaction(|files| {
+                files.set_is_storage_full(is_growth_refused);
+                files.extend_file(id, offset, length)
+            });
             send_empty_reply(reply, extend.await);
         });
     }

@@ -7,6 +7,7 @@ use std::{
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
 use pagefork_pagefs::{Domain, FileError, InodeId, Metadata, PAGE_SIZE};
+use pagefork_protocol::quota::StorageState;
 use pagefork_types::Lsn;
 
 use super::node_id::{Node, complete_lsn, encode_node};
@@ -134,6 +135,13 @@ impl Target {
                 true => CALL_SUCCEEDED,
                 false => Errno::EACCES,
             },
+            b"begin_write" | b"begin_freeing" => {
+                match self.branch.begin_backend_write(pid, method == b"begin_freeing") {
+                    StorageState::WithinQuota => CALL_SUCCEEDED,
+                    StorageState::QuotaReached => Errno::EDQUOT,
+                    StorageState::ReserveExhausted => Errno::ENOSPC,
+                }
+            }
             _ => Errno::EINVAL,
         }
     }

@@ -1,0 +1,86 @@
+/*
+ * Refuses statements at the storage quota. The log accepts all that the server has written, because a
+ * failed write of WAL is a crash. DROP and TRUNCATE are never refused.
+ */
+#pragma once
+#include <string.h>
+
+#include "node_calls.h"
+#include "read_only_hooks.h"
+#include "server_api.h"
+
+/* The values are the node's results. */
+enum { QUOTA_REACHED = EDQUOT, RESERVE_EXHAUSTED = ENOSPC };
+enum { STORAGE_STATE_TTL_MICROS = 10000 };
+
+/* These extend relations in order to free space: with metapages, maps, catalog rows or a compact copy. */
+static const char *const FREEING_COMMANDS[] = {"DROP *", "TRUNCATE TABLE", "VACUUM", NULL};
+/* These may use the reserve. */
+static const char *const RESERVE_COMMANDS[] = {"ALTER TABLE", "ANALYZE", "REINDEX", "VACUUM", NULL};
+static const char *const RESERVE_FUNCTIONS[] = {"lo_truncate*", "lo_unlink", "nextval", "setval", NULL};
+static const char *const INSERTING_FUNCTIONS[] = {
+    "lo_creat*", "lo_from_bytea", "lo_put", "lowrite", "pg_logical_emit_message", NULL,
+};
+
+/* Until the next call, the process can extend relations at the quota only if `is_freeing_space`. */
+static int fetch_storage_state(bool is_freeing_space) {
+    static int state;
+    static int64_t fetch_time;
+    static bool was_freeing_space;
+    /* A function or a foreign key can run a nested statement for each row. */
+    if (is_freeing_space != was_freeing_space || fetch_time <= GetCurrentStatementStartTimestamp() ||
+        (uint64_t)(GetCurrentTimestamp() - fetch_time) > STORAGE_STATE_TTL_MICROS) {
+        state = call_node(is_freeing_space ? "begin_freeing" : "begin_write");
+        fetch_time = GetCurrentTimestamp();
+        was_freeing_space = is_freeing_space;
+    }
+    return state;
+}
+
+static void check_storage_state(int state, bool may_use_reserve, const char *operation) {
+    if (state == RESERVE_EXHAUSTED) {
+        raise_error(DISK_FULL,
+                    "cannot execute %s: the tenant has used up its quota max_storage_bytes and the "
+                    "reserve for deletions; DROP and TRUNCATE still work",
+                    operation);
+    } else if (state == QUOTA_REACHED && !may_use_reserve) {
+        raise_error(DISK_FULL,
+                    "cannot execute %s: the tenant has reached its quota max_storage_bytes; delete "
+                    "branches, or delete data and lower retention_seconds",
+                    operation);
+    }
+}
+
+static void check_relation_quota(uint32_t relation_id, const struct RequiredAccess *access) {
+    /* A row lock requires ACL_UPDATE too, but names no column. */
+    if ((access->privileges & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0 &&
+        !isAnyTempNamespace(get_rel_namespace(relation_id))) {
+        bool adds_rows = (access->privileges & ACL_INSERT) != 0 || access->updated_columns != NULL;
+        /* A trigger, such as that of ON DELETE SET NULL, is a part of an accepted statement. */
+        bool may_use_reserve = !adds_rows || pg_trigger_depth(NULL) > 0;
+        check_storage_state(fetch_storage_state(false), may_use_reserve, "a write");
+    }
+}
+
+static void check_command_quota(void *statement) {
+    const char *command = GetCommandTagName(CreateCommandTag(statement));
+    bool is_freeing_space = matches_any_pattern(command, FREEING_COMMANDS);
+    if (matches_any_pattern(command, RESERVE_COMMANDS)) {
+        check_storage_state(fetch_storage_state(is_freeing_space), true, command);
+    } else if (is_freeing_space) {
+        fetch_storage_state(true);
+    } else if (GetCommandLogLevel(statement) == LOGSTMT_DDL) {
+        check_storage_state(fetch_storage_state(false), false, command);
+    }
+}
+
+static void check_function_quota(uint32_t function_id) {
+    if (function_id < FIRST_GENERATED_ID && func_volatile(function_id) == PROVOLATILE_VOLATILE) {
+        char *name = get_func_name(function_id);
+        bool may_use_reserve = matches_any_pattern(name, RESERVE_FUNCTIONS);
+        if (may_use_reserve || matches_any_pattern(name, INSERTING_FUNCTIONS)) {
+            check_storage_state(fetch_storage_state(false), may_use_reserve, name);
+        }
+        pfree(name);
+    }
+}
