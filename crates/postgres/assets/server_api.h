@@ -129,6 +129,7 @@ extern char func_volatile(uint32_t function_id);
 extern char *get_rel_name(uint32_t relation_id);
 extern bool IsCatalogRelationOid(uint32_t relation_id);
 extern bool IsTransactionBlock(void);
+extern bool RecoveryInProgress(void);
 extern bool superuser(void);
 extern void SetTempNamespaceState(uint32_t namespace_id, uint32_t toast_namespace_id);
 extern int64_t GetCurrentStatementStartTimestamp(void), GetCurrentTimestamp(void);

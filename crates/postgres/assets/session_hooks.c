@@ -10,7 +10,9 @@
  * - At the storage quota, only statements that free space can write; see storage_quota.h.
  * - The page file system learns of a schema change before its commit record is written.
  */
+#include <pthread.h>
 #include <string.h>
+#include <sys/resource.h>
 
 #include "magic_block.h"
 #include "message_boundaries.h"
@@ -194,8 +196,18 @@ static void select_hooks(bool becomes_read_only, void *extra) {
     object_access_hook = record_object_change;
 }
 
+/* Runs in each new process. Recovery needs twice the memory for a WAL record that its writer did. */
+static void raise_recovery_memory_limit(void) {
+    struct rlimit limit;
+    if (RecoveryInProgress() && getrlimit(RLIMIT_DATA, &limit) == 0) {
+        limit.rlim_cur = limit.rlim_max;
+        setrlimit(RLIMIT_DATA, &limit);
+    }
+}
+
 /* No other library has set a hook yet, so there is no earlier one to call. */
 void _PG_init(void) {
+    pthread_atfork(NULL, NULL, raise_recovery_memory_limit);
     RegisterXactCallback(handle_transaction_event, NULL);
     ExecutorCheckPerms_hook = check_relations;
     install_message_hook();

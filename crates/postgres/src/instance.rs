@@ -2,7 +2,11 @@
 //!
 //! Invariant: the volume is detached only after every process of the sandbox has exited.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefork_protocol::ownership::OwnerInfo;
 use pagefork_scheduler::Priority;
@@ -23,7 +27,7 @@ use crate::{
     installation::{Installation, select_installation},
     pacing::pace_processes,
     registry::Instance,
-    sandbox::{Program, Sandbox},
+    sandbox::{EXTRA_RECOVERY_BYTES, Program, Sandbox},
     server::Server,
     tenant::Tenant,
 };
@@ -75,6 +79,7 @@ async fn try_run_instance(
     let (user_id, group_id) = sandbox.get_owner_ids();
     let volume = runtime.mount.attach_volume(tenant.id, info, user_id, group_id).await?;
 
+    let extra_memory_bytes = AtomicU64::new(EXTRA_RECOVERY_BYTES);
     let serve = async {
         let is_new = volume.is_empty();
         let program = create_program(service, installation, &volume, info);
@@ -95,6 +100,8 @@ async fn try_run_instance(
         }
         let server = Server::new(volume.clone(), socket_file, major_version);
         let run_server = async {
+            extra_memory_bytes.store(0, Relaxed);
+            sandbox.lower_memory_limit().await?;
             tokio::select! {
                 result = update_indexes(&server, &collation_versions) => result?,
                 () = instance.wait_until_stopping(START_TIMEOUT) => return Ok(None),
@@ -113,7 +120,9 @@ async fn try_run_instance(
         };
         Ok(stop_server(&sandbox, &volume, &mut log).await)
     };
-    let pace = async { Some(pace_processes(service, tenant, paced_processes?, priority).await) };
+    let pace = async {
+        Some(pace_processes(service, tenant, paced_processes?, priority, &extra_memory_bytes).await)
+    };
     let result = tokio::select! {
         biased;
         error = volume.wait_until_fenced() => Err(error),

@@ -1,7 +1,10 @@
 //! Limits an instance on a node that has no cgroups: it samples the processes' usage, and pauses them
 //! while their tenant is in debt. See journal/postgres-sandbox.md.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Priority;
@@ -28,16 +31,18 @@ pub async fn pace_processes(
     tenant: &Tenant,
     processes: ProcessTree,
     priority: Priority,
+    extra_memory_bytes: &AtomicU64,
 ) -> Error {
     let quota = service.client.get_tenant_quota(tenant.id);
     let limit_bytes = service.options.memory_limit_bytes;
     let (mut interval, mut charged_time) = (MIN_SAMPLE_INTERVAL, Duration::ZERO);
     loop {
         time::sleep(interval).await;
+        let max_bytes = limit_bytes.saturating_add(extra_memory_bytes.load(Relaxed));
         // A read of `/proc` can wait for a process, which can wait for this node's file system.
         let usage = task::spawn_blocking(move || processes.measure_usage()).await;
         let usage = usage.unwrap_or_default();
-        if usage.private_bytes > limit_bytes {
+        if usage.private_bytes > max_bytes {
             return error!(QuotaExceeded, "the instance exceeds its memory of {limit_bytes} bytes");
         }
         let cost = usage.cpu_time.saturating_sub(charged_time);

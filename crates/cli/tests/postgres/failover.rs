@@ -105,3 +105,20 @@ pub async fn release_locks_of_killed_forwarder(major_version: u8) -> TestResult 
     run_query(&local, "SELECT pg_advisory_lock(1)").await;
     Ok(())
 }
+
+pub async fn recover_record_above_half_of_the_memory_limit(major_version: u8) -> TestResult {
+    const LIMIT: &str = "--postgres-memory-limit=128MiB";
+    for arguments in [&[LIMIT][..], &[LIMIT, "--postgres-no-cgroups"]] {
+        let fixture = Fixture::start_with_arguments(major_version, arguments).await?;
+        let sql = "CREATE TABLE items AS SELECT 1 AS id
+                FROM pg_logical_emit_message(true, '', repeat('a', (SELECT 70000000)));
+            COMMIT; SELECT pagefork_lsn()";
+        let lsn = run_query(&fixture.connect(0, "main").await, sql).await.parse().unwrap();
+        fixture.fork_branch("main", "fork", Some(lsn)).await;
+        let session = fixture.connect(1, "fork").await;
+        assert_eq!(run_query(&session, "TABLE items").await, "1");
+        let result = try_query(&session, "SELECT length(repeat('a', 200000000))").await;
+        assert_contains(&describe_error(result), "53200");
+    }
+    Ok(())
+}

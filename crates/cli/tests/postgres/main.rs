@@ -97,6 +97,7 @@ fn main() -> ExitCode {
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15, 18],
         failover::release_locks_of_killed_forwarder: [15],
+        failover::recover_record_above_half_of_the_memory_limit: [15, 18],
         imports::match_psql: [15, 18],
         imports::leave_nothing_after_failure: [15, 18],
         sandbox::limit_role_privileges: [15, 18],

@@ -175,7 +175,8 @@ impl TenantCgroup {
         };
         fs::create_dir_all(&directory)?;
         let limit_name = if *is_version_2 { "memory.max" } else { "memory.limit_in_bytes" };
-        let cgroup = InstanceCgroup { directory, _tenant: self };
+        let memory_limit_path = directory.join(limit_name);
+        let cgroup = InstanceCgroup { directory, memory_limit_path, _tenant: self };
         write_value(&cgroup.directory, limit_name, memory_limit_bytes)?;
         let files = member_paths.iter().map(|path| File::options().write(true).open(path));
         Ok((cgroup, files.collect::<io::Result<_>>()?))
@@ -191,6 +192,7 @@ impl Drop for TenantCgroup {
 /// Dropping it removes it, provided that its processes have exited.
 pub struct InstanceCgroup {
     directory: PathBuf,
+    pub memory_limit_path: PathBuf,
     _tenant: Arc<TenantCgroup>,
 }
 

@@ -43,6 +43,8 @@ pub use self::{
 
 /// The subcommand with which the node's executable must call [`run_sandbox_spawner`].
 pub const SPAWNER_SUBCOMMAND: &str = "sandbox-spawner";
+/// What recovery may use beyond the memory limit. It holds a WAL record, of at most 1 GiB, twice.
+pub const EXTRA_RECOVERY_BYTES: u64 = 2 << 30;
 const PREPARED_SANDBOX_COUNT: usize = 8;
 /// Above the ranges of login users, `subuid` and systemd's containers.
 const FIRST_USER_ID: u32 = 0x7000_0000;
@@ -201,7 +203,8 @@ impl Sandbox {
         let (channel, output) = self.launcher.take().expect("a sandbox runs one program");
         let mut member_files = Vec::new();
         if let Some(parent) = tenant_cgroup {
-            let (slot_index, limit_bytes) = (self.slot.index, self.memory_limit_bytes);
+            let (slot_index, limit_bytes) =
+                (self.slot.index, self.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES));
             let create_cgroup = move || parent.create_instance(slot_index, limit_bytes);
             let cgroup;
             (cgroup, member_files) = tokio::task::spawn_blocking(create_cgroup).await??;
@@ -211,6 +214,12 @@ impl Sandbox {
             .send_message(program, &Vec::from_iter(member_files.iter().map(AsFd::as_fd)))
             .await?;
         Ok(output)
+    }
+
+    /// Removes [`EXTRA_RECOVERY_BYTES`] from its cgroup's limit.
+    pub async fn lower_memory_limit(&self) -> io::Result<()> {
+        let Some(cgroup) = &self.cgroup else { return Ok(()) };
+        tokio::fs::write(&cgroup.memory_limit_path, self.memory_limit_bytes.to_string()).await
     }
 
     /// Pins the socket `name` in its `/tmp`, so that the program cannot later redirect the node's

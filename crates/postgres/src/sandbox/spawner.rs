@@ -25,6 +25,7 @@ use rustix::{
 };
 
 use super::{
+    EXTRA_RECOVERY_BYTES,
     cgroups::remove_cgroup_tree,
     channel::{
         CreateSandbox, Program, SpawnerConfig, Status, convert_to_array, receive_message,
@@ -141,8 +142,15 @@ fn run_sandbox(
     // The volume covers the directory of all volumes, and the program cannot unmount it.
     mount_bind(Path::new(DATA_DIRECTORY).join(&program.volume_name), DATA_DIRECTORY)
         .context("cannot mount the volume")?;
-    for (resource, limit) in [(Resource::Core, 0), (Resource::Data, config.memory_limit_bytes)] {
-        process::setrlimit(resource, Rlimit { current: Some(limit), maximum: Some(limit) })?;
+    // `session_hooks.c` raises the soft limit of the processes that start during recovery.
+    let recovery_bytes = config.memory_limit_bytes.saturating_add(EXTRA_RECOVERY_BYTES);
+    for (resource, soft_limit, hard_limit) in
+        [(Resource::Core, 0, 0), (Resource::Data, config.memory_limit_bytes, recovery_bytes)]
+    {
+        process::setrlimit(
+            resource,
+            Rlimit { current: Some(soft_limit), maximum: Some(hard_limit) },
+        )?;
     }
     if process::geteuid().is_root() {
         switch_user(user_id).with_context(|| format!("cannot switch to user_id={user_id}"))?;
