@@ -35,7 +35,8 @@ use crate::{
 const READY_LINE: &str = "LOG:  database system is ready to accept connections";
 const CLEAN_STOP_LINE: &str = "LOG:  database system is shut down";
 const SOCKET_NAME: &str = ".s.PGSQL.5432";
-/// Recovery replays at most about `max_wal_size`.
+/// A start fails after this long without a file operation. An interrupted recovery begins anew, and a
+/// quota can slow it arbitrarily, so its total duration has no limit.
 const START_TIMEOUT: Duration = Duration::from_secs(600);
 /// A new session waits for the stop. Killing the instance instead only costs it a recovery, unless it
 /// has unlogged data.
@@ -89,7 +90,11 @@ async fn try_run_instance(
             let collation_versions = log.read_until(VERSIONS_LINE_PREFIX).await?;
             log.read_until(READY_LINE).await.and(Some(collation_versions))
         };
-        let Ok(Some(collation_versions)) = time::timeout(START_TIMEOUT, read_start).await else {
+        let collation_versions = tokio::select! {
+            versions = read_start => versions,
+            () = wait_until_stalled(|| volume.get_operation_count()) => None,
+        };
+        let Some(collation_versions) = collation_versions else {
             return Err(log.create_error("PostgreSQL did not start"));
         };
         drop(start_permit);
@@ -135,6 +140,17 @@ async fn try_run_instance(
     sandbox.destroy().await;
     volume.detach(result == Ok(true)).await;
     result.map(drop)
+}
+
+/// Returns once the count has not changed for [`START_TIMEOUT`].
+async fn wait_until_stalled(get_operation_count: impl Fn() -> u64) {
+    loop {
+        let previous_count = get_operation_count();
+        time::sleep(START_TIMEOUT).await;
+        if get_operation_count() == previous_count {
+            return;
+        }
+    }
 }
 
 fn create_program(
@@ -211,5 +227,20 @@ impl ServerLog {
         let lines = self.last_lines.make_contiguous().join("\n");
         tracing::warn!(?lines, "{summary}");
         error!(Unavailable, "{summary}:\n{lines}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn time_out_only_a_start_without_progress() {
+        const RECOVERY_DURATION: Duration = Duration::from_secs(5000);
+        let start_time = Instant::now();
+        wait_until_stalled(|| start_time.elapsed().min(RECOVERY_DURATION).as_secs()).await;
+        let expected_range =
+            RECOVERY_DURATION + START_TIMEOUT..=RECOVERY_DURATION + 2 * START_TIMEOUT;
+        assert!(expected_range.contains(&start_time.elapsed()), "{:?}", start_time.elapsed());
     }
 }

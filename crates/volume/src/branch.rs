@@ -54,6 +54,7 @@ pub(crate) struct BranchState {
     pub policy: PersistPolicy,
     /// The next commit of WAL records it in the branch's history.
     pub schema_change_count: u32,
+    pub operation_count: u64,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,
 }
@@ -236,7 +237,9 @@ impl Branch {
         operation: impl FnOnce(&mut FileSystem, &mut PersistPolicy, PageSource<'_>) -> FileResult<T>,
     ) -> OperationResult<T> {
         self.check_is_unfenced()?;
-        let BranchState { file_system, head, policy, .. } = &mut *self.state.lock();
+        let BranchState { file_system, head, policy, operation_count, .. } =
+            &mut *self.state.lock();
+        *operation_count += 1;
         match operation(file_system, policy, &|number| fetched.find_page(head, number)) {
             Err(error @ (FileError::Spill(_) | FileError::Corrupt(_))) => {
                 Err(self.fence_branch(convert_file_error(error)))

@@ -184,7 +184,14 @@ impl Mount {
         let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
         let policy = PersistPolicy::new(&file_system, is_new_fork);
         let schema_change_count = head.get_tag().schema_change_count;
-        let state = BranchState { file_system, head, policy, schema_change_count, confirmed_time };
+        let state = BranchState {
+            file_system,
+            head,
+            policy,
+            schema_change_count,
+            operation_count: 0,
+            confirmed_time,
+        };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
         branch.discard_inherited_shutdown().await?;
         branch.start_commit_tasks();

@@ -89,6 +89,11 @@ impl Volume {
         self.0.branch.state.lock().policy.phase == Phase::Persisting
     }
 
+    /// Returns the number of file operations so far.
+    pub fn get_operation_count(&self) -> u64 {
+        self.0.branch.state.lock().operation_count
+    }
+
     /// Returns how much WAL a fork of the head would replay.
     pub fn get_redo_bytes(&self) -> u64 {
         let state = self.0.branch.state.lock();
