@@ -1,7 +1,7 @@
 //! The uncommitted changes of one domain.
 //!
 //! Invariant: the pages in memory stay within the node's budget. The others are in an unnamed file.
-//! A page that cannot be written there, as on a full disk, stays in memory as an excess page. At
+//! A page that cannot be written there, as at the disk's reserve, stays in memory as an excess page. At
 //! [`MAX_EXCESS_PAGE_COUNT`], writes to temporary files fail, and those of WAL or data wait for a commit.
 
 use std::{
@@ -17,14 +17,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use pagefork_types::{PageNumber, PageRange};
+use pagefork_types::{PageNumber, PageRange, check_free_space};
 
-use crate::format::{PAGE_BYTES, PAGE_SIZE};
+use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
 
 pub(crate) static ZERO_PAGE: Bytes = Bytes::from_static(&[0; PAGE_SIZE]);
 
 /// One set of changes takes at most this fraction of the budget, so that it cannot displace all others.
 const MEMORY_SHARE_DIVISOR: usize = 4;
+/// The free space is checked each time a spill file has grown by this many pages.
+const SPACE_CHECK_PAGE_COUNT: u32 = 16;
 const MAX_EXCESS_PAGE_COUNT: usize = 128;
 /// The limit for local files that logins, writes and checkpoints need, such as `pg_subtrans`: 64 MiB.
 const MAX_RESERVE_PAGE_COUNT: usize = 8192;
@@ -140,8 +142,15 @@ impl DirtyPages {
         self.excess_page_numbers.len() >= MAX_EXCESS_PAGE_COUNT
     }
 
-    pub(crate) fn is_reserve_full(&self) -> bool {
-        self.excess_page_numbers.len() >= MAX_RESERVE_PAGE_COUNT
+    /// Returns whether a local file must not be written. What a statement can fill at will has a lower
+    /// limit, so that it fails before the server does.
+    pub(crate) fn is_full_for_role(&self, role: Role) -> bool {
+        let max_page_count = match role {
+            Role::Temporary => MAX_EXCESS_PAGE_COUNT,
+            Role::NotificationQueue => MAX_RESERVE_PAGE_COUNT / 4,
+            _ => MAX_RESERVE_PAGE_COUNT,
+        };
+        self.excess_page_numbers.len() >= max_page_count
     }
 
     /// Moves excess pages into the budget or the spill file, until that fails.
@@ -199,6 +208,12 @@ impl DirtyPages {
             None => self.spill_file.insert(tempfile::tempfile_in(&self.budget.spill_directory)?),
         };
         let slot = self.free_slots.last().copied().unwrap_or(self.slot_count);
+        if slot == self.slot_count && slot.is_multiple_of(SPACE_CHECK_PAGE_COUNT) {
+            let volume = rustix::fs::fstatvfs(file)?;
+            let [available_bytes, volume_bytes] =
+                [volume.f_bavail, volume.f_blocks].map(|count| count * volume.f_frsize);
+            check_free_space(available_bytes, volume_bytes, u64::from(slot) * PAGE_BYTES)?;
+        }
         file.write_all_at(page, u64::from(slot) * PAGE_BYTES)?;
         self.free_slots.pop();
         self.slot_count = self.slot_count.max(slot + 1);

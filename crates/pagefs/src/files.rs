@@ -56,7 +56,9 @@ impl Transaction<'_> {
         if id.domain == Domain::Local {
             let pages = &mut self.file_system.layers[Domain::Local as usize].active;
             pages.relocate_excess_pages();
-            if pages.is_reserve_full() || (old_inode.role == Role::Temporary && pages.is_full()) {
+            // The shutdown checkpoint writes only the server's buffers, and its failure is a crash.
+            if pages.is_full_for_role(old_inode.role) && !self.file_system.control.is_shutting_down
+            {
                 return Err(FileError::NoSpace);
             }
         }

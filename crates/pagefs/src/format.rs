@@ -153,6 +153,8 @@ pub(crate) enum Role {
     LocalParent,
     /// A temporary relation, `pgsql_tmp`, or a descendant of it. Only in the `Local` domain.
     Temporary,
+    /// A file in `pg_notify`. Only in the `Local` domain.
+    NotificationQueue,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -190,8 +192,14 @@ impl Inode {
     pub fn decode(mut input: &[u8], domain: Domain) -> FileResult<Self> {
         let [kind, role, is_orphan, _] = input.get_u32_le().to_le_bytes();
         let kinds = [Kind::Free, Kind::File, Kind::Directory];
-        let roles =
-            [Role::Other, Role::Relation, Role::Control, Role::LocalParent, Role::Temporary];
+        let roles = [
+            Role::Other,
+            Role::Relation,
+            Role::Control,
+            Role::LocalParent,
+            Role::Temporary,
+            Role::NotificationQueue,
+        ];
         let (Some(&kind), Some(&role)) = (kinds.get(kind as usize), roles.get(role as usize))
         else {
             return Err(FileError::Corrupt(format!("an inode has kind={kind} and role={role}")));

@@ -142,6 +142,12 @@ impl Transaction<'_> {
                 let role = match domain {
                     Domain::Data => postgres::get_role(name, is_directory),
                     Domain::Local if is_temporary => Role::Temporary,
+                    Domain::Local
+                        if self.find_entry(InodeId::ROOT, postgres::NOTIFY_DIRECTORY)?
+                            == Some(parent) =>
+                    {
+                        Role::NotificationQueue
+                    }
                     _ => Role::Other,
                 };
                 self.allocate_inode(domain, &Inode { kind, role, ..Inode::default() })?

@@ -7,6 +7,7 @@ use bytes::Buf;
 use crate::format::{PAGE_BYTES, PAGE_SIZE, Role};
 
 pub(crate) const WAL_DIRECTORY: &[u8] = b"pg_wal";
+pub(crate) const NOTIFY_DIRECTORY: &[u8] = b"pg_notify";
 pub(crate) const INIT_FORK_SUFFIX: &[u8] = b"_init";
 /// `SEQ_MAGIC` and its padding.
 pub(crate) const SEQUENCE_PAGE_SUFFIX: [u8; 8] = 0x1717u64.to_le_bytes();
@@ -14,8 +15,14 @@ pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
 
 /// These files and directory contents are also left out of a base backup.
 const LOCAL_NAME_PREFIXES: [&[u8]; 2] = [b"postmaster.", b"pg_internal.init"];
-const LOCAL_PARENTS: [&[u8]; 6] =
-    [b"pg_dynshmem", b"pg_notify", b"pg_serial", b"pg_snapshots", b"pg_stat_tmp", b"pg_subtrans"];
+const LOCAL_PARENTS: [&[u8]; 6] = [
+    b"pg_dynshmem",
+    NOTIFY_DIRECTORY,
+    b"pg_serial",
+    b"pg_snapshots",
+    b"pg_stat_tmp",
+    b"pg_subtrans",
+];
 
 /// Offsets in `ControlFileData` and in `XLogPageHeaderData`.
 const CONTROL_STATE_OFFSET: usize = 16;
@@ -24,6 +31,7 @@ const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
 /// `PG_CONTROL_MAX_SAFE_SIZE`
 const MAX_CONTROL_BYTES: usize = 512;
 const DB_SHUTDOWNED: u32 = 1;
+const DB_SHUTDOWNING: u32 = 3;
 const DB_IN_PRODUCTION: u32 = 6;
 
 pub(crate) fn is_temporary_name(name: &[u8]) -> bool {
@@ -77,6 +85,8 @@ pub(crate) fn set_in_production(page: &[u8]) -> Option<Vec<u8>> {
 pub struct ControlState {
     /// A start replays nothing, and overwrites any WAL after the last checkpoint.
     pub is_shut_down: bool,
+    /// The shutdown checkpoint is running.
+    pub is_shutting_down: bool,
     /// Recovery has ended, and no shutdown has begun.
     pub is_in_production: bool,
     pub redo_position: u64,
@@ -87,6 +97,7 @@ impl ControlState {
         let state = (&page[CONTROL_STATE_OFFSET..]).get_u32_le();
         Self {
             is_shut_down: state == DB_SHUTDOWNED,
+            is_shutting_down: state == DB_SHUTDOWNING,
             is_in_production: state == DB_IN_PRODUCTION,
             redo_position: (&page[CONTROL_REDO_OFFSET..]).get_u64_le(),
         }

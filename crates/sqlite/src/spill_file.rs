@@ -6,14 +6,12 @@
 
 use std::{fs::File, io, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
-use pagefork_types::TenantId;
+use pagefork_types::{TenantId, check_free_space};
 
 use crate::{
     Limit, Limiter, Permit, SqlResult, memory::MemoryBudget, scan_admission::ScanAdmission,
 };
 
-const MAX_RESERVED_BYTES: u64 = 1 << 30;
-const RESERVED_VOLUME_DIVISOR: u64 = 16;
 /// A file is charged, and the free space is checked, in steps of this size.
 const CHARGE_STEP_BYTES: u64 = 4 << 20;
 /// Bounds the file descriptors.
@@ -85,33 +83,5 @@ impl SpillFile {
 
     pub fn set_length(&self, length: u64) -> io::Result<()> {
         self.file.set_len(length)
-    }
-}
-
-fn check_free_space(available_bytes: u64, volume_bytes: u64, tenant_bytes: u64) -> io::Result<()> {
-    let reserved_bytes = MAX_RESERVED_BYTES.min(volume_bytes / RESERVED_VOLUME_DIVISOR);
-    if available_bytes >= reserved_bytes + tenant_bytes {
-        return Ok(());
-    }
-    let message = format!(
-        "the query node's disk has {available_bytes} bytes free; it keeps {reserved_bytes} in reserve, \
-         and for other tenants as many as the {tenant_bytes} that this tenant's temporary files hold"
-    );
-    Err(io::Error::new(io::ErrorKind::StorageFull, message))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn reserve_part_of_the_volume_and_as_much_as_the_tenant_holds() {
-        for (min_available_bytes, volume_bytes, tenant_bytes) in
-            [(1 << 20, 16 << 20, 0), (1 << 30, 1 << 40, 0), (5 << 30, 1 << 40, 4 << 30)]
-        {
-            check_free_space(min_available_bytes, volume_bytes, tenant_bytes).unwrap();
-            let result = check_free_space(min_available_bytes - 1, volume_bytes, tenant_bytes);
-            assert_eq!(result.unwrap_err().kind(), io::ErrorKind::StorageFull);
-        }
     }
 }

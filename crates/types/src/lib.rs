@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod delta;
+mod disk_reserve;
 mod error;
 mod founding;
 mod ids;
@@ -13,6 +14,7 @@ pub mod sqlite_free_space;
 pub mod sqlite_header;
 mod timestamp;
 
+pub use disk_reserve::check_free_space;
 pub use error::{Error, ErrorCode, Result};
 pub use founding::FoundingId;
 pub use ids::{

@@ -135,6 +135,7 @@ fn main() -> ExitCode {
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::keep_rows_of_a_paused_instance: [15],
         unlogged::keep_rows_when_pages_cannot_spill: [15, 18],
+        unlogged::leave_the_disk_reserve_free: [15],
         unlogged::persist_init_fork_of_a_sequence: [15, 18],
         unlogged::empty_fork_after_failed_start: [15, 18],
     ];

@@ -4,7 +4,10 @@ use std::fs;
 
 use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
-use rustix::process::{Resource, Rlimit, prlimit};
+use rustix::{
+    mount::{MountFlags, UnmountFlags, mount, unmount},
+    process::{Resource, Rlimit, prlimit},
+};
 
 use crate::{
     fixture::*,
@@ -176,5 +179,21 @@ pub async fn keep_rows_when_pages_cannot_spill(major_version: u8) -> TestResult 
     fixture.fork_branch("main", "fork", None).await;
     let fork_session = fixture.connect(1, "fork").await;
     assert_eq!(run_query(&fork_session, "SELECT count(*) FROM pages").await, "4000");
+    Ok(())
+}
+
+pub async fn leave_the_disk_reserve_free(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &["--memory-budget=256MiB"]).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, "CREATE TEMPORARY TABLE pages (content text) WITH (fillfactor = 10)").await;
+    let directory = get_mount_point(&fixture).with_file_name("spill");
+    mount("tmpfs", &directory, "tmpfs", MountFlags::empty(), c"size=32m")
+        .map_err(|cause| Skip(format!("cannot mount a tmpfs: {cause}")))?;
+    let sql = "INSERT INTO pages SELECT repeat('x', 1000) FROM generate_series(1, 50000)";
+    let result = try_query(&session, sql).await;
+    let volume = rustix::fs::statvfs(&directory).unwrap();
+    unmount(&directory, UnmountFlags::DETACH).unwrap();
+    assert_contains(&describe_error(result), "53100");
+    assert!(volume.f_bavail >= volume.f_blocks / 16, "f_bavail={}", volume.f_bavail);
     Ok(())
 }

@@ -128,8 +128,12 @@ fn track_the_control_file() {
     (page[16], page[40]) = (1, 99);
     create_file(&mut fixture, "global/pg_control", &page);
     fixture.commit_all();
-    let expected_state =
-        ControlState { is_shut_down: true, is_in_production: false, redo_position: 99 };
+    let expected_state = ControlState {
+        is_shut_down: true,
+        is_shutting_down: false,
+        is_in_production: false,
+        redo_position: 99,
+    };
     assert_eq!(fixture.file_system.get_control_state(), expected_state);
     assert_eq!(fixture.reopen().file_system.get_control_state(), expected_state);
 }
@@ -178,6 +182,24 @@ fn reserve_memory_for_server_files_when_pages_cannot_spill() {
     create_file(&mut fixture, "pg_subtrans/0000", &vec![1; 64 << 20]);
     let result = fixture.write_file("pg_subtrans/0000", 64 << 20, b"x");
     assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
+}
+
+#[test]
+fn keep_the_reserve_from_notifications_and_permit_a_shutdown_without_it() {
+    let budget = MemoryBudget::new(0, "/dev/null".into());
+    let mut fixture = Fixture::open_with_budget(Default::default(), budget).unwrap();
+    for path in ["global", "pg_notify", "pg_subtrans"] {
+        fixture.create_file(path, true).unwrap();
+    }
+    for (path, size_bytes) in [("pg_notify/0000", 16 << 20), ("pg_subtrans/0000", 48 << 20)] {
+        create_file(&mut fixture, path, &vec![1; size_bytes]);
+        let result = fixture.write_file(path, size_bytes, b"x");
+        assert!(matches!(result, Err(FileError::NoSpace)), "{path}: {result:?}");
+    }
+    let mut page = [0; PAGE_SIZE];
+    page[16] = 3;
+    create_file(&mut fixture, "global/pg_control", &page);
+    fixture.write_file("pg_subtrans/0000", 48 << 20, b"x").unwrap();
 }
 
 #[test]
