@@ -77,9 +77,12 @@ impl Catalog {
         Ok(OwnerInfo { snapshot, owner })
     }
 
-    pub fn is_claim_valid(&self, claim: OwnershipClaim) -> bool {
+    /// Returns `None` if the claim is invalid.
+    pub fn find_claimed_head(&self, claim: OwnershipClaim) -> Option<Lsn> {
         self.find_tenant(claim.tenant_id, Principal::Admin)
             .and_then(|tenant| tenant.find_writable_timeline(Principal::Admin, claim.timeline_id))
-            .is_ok_and(|timeline| get_epoch(timeline) == Some(claim.epoch))
+            .ok()
+            .filter(|timeline| get_epoch(timeline) == Some(claim.epoch))
+            .map(Timeline::get_head_lsn)
     }
 }

@@ -63,6 +63,11 @@ impl Branch {
     /// Returns whether the process may write a commit record.
     pub async fn begin_backend_commit(&self, pid: u32) -> bool {
         let Some(backend) = self.backends.find_backend(pid) else { return true };
-        self.fenced.run_until_cancelled((backend.authorize_commit)()).await == Some(true)
+        let is_authorized =
+            self.fenced.run_until_cancelled((backend.authorize_commit)()).await == Some(true);
+        if is_authorized {
+            self.add_committing_backend(pid);
+        }
+        is_authorized
     }
 }

@@ -20,10 +20,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
+    visibility::CommittingBackends,
 };
 
 /// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A read of this size comes from the kernel's readahead, and so from a scan.
 const SCAN_READ_BYTES: u32 = 64 << 10;
@@ -41,6 +42,7 @@ pub(crate) struct Branch {
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     pub backends: ClientBackends,
+    pub committing_backends: CommittingBackends,
     /// Held during an ownership check, so that concurrent callers share the next one.
     pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
@@ -57,6 +59,8 @@ pub(crate) struct BranchState {
     pub operation_count: u64,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,
+    /// The catalog's head at the last ownership check. It can include a commit that is still in flight.
+    pub confirmed_lsn: Lsn,
 }
 
 /// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
@@ -83,11 +87,13 @@ pub(crate) struct Head {
     pub snapshot: Snapshot,
     /// The last commit of the `Data` domain. Commits of WAL are far more frequent.
     pub data_lsn: Lsn,
+    /// The number of the last commit of the `Wal` domain.
+    pub wal_commit_count: u64,
 }
 
 impl Head {
     pub fn new(snapshot: Snapshot) -> Self {
-        Self { data_lsn: snapshot.get_info().lsn, snapshot }
+        Self { data_lsn: snapshot.get_info().lsn, wal_commit_count: 0, snapshot }
     }
 
     pub fn get_lsn(&self) -> Lsn {
@@ -155,6 +161,7 @@ impl Branch {
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),
+            committing_backends: CommittingBackends::default(),
             check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),

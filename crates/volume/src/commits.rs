@@ -92,6 +92,11 @@ impl Commits {
         }
     }
 
+    /// Taking the state proves that the caller holds its lock.
+    pub fn get_frozen_wal_count(&self, _: &BranchState) -> u64 {
+        self.wal.frozen_count.load(Relaxed)
+    }
+
     /// Taking `state` proves that the caller holds its lock.
     fn request_commit(&self, state: &BranchState, domain: Domain) -> CommitTicket {
         let queue = self.get_queue(domain);
@@ -227,6 +232,8 @@ impl Branch {
         if domain == Domain::Data {
             state.head.data_lsn = state.head.get_lsn();
             state.policy.committed_control = changes.control;
+        } else {
+            state.head.wal_commit_count = self.commits.get_frozen_wal_count(state);
         }
         Ok(())
     }

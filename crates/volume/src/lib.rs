@@ -13,6 +13,7 @@ mod fuse;
 mod mount;
 mod ownership;
 mod policy;
+mod visibility;
 mod volume;
 
 pub use backends::{ClientBackend, CommitAuthorizer};

@@ -190,6 +190,7 @@ impl Mount {
             policy,
             schema_change_count,
             operation_count: 0,
+            confirmed_lsn: claim.epoch,
             confirmed_time,
         };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));

@@ -60,11 +60,12 @@ fn fence_earlier_writers_after_an_undelete() {
         for record in [open_commit, acquisition] {
             assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::TimelineReplaced);
         }
-        assert!(!fixture.catalog.is_claim_valid(OwnershipClaim {
-            tenant_id: TENANT_ID,
-            timeline_id,
-            epoch
-        }));
+        assert!(
+            fixture
+                .catalog
+                .find_claimed_head(OwnershipClaim { tenant_id: TENANT_ID, timeline_id, epoch })
+                .is_none()
+        );
 
         // A change of the TTL ends no transaction.
         let undelete_lsn = fixture.open_snapshot(new_name, Position::Head).unwrap().undelete_lsn;

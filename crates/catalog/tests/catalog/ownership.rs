@@ -37,7 +37,7 @@ fn create_owned_branch() -> (Fixture, OwnershipClaim) {
     let mut fixture = Fixture::new();
     fixture.fork_branch("test", "main").unwrap();
     let claim = acquire_ownership(&mut fixture, None, "first:1").unwrap();
-    assert!(fixture.catalog.is_claim_valid(claim));
+    assert!(fixture.catalog.find_claimed_head(claim).is_some());
     (fixture, claim)
 }
 
@@ -53,14 +53,17 @@ fn reject_the_commit_of_a_deposed_owner() {
     let result = acquire_ownership(&mut fixture, Some(first.epoch), "third:1");
     assert_eq!(get_error_code(result), ErrorCode::HeadMoved);
     assert_eq!(get_error_code(fixture.apply_commit(delayed_commit)), ErrorCode::HeadMoved);
-    assert!(!fixture.catalog.is_claim_valid(first) && fixture.catalog.is_claim_valid(second));
+    assert!(
+        fixture.catalog.find_claimed_head(first).is_none()
+            && fixture.catalog.find_claimed_head(second).is_some()
+    );
 
     release_ownership(&mut fixture, first);
     let expected_owner = BranchOwner { address: "second:1".into(), epoch: second.epoch };
     assert_eq!(find_owner(&fixture, "test"), Some(expected_owner));
     release_ownership(&mut fixture, second);
     assert_eq!(find_owner(&fixture, "test"), None);
-    assert!(!fixture.catalog.is_claim_valid(second));
+    assert!(fixture.catalog.find_claimed_head(second).is_none());
 }
 
 #[test]
@@ -79,8 +82,8 @@ fn invalidate_claims_on_reset_and_deletion_but_not_on_a_fork() {
         let (mut fixture, claim) = create_owned_branch();
         fixture.fork_branch("child", "test").unwrap();
         assert_eq!(find_owner(&fixture, "child"), None);
-        assert!(fixture.catalog.is_claim_valid(claim));
+        assert!(fixture.catalog.find_claimed_head(claim).is_some());
         fixture.append_record(record).unwrap();
-        assert!(!fixture.catalog.is_claim_valid(claim));
+        assert!(fixture.catalog.find_claimed_head(claim).is_none());
     }
 }
