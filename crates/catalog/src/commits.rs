@@ -6,12 +6,12 @@ use pagefork_protocol::{
     lookup::TimelineEvent,
     record::{Commit, RecordOutcome},
     storage::SegmentChange,
-    tenant::Principal,
+    tenant::{Engine, PostgresTag, Principal},
 };
 use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
 use smallvec::SmallVec;
 
-use crate::{Tenant, tenant::ApplyContext};
+use crate::{RulesVersion, Tenant, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
 /// The event of a commit with more pages reports one range that covers them.
@@ -34,12 +34,18 @@ impl Tenant {
         let Commit {
             timeline_id,
             base_lsn,
-            attributes,
+            mut attributes,
             mut discards,
             stage_id,
             pages,
             may_use_storage_reserve,
         } = commit;
+        let has_transaction = self.engine != Engine::Sqlite
+            && context.rules_version >= RulesVersion::V3
+            && attributes.engine_tag & PostgresTag::TRANSACTION_BIT != 0;
+        if has_transaction {
+            attributes.engine_tag &= !PostgresTag::TRANSACTION_BIT;
+        }
         let timeline = self.find_writable_timeline(principal, timeline_id)?;
         let (link, head_lsn, base_attributes) =
             (timeline.link, timeline.get_head_lsn(), timeline.get_head_attributes());
@@ -122,6 +128,9 @@ impl Tenant {
         }
         let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
         commits.add_written_pages(&page_numbers, &ranges);
+        if has_transaction {
+            commits.transaction_lsn = Some(lsn);
+        }
         commits.written_bytes += written_bytes + staged_bytes;
         let event =
             TimelineEvent::Committed { timeline_id, base_lsn, lsn, pages: page_numbers, ranges };

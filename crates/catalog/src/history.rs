@@ -57,8 +57,29 @@ impl Tenant {
         // Every position from the preceding commit up to `head_lsn - 1` has the same data.
         let unlisted_head = is_head_unlisted
             .then(|| (head_lsn, (Lsn(head_lsn.0 - 1), timeline.get_head_attributes())));
+        // PostgreSQL also commits checkpoints and other background writes. Those after the last
+        // transaction belong to its entry, so that the newest `previous_lsn` undoes that transaction.
+        let last_transaction = timeline.get_transaction_lsn().map(|lsn| {
+            let head_attributes = timeline.get_head_attributes();
+            let attributes = (self.retention.find_next_commit(link.id, Lsn(lsn.0 - 1)))
+                .map_or(head_attributes, |(_, (_, attributes))| attributes);
+            // `DROP DATABASE` is a schema change before it commits.
+            (self.retention.list_commits(link.id, Lsn::MAX).rev())
+                .take_while(|&(later_lsn, _)| later_lsn >= lsn)
+                .find(|&(_, (_, previous))| {
+                    get_schema_id(previous) != get_schema_id(head_attributes)
+                })
+                .unwrap_or((lsn, (Lsn(lsn.0 - 1), attributes)))
+        });
         let entries = (unlisted_head.into_iter().chain(commits))
-            .map(|(lsn, previous)| describe_commit(lsn, previous))
+            .filter(|&(lsn, _)| last_transaction.is_none_or(|(first_lsn, _)| lsn < first_lsn))
+            .map(|(lsn, previous)| describe_commit(lsn, previous));
+        let merged_head =
+            last_transaction.filter(|_| head_lsn < before_lsn).map(|(lsn, previous)| {
+                let logical_bytes = self.get_logical_bytes(timeline.get_head_attributes());
+                HistoryEntry { lsn: head_lsn, logical_bytes, ..describe_commit(lsn, previous) }
+            });
+        let entries = (merged_head.into_iter().chain(entries))
             .chain(Some(start).filter(|start| start.lsn < before_lsn));
         Ok(entries.take(request.limit.min(MAX_LIST_LENGTH) as usize).collect())
     }

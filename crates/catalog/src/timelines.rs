@@ -55,6 +55,9 @@ pub(crate) struct CommitState {
     pub undelete_lsn: Option<Lsn>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub ambiguous_ranges: Vec<AmbiguousRange>,
+    /// The last commit with [`PostgresTag::TRANSACTION_BIT`].
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub transaction_lsn: Option<Lsn>,
 }
 
 impl Timeline {
@@ -83,6 +86,10 @@ impl Timeline {
         self.commits.as_ref()?.undelete_lsn
     }
 
+    pub fn get_transaction_lsn(&self) -> Option<Lsn> {
+        self.commits.as_ref()?.transaction_lsn
+    }
+
     pub fn list_ambiguous_ranges(&self) -> &[AmbiguousRange] {
         self.commits.as_ref().map_or(&[], |commits| &commits.ambiguous_ranges)
     }
@@ -98,6 +105,7 @@ impl Timeline {
                 owner: None,
                 undelete_lsn: None,
                 ambiguous_ranges: Vec::new(),
+                transaction_lsn: None,
             })
         })
     }

@@ -109,8 +109,13 @@ pub struct TimelineAttributes {
 pub struct PostgresTag {
     /// The low half. Page numbers are sparse, so this is the branch's logical size.
     pub used_page_count: u32,
-    /// The high half. It wraps around.
+    /// The high half, without [`Self::TRANSACTION_BIT`]. It wraps around.
     pub schema_change_count: u32,
+}
+
+impl PostgresTag {
+    /// Marks the first commit after a client's transaction has begun to commit. The catalog clears it.
+    pub const TRANSACTION_BIT: u64 = 1 << 63;
 }
 
 impl From<u64> for PostgresTag {
@@ -121,7 +126,8 @@ impl From<u64> for PostgresTag {
 
 impl From<PostgresTag> for u64 {
     fn from(tag: PostgresTag) -> Self {
-        Self::from(tag.schema_change_count) << u32::BITS | Self::from(tag.used_page_count)
+        (Self::from(tag.schema_change_count) << u32::BITS | Self::from(tag.used_page_count))
+            & !PostgresTag::TRANSACTION_BIT
     }
 }
 

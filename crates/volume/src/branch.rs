@@ -56,6 +56,8 @@ pub(crate) struct BranchState {
     pub policy: PersistPolicy,
     /// The next commit of WAL records it in the branch's history.
     pub schema_change_count: u32,
+    /// The number of the first commit of WAL that can contain the last commit record of a client.
+    pub transaction_commit_number: u64,
     pub operation_count: u64,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,

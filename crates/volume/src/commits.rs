@@ -12,7 +12,7 @@ use std::{
 };
 
 use pagefork_pagefs::{Changes, Domain};
-use pagefork_protocol::tenant::TimelineAttributes;
+use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
 use pagefork_types::{Error, Lsn, PageNumber, Result};
 use tokio::sync::{Notify, watch};
 
@@ -211,16 +211,22 @@ impl Branch {
 
         let _head_guard = self.commits.head_lock.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.
-        let (base, tag) = {
+        let (base, engine_tag) = {
             let state = self.state.lock();
             let mut tag = state.head.get_tag();
             match domain {
                 Domain::Data => tag.used_page_count = changes.used_page_count,
                 _ => tag.schema_change_count = state.schema_change_count,
             }
-            (state.head.snapshot.clone(), tag)
+            let mut engine_tag = u64::from(tag);
+            if domain == Domain::Wal
+                && state.transaction_commit_number > state.head.wal_commit_count
+            {
+                engine_tag |= PostgresTag::TRANSACTION_BIT;
+            }
+            (state.head.snapshot.clone(), engine_tag)
         };
-        let attributes = TimelineAttributes { page_count: PageNumber::MAX, engine_tag: tag.into() };
+        let attributes = TimelineAttributes { page_count: PageNumber::MAX, engine_tag };
         builder.replace_base(base);
         let start_time = Instant::now();
         let head = builder.commit(attributes, None).await?;

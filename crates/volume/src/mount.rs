@@ -189,6 +189,7 @@ impl Mount {
             head,
             policy,
             schema_change_count,
+            transaction_commit_number: 0,
             operation_count: 0,
             confirmed_lsn: claim.epoch,
             confirmed_time,

@@ -20,6 +20,7 @@ impl Branch {
     pub fn add_committing_backend(&self, pid: u32) {
         let state = &mut *self.state.lock();
         let commit_number = self.commits.get_frozen_wal_count(state) + 1;
+        state.transaction_commit_number = commit_number;
         self.committing_backends
             .send_if_modified(|backends| backends.insert(pid, commit_number).is_some());
     }

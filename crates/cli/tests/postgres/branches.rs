@@ -6,7 +6,10 @@ use pagefork_sdk::{
 use pagefork_test_support::{TEST_TIMEOUT, retry_until_success, wait_until};
 use tempfile::TempDir;
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    storage::{STOP_AT_ONCE, wait_until_stopped},
+};
 
 const LIST_ITEMS: &str = "SELECT string_agg(id::text, ',' ORDER BY id) FROM items";
 
@@ -94,11 +97,15 @@ pub async fn list_schema_changes(major_version: u8) -> TestResult {
     Ok(())
 }
 
-/// Returns the `previous_lsn` of each schema change of `main`, newest first.
-pub async fn list_previous_lsns(fixture: &Fixture) -> Vec<u64> {
+async fn list_history(fixture: &Fixture) -> Vec<serde_json::Value> {
     let arguments = ["branch", "history", TENANT, "main", "--json"];
     let output = run_command(&mut fixture.create_pagefork_command(&arguments)).await;
-    let entries: Vec<serde_json::Value> = serde_json::from_str(&output).unwrap();
+    serde_json::from_str(&output).unwrap()
+}
+
+/// Returns the `previous_lsn` of each schema change of `main`, newest first.
+pub async fn list_previous_lsns(fixture: &Fixture) -> Vec<u64> {
+    let entries = list_history(fixture).await;
     let changes = entries.iter().filter(|entry| entry["event"] == "schema_change");
     Vec::from_iter(changes.map(|entry| entry["previous_lsn"].as_u64().unwrap()))
 }
@@ -196,5 +203,23 @@ pub async fn explain_missing_installation(major_version: u8) -> TestResult {
     cluster.client.create_tenant(&CreateTenantRequest::new(TENANT)).await.unwrap();
     let result = cluster.client.execute_sql(TENANT, "main", "SELECT 1").await.unwrap();
     assert_eq!(result.rows, [[Value::Integer(1)]]);
+    Ok(())
+}
+
+pub async fn undo_the_last_transaction_after_background_writes(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    for sql in [
+        "CREATE TABLE accounts AS SELECT 100 AS balance",
+        "UPDATE accounts SET balance = 0",
+        "TABLE accounts",
+    ] {
+        run_query(&fixture.connect(0, "main").await, sql).await;
+        wait_until_stopped(&fixture).await;
+    }
+    let entries = list_history(&fixture).await;
+    let head_lsn = fixture.admin.get_branch(TENANT, "main").await.unwrap().head_lsn;
+    assert_eq!(entries[0]["lsn"], head_lsn);
+    fixture.fork_branch("main", "undone", entries[0]["previous_lsn"].as_u64()).await;
+    assert_eq!(run_query(&fixture.connect(0, "undone").await, "TABLE accounts").await, "100");
     Ok(())
 }
