@@ -164,10 +164,17 @@ impl PostgresService {
         RequestScope::new(handshake::serve_connection(&self.0, stream, has_tls, set_tenant)).await;
     }
 
-    /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port.
-    pub fn format_url(&self, http_host: &str, tenant_name: &str, branch_name: &str) -> String {
+    /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port, and
+    /// `has_tls` is whether clients reach that port with TLS, which a proxy may terminate.
+    pub fn format_url(
+        &self,
+        http_host: &str,
+        has_tls: bool,
+        tenant_name: &str,
+        branch_name: &str,
+    ) -> String {
         let address = self.0.options.public_address.as_deref().unwrap_or(http_host);
-        user_name::format_url(address, self.0.tls_acceptor.is_some(), tenant_name, branch_name)
+        user_name::format_url(address, has_tls, tenant_name, branch_name)
     }
 
     /// Returns the engine of a new tenant, or what the machine lacks to run it. `None` selects the

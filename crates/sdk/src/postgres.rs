@@ -3,7 +3,9 @@
 use std::{env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, path, process::Command};
 
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_postgres::{AsyncMessage, Client, Config, Connection, NoTls, error::DbError};
+use tokio_postgres::{
+    AsyncMessage, Client, Config, Connection, NoTls, config::SslMode, error::DbError,
+};
 use tokio_postgres_rustls::MakeRustlsConnect;
 
 use crate::{ApiClient, encode_path_segment};
@@ -27,6 +29,7 @@ impl ApiClient {
     pub fn set_libpq_target(&self, command: &mut Command, url: &str) {
         command.env("PGPASSWORD", OsStr::from_bytes(self.get_token()));
         command.arg(format!("--dbname={url}"));
+        command.envs(self.get_tls_connector().map(|_| ("PGSSLMODE", "verify-full")));
         self.set_libpq_certificates(command);
     }
 
@@ -60,7 +63,8 @@ impl ApiClient {
             return Ok(client);
         };
         let connector = MakeRustlsConnect::new((**connector.config()).clone());
-        let (client, connection) = config.connect(connector).await?;
+        // The default mode would send the token in plaintext to a server that declines TLS.
+        let (client, connection) = config.ssl_mode(SslMode::Require).connect(connector).await?;
         tokio::spawn(run_connection(connection, handle_notice));
         Ok(client)
     }

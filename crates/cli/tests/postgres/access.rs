@@ -1,6 +1,8 @@
 use std::fs;
 
-use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess};
+use pagefork_sdk::{
+    ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess,
+};
 use pagefork_test_support::TEST_TIMEOUT;
 use tempfile::TempDir;
 use tokio::{
@@ -213,6 +215,23 @@ pub async fn close_sessions_of_invalid_tokens(major_version: u8) -> TestResult {
         }
     }
     panic!("each token expired before its statements had started");
+}
+
+pub async fn require_tls_behind_a_proxy(major_version: u8) -> TestResult {
+    let fixture =
+        Fixture::start_with_arguments(major_version, &["--public-url=https://127.0.0.1"]).await?;
+    let plain_url = fixture.format_url(0, "fork");
+    let url = fixture.fork_branch("main", "fork", None).await;
+    let client =
+        ApiClient::new(&format!("https://{}", fixture.get_address(0)), &fixture.token).unwrap();
+    let mut command = fixture.create_command("psql");
+    client.set_libpq_target(command.args(["-Xc", "SELECT 1"]).as_std_mut(), &plain_url);
+    let logins = [
+        client.connect_postgres(&plain_url).await.is_ok(),
+        try_command(&mut command).await.is_ok(),
+    ];
+    assert_eq!((url, logins), (plain_url + "?sslmode=verify-full", [false; 2]));
+    Ok(())
 }
 
 pub async fn require_tls(major_version: u8) -> TestResult {

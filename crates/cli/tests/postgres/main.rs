@@ -60,6 +60,7 @@ fn main() -> ExitCode {
         access::keep_read_token_from_writing: [15, 18],
         access::close_sessions_of_invalid_tokens: [15],
         access::require_tls: [18],
+        access::require_tls_behind_a_proxy: [18],
         access::refuse_other_engine_and_bad_input: [15],
         access::restrict_parallel_workers_of_readers: [15, 18],
         access::discard_in_concurrent_readers: [15, 18],

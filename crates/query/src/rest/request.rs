@@ -212,7 +212,9 @@ impl RequestContext {
         let host = (preferred_url.as_deref().filter(|_| self.state.public_url.is_none()))
             .and_then(|url| url.strip_prefix(self.state.url_prefix))
             .unwrap_or_else(|| self.get_host().expect("RestRequest validates the Host header"));
-        self.state.postgres.format_url(host, tenant, branch)
+        let has_tls =
+            [self.state.url_prefix, &base_url].iter().any(|url| url.starts_with("https://"));
+        self.state.postgres.format_url(host, has_tls, tenant, branch)
     }
 
     pub fn require_admin(&self, tenant: Option<&str>) -> Result<()> {
