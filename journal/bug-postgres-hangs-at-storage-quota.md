@@ -1,0 +1,41 @@
+# A PostgreSQL tenant at its storage quota could neither read nor drop
+
+Found by model testers of tenant isolation and of PostgreSQL tenants (`quota_reserve_blocks_reads`).
+
+## How it showed
+
+Repeated updates of one table passed the quota. Then every commit hung, and after a restart every connection did.
+
+## Cause
+
+Only the growth of a relation was refused, so updates used up the reserve for deletions. The log then refused every commit, but
+PostgreSQL must commit even to start.
+
+## Fix
+
+The refusal moved from the commit to the statement. Under version 3 of its rules, the catalog accepts every commit of an instance, and
+reports one of three states. A backend asks its node for the state before a statement writes.
+
+| State | Accepted |
+|---|---|
+| Within the quota | Everything |
+| At the quota | Reads, `DELETE` with its triggers, row locks, sequences, `ALTER TABLE`, maintenance, `DROP` and `TRUNCATE` |
+| Reserve used up | Reads, `DROP` and `TRUNCATE` |
+
+A statement that is already running still fails when it extends a relation.
+
+## Options that lost
+
+- A second reserve for recovery. Any bound on commits ends in the same hang.
+- Refusing a transaction at its commit. Its WAL is stored by then.
+- Selecting by the command's name. That misses a write in `WITH`, so the check uses the privileges that the statement requires.
+
+## Test
+
+`storage_quota::accept_only_statements_that_free_space` and `storage_quota::read_and_drop_without_a_reserve` in `crates/cli/tests/postgres`.
+
+## Cost and limits
+
+One FUSE request for each writing statement. Updates and definitions, including those of temporary tables, now fail at the quota.
+Only the write quota bounds what is never refused: background writes, `DROP` and `TRUNCATE`, transactions that only take an ID, and the
+rest of a running statement that extends no relation.
