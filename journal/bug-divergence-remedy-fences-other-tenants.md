@@ -14,4 +14,4 @@
 
 **Cost.** The partition is read-only until its current disks return, or the diverged tenants are deleted.
 
-**Not covered.** A commit that precedes a leader's first reports from the storage nodes is still accepted, and the remedy then fences its tenant.
+**Later.** A commit that precedes a leader's first reports from the storage nodes is still accepted, but [is not delivered](bug-undetected-divergence-fences-tenant.md).

@@ -17,5 +17,4 @@ The first version gave a copy the head of its last segment instead of the highes
 **Cost.** A replayed head gets a new LSN, and the pages that the replay overwrote are kept while its branch exists. If a lost entry purged a branch that had been forked after its last trimmed commit,
 or shortened the retention, the common position may have been collected. Reads that depend on it then fail.
 
-**Not covered.** The common LSN is raised where storage nodes may lack the replay's base: past commits that are older than the retention, commits of a purged or expiring ancestor of a branch without a TTL, and the commit of a
-stage that began before it. If such a commit was superseded, the bug remains, as it does before the catalog's rules are version 2. Closing that needs the log's term in each record.
+**Later.** [Confirmations](bug-recovery-replays-from-collected-position.md) shortened the tail, and replaced the [estimates of what was collected](bug-recovery-keeps-expired-superseded-commit.md). Those entries list the remaining cases.

@@ -1,14 +1,21 @@
-# A forced recovery replays from a collected position (open)
+# A forced recovery replayed from a collected position
 
 **Found by** a model tester of the cluster fixes.
 
-**Symptom.** The survivor failed with a commit in its backlog. A lost entry then shortened the retention, or purged a branch that had been forked after that commit. After the recovery, the branch gives `position_not_retained`.
+**Symptom.** The survivor failed with a commit in its backlog. A lost entry then shortened the retention, or purged a branch that had been forked after that commit. After the recovery, the branch gave `position_not_retained`.
 
-**Cause.** The [replay of the log's tail](bug-forced-recovery-commits-superseded-tail.md) builds on the survivor's last trimmed LSN, which the storage nodes have collected. The bug came with that replay.
+**Cause.** The [replay of the log's tail](bug-forced-recovery-commits-superseded-tail.md) built on the survivor's last trimmed LSN, which the storage nodes had collected. A trim was the only evidence that a record was committed, and follows it by about 15 s.
 
-**Decision.** The replay stays. Without it, a commit in flight at the leader's failure can silently corrupt a database. This bug needs a purge or a retention change among the lost entries, and reads fail with an error.
+**Fix.** The leader appends `ConfirmLsns` with the LSNs that it has applied: at once after a pause, and otherwise every 100 ms. The recovery replays only what follows the last confirmed or trimmed LSN.
 
-**Possible fix.** Replay only the entries past the survivor's commit index. The recovery's marker would have to carry that index, and the catalog would have to map it to each tenant's LSN.
-The index is stored only with the next entry, so the last entry would still be replayed.
+**Rejected.**
+- Raft's commit index is stored only with the next entry, so the last commit of an idle log would always be replayed.
+- Dropping the unconfirmed entries loses acknowledged commits that the survivor holds.
+- Asking the storage nodes is exact only if they keep the term of each record, through repairs too, and makes the recovery wait for them. It was not built.
 
-**Test.** `tests/known_issues/recovery_replays_from_collected_position.py` is an expected failure.
+**Test.** `keep_a_confirmed_commit_whose_base_was_collected_after_a_lost_entry` in `crates/node/tests/faults/segment_replicas.rs`.
+
+**Cost.** Up to ten more log entries a second in a partition with commits or branch operations, and one LSN per tenant in the snapshot. The effect on speed was not measured.
+
+**Not covered.** A commit of the survivor's last 100 ms is still replayed. If its base has been collected since, through a purge, an expired TTL or the end of the retention, its reads fail.
+`tests/known_issues/recovery_replays_unconfirmed_commit.py` shows that. A log whose rules are still version 2 is recovered as before.

@@ -7,7 +7,7 @@ use pagefork_protocol::{
     record::{Record, RecordOutcome, SessionGeneration},
     tenant::Principal,
 };
-use pagefork_types::{ErrorCode, Result, SegmentKey, TenantId, Timestamp, ensure, error};
+use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, TenantId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -87,6 +87,13 @@ impl Catalog {
                 self.modify_tenant(tenant_id, effects, |tenant, _| {
                     tenant.resolve_deletion(directory_version, is_live)
                 });
+            }
+            Command::ConfirmLsns(lsns) => {
+                for (tenant_id, lsn) in lsns {
+                    self.modify_tenant(tenant_id, effects, |tenant, _| {
+                        tenant.confirmed_lsn = tenant.confirmed_lsn.max(lsn);
+                    });
+                }
             }
             Command::Configure(settings) => self.settings = settings.into(),
             Command::ChangePlacement { segment, epoch, change } => {
@@ -268,6 +275,12 @@ impl Catalog {
     pub fn list_unconfirmed_deletions(&self) -> impl Iterator<Item = (TenantId, u64)> {
         let tenants = self.tenants.iter();
         tenants.filter_map(|(&id, tenant)| Some((id, tenant.get_unconfirmed_deletion()?)))
+    }
+
+    /// Returns the last LSN of each tenant for which no `Command::ConfirmLsns` covers it.
+    pub fn list_unconfirmed_lsns(&self) -> impl Iterator<Item = (TenantId, Lsn)> {
+        let tenants = self.tenants.values().filter(|tenant| tenant.confirmed_lsn < tenant.last_lsn);
+        tenants.map(|tenant| (tenant.id, tenant.last_lsn))
     }
 
     pub fn get_settings(&self) -> &PartitionSettings {

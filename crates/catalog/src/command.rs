@@ -46,6 +46,8 @@ pub enum Command {
         directory_version: u64,
         is_live: bool,
     },
+    /// States that each tenant's records up to the LSN were committed before this command was proposed.
+    ConfirmLsns(Vec<(TenantId, Lsn)>),
 }
 
 /// Drops a segment's backlog up to `durable_lsn`. Ignored unless its placement still has `epoch`,
@@ -110,6 +112,7 @@ impl Command {
                 }
                 Self::UpdateUsage(updates) => updates.len() * USAGE_UPDATE_BYTES,
                 Self::TrimBacklog(points) => points.len() * TRIM_POINT_BYTES,
+                Self::ConfirmLsns(lsns) => size_of_val(&**lsns),
                 Self::AdvanceTime
                 | Self::SetRulesVersion(_)
                 | Self::ResolveDeletion { .. }

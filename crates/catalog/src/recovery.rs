@@ -23,7 +23,7 @@ impl Tenant {
         let mut common_lsn = surviving_lsn;
         if context.rules_version >= RulesVersion::V2 {
             self.invalidate_name_history(time);
-            common_lsn = self.find_common_lsn(time).min(surviving_lsn);
+            common_lsn = self.find_common_lsn(time, context.rules_version).min(surviving_lsn);
             if let Lifecycle::Restorable { until } = self.lifecycle {
                 self.deadlines.remove(&(until, Deadline::PurgeTenant));
             }

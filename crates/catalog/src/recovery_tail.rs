@@ -1,8 +1,8 @@
 //! Moves a tenant's latest records to new LSNs and timelines in a forced recovery.
 //!
 //! The surviving log may end in entries that a later leader superseded. Storage nodes then hold other
-//! records, and other timelines, under the same LSNs. Nothing shows which entries those are, so the *tail*,
-//! everything after the *common LSN*, is replayed from the backlog.
+//! records, and other timelines, under the same LSNs. The *common LSN* is the last that the surviving log
+//! proves committed. The *tail*, everything after it, is replayed from the backlog.
 //!
 //! Invariant: after the recovery, no branch reads an earlier timeline past the common LSN.
 
@@ -12,7 +12,7 @@ use pagefork_protocol::storage::{MIN_RECOVERED_LSN, SegmentChange};
 use pagefork_types::{Lsn, StageId, TimelineId, Timestamp};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     tenant::ApplyContext,
     timelines::{BranchState, ForkPoint},
 };
@@ -44,12 +44,38 @@ impl ReplayedTail {
 }
 
 impl Tenant {
-    /// Returns the last trimmed LSN, which is committed because only committed records are delivered, or a
-    /// later one if storage nodes may no longer hold what a replay from there builds on.
-    pub(crate) fn find_common_lsn(&self, time: Timestamp) -> Lsn {
+    /// Returns the last LSN that is confirmed or trimmed. Only committed records are delivered and trimmed.
+    pub(crate) fn find_common_lsn(&self, time: Timestamp, rules_version: RulesVersion) -> Lsn {
         if self.settings.is_restoring {
             return Lsn::MAX;
         }
+        let trimmed_lsns = self.list_segments().map(|(_, segment)| segment.trimmed_lsn);
+        let trimmed_lsn = trimmed_lsns.max().unwrap_or_default();
+        // A commit consumes its stage, so it can be replayed only together with every chunk.
+        let staged_commits: BTreeMap<_, _> = (self.list_segments())
+            .flat_map(|(_, segment)| segment.list_records_after(trimmed_lsn))
+            .filter_map(|record| Some((record.lsn, Lsn(get_committed_stage(&record.change)?.0))))
+            .collect();
+        let skip_split_stages = |start_lsn| {
+            staged_commits.iter().fold(start_lsn, |lsn, (&commit_lsn, &stage_lsn)| {
+                if (stage_lsn..commit_lsn).contains(&lsn) { commit_lsn } else { lsn }
+            })
+        };
+        if rules_version < RulesVersion::V3 {
+            return skip_split_stages(trimmed_lsn.max(self.estimate_collected_lsn(time)));
+        }
+        let mut common_lsn = self.confirmed_lsn;
+        for (&commit_lsn, &stage_lsn) in staged_commits.iter().rev() {
+            if (stage_lsn..commit_lsn).contains(&common_lsn) {
+                common_lsn = Lsn(stage_lsn.0 - 1);
+            }
+        }
+        common_lsn.max(skip_split_stages(trimmed_lsn))
+    }
+
+    /// Returns the LSN before which storage nodes may have collected a replay's base. Only the logs of
+    /// `RulesVersion::V2`, which have no confirmations, use it.
+    fn estimate_collected_lsn(&self, time: Timestamp) -> Lsn {
         let retention_micros = self.get_retention_period().as_micros() as u64;
         let expired_lsn =
             self.time_index.find_lsn(Timestamp(time.0.saturating_sub(retention_micros)));
@@ -59,21 +85,9 @@ impl Tenant {
             (timeline.branch.as_ref())
                 .is_none_or(|branch| matches!(branch.state, BranchState::Expiring { .. }))
         });
-        let mut common_lsn = (self.list_segments().map(|(_, segment)| segment.trimmed_lsn))
+        (purged_timelines.map(|timeline| timeline.get_head_lsn()))
             .chain(expired_lsn)
-            .chain(purged_timelines.map(|timeline| timeline.get_head_lsn()))
-            .fold(self.retention.get_cutoff_lsn(), Lsn::max);
-        // A commit consumes its stage, so it can be replayed only together with every chunk.
-        let staged_commits: BTreeMap<_, _> = (self.list_segments())
-            .flat_map(|(_, segment)| segment.list_records_after(common_lsn))
-            .filter_map(|record| Some((record.lsn, get_committed_stage(&record.change)?)))
-            .collect();
-        for (lsn, stage_id) in staged_commits {
-            if stage_id.0 <= common_lsn.0 {
-                common_lsn = lsn;
-            }
-        }
-        common_lsn
+            .fold(self.retention.get_cutoff_lsn(), Lsn::max)
     }
 
     /// Returns the ancestors of the branches without a TTL. The recovery purges the other branches.

@@ -90,6 +90,9 @@ pub struct Tenant {
     pub(crate) is_token_generation_latest: bool,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) name_history: NameHistory,
+    /// No leader can have superseded a record up to this LSN. See `Command::ConfirmLsns`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub(crate) confirmed_lsn: Lsn,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +140,7 @@ impl Tenant {
             settings,
             created_at: context.now,
             last_lsn: Lsn::ZERO,
+            confirmed_lsn: Lsn::ZERO,
             usage: TenantUsage::default(),
             storage: StorageAccount::default(),
             lifecycle: Lifecycle::Live,

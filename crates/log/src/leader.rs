@@ -12,6 +12,7 @@ use tokio::time;
 use crate::{
     LogConfig,
     change_feed::ChangeFeed,
+    confirmations::{Confirmations, run_confirmations},
     delivery::{Delivery, run_delivery},
     partition::{LeaderState, Partition},
     quotas::run_usage_updates,
@@ -32,8 +33,12 @@ pub(crate) async fn run_leader_terms(
     let mut leadership = partition.group.subscribe_to_leadership();
     while leadership.wait_for(Option::is_some).await.is_ok() {
         let delivery = Arc::new(Delivery::new(context.isolation));
-        partition.machine.0.write().leader =
-            Some(LeaderState { change_feed: ChangeFeed::default(), delivery: delivery.clone() });
+        let confirmations = Arc::<Confirmations>::default();
+        partition.machine.0.write().leader = Some(LeaderState {
+            change_feed: ChangeFeed::default(),
+            delivery: delivery.clone(),
+            confirmations: confirmations.clone(),
+        });
         let term = *leadership.borrow_and_update();
         tokio::select! {
             biased;
@@ -41,6 +46,7 @@ pub(crate) async fn run_leader_terms(
             () = install_settings(&partition, partition_id, &context) => {}
             () = resolve_deletions(&partition, &context) => {}
             () = run_timers(&partition) => {}
+            () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
             () = run_usage_updates(&partition, &context.cluster) => {}
             () = run_delivery(&partition, delivery, &context.cluster, partition_id, &config) => {}
         }

@@ -7,6 +7,7 @@
 mod admin;
 mod admission;
 mod change_feed;
+mod confirmations;
 mod delivery;
 mod handlers;
 mod leader;

@@ -38,6 +38,9 @@ pub struct LogConfig {
     /// A replica that makes no progress for this long stops holding back the backlog, and is later
     /// repaired from a peer.
     pub replica_stall_timeout: Duration,
+    /// The minimum time between two entries that confirm LSNs. A forced recovery replays the records
+    /// that the survivor received during its last interval.
+    pub confirmation_interval: Duration,
 }
 
 impl Default for LogConfig {
@@ -45,6 +48,7 @@ impl Default for LogConfig {
         Self {
             adjust_replication: Arc::new(|_| ()),
             replica_stall_timeout: Duration::from_secs(45),
+            confirmation_interval: Duration::from_millis(100),
         }
     }
 }

@@ -12,8 +12,8 @@ use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, Timestamp};
 use parking_lot::RwLock;
 
 use crate::{
-    admission::Admission, change_feed::ChangeFeed, delivery::Delivery, locks::LockTable,
-    quotas::Accounts,
+    admission::Admission, change_feed::ChangeFeed, confirmations::Confirmations,
+    delivery::Delivery, locks::LockTable, quotas::Accounts,
 };
 
 pub(crate) struct Partition {
@@ -53,6 +53,7 @@ pub(crate) struct PartitionState {
 pub(crate) struct LeaderState {
     pub change_feed: ChangeFeed,
     pub delivery: Arc<Delivery>,
+    pub confirmations: Arc<Confirmations>,
 }
 
 impl PartitionState {
@@ -118,9 +119,10 @@ impl StateMachine for PartitionMachine {
             .into_iter()
             .map(|command| catalog.apply_command(command, &mut effects))
             .collect();
-        if let Some(LeaderState { change_feed, delivery }) = leader {
+        if let Some(LeaderState { change_feed, delivery, confirmations }) = leader {
             for (tenant_id, lsn, event) in effects.events {
                 change_feed.add_event(tenant_id, lsn, event);
+                confirmations.add_lsn(tenant_id, lsn);
             }
             effects
                 .purged_tenants

@@ -48,6 +48,8 @@ pub(crate) struct Delivery {
     low_space_nodes: RwLock<FxHashMap<NodeId, (DiskSpaceStatus, time::Instant)>>,
     /// The replicas whose divergence is confirmed. Its lock is taken last.
     fenced_replicas: RwLock<FxHashSet<(SegmentKey, NodeId)>>,
+    /// Its lock is taken last.
+    initial_checks: RwLock<divergence::InitialChecks>,
     queue_added: Notify,
     /// Set when a storage node restarts or becomes reachable again.
     full_check_requested: Notify,
@@ -109,6 +111,15 @@ pub(crate) async fn run_delivery(
     partition_id: PartitionId,
     config: &LogConfig,
 ) {
+    let track_all_segments = async || {
+        let catalog = partition.machine.0.read().catalog.clone();
+        for (key, segment) in catalog.list_segments() {
+            delivery.track_replicas(key, segment);
+            tokio::task::coop::consume_budget().await;
+        }
+    };
+    // Each sender's first reports must cover all of its node's replicas.
+    track_all_segments().await;
     let start_senders = async {
         let (mut senders, mut started_node_ids) = (JoinSet::new(), FxHashSet::default());
         loop {
@@ -132,14 +143,9 @@ pub(crate) async fn run_delivery(
     };
     let check_all_segments = async {
         loop {
-            let catalog = partition.machine.0.read().catalog.clone();
-            for (key, segment) in catalog.list_segments() {
-                delivery.track_replicas(key, segment);
-                tokio::task::coop::consume_budget().await;
-            }
-            drop(catalog);
             let _ =
                 time::timeout(FULL_CHECK_INTERVAL, delivery.full_check_requested.notified()).await;
+            track_all_segments().await;
         }
     };
     tokio::join!(biased; check_all_segments, start_senders, divergence::run_fencing(partition, &delivery, cluster), trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));

@@ -22,6 +22,7 @@ const FAILURE_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// The pause after a batch of small records. Waking a storage node costs more than applying a record,
 /// and a read waits for a record only if it misses the cache on a page that has just changed.
 const BATCH_INTERVAL: Duration = Duration::from_millis(1);
+const INITIAL_CHECK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const STATUS_INTERVAL: Duration = Duration::from_millis(500);
 /// The interval while a tenant's backlog is large, or after the node rejected records.
 const URGENT_STATUS_INTERVAL: Duration = Duration::from_millis(40);
@@ -43,6 +44,8 @@ pub(super) struct Sender {
     next_status_time: Instant,
     /// When the node last had a cursor, as each of its segments has at every full check.
     last_use_time: Instant,
+    /// Set once `Delivery::may_start_delivery` has returned true.
+    is_delivering: bool,
 }
 
 impl Sender {
@@ -62,6 +65,7 @@ impl Sender {
             incarnation: None,
             next_status_time: Instant::now(),
             last_use_time: Instant::now(),
+            is_delivering: false,
         }
     }
 
@@ -94,6 +98,12 @@ impl Sender {
 
     /// Sends the next batch, or waits until there is one or a report is due.
     async fn send_batch(&mut self) -> Result<()> {
+        self.is_delivering = self.is_delivering
+            || self.delivery.may_start_delivery(&self.machine.0.read().catalog, self.node_id);
+        if !self.is_delivering {
+            time::sleep(INITIAL_CHECK_POLL_INTERVAL).await;
+            return Ok(());
+        }
         let records = {
             let state = self.machine.0.read();
             self.queue.cursors.lock().take_batch(&state.catalog)
@@ -155,6 +165,7 @@ impl Sender {
         }
         self.next_status_time = Instant::now()
             + if urgent_keys.is_empty() { STATUS_INTERVAL } else { URGENT_STATUS_INTERVAL };
+        self.delivery.complete_initial_check(self.node_id, &self.queue.cursors.lock());
         self.delivery.status_reported.notify_one();
         self.request_repairs();
         Ok(())

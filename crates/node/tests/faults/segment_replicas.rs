@@ -3,18 +3,19 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_client::CommitBuilder;
 use pagefork_log::{GetPartitionStatistics, LogConfig, start_log_node};
 use pagefork_node::start_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, RemoveNode},
     directory::{DeleteTenant, RestoreTenant},
-    record::{Fork, MAX_RECORD_PAGE_BYTES, Record},
+    record::{Fork, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     retention::{GetRetention, ListReplicas, Retention},
     storage::{
         GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment, SegmentStatus,
         SegmentStatusResponse,
     },
-    tenant::{Position, Principal},
+    tenant::{Position, Principal, TenantSettingsUpdate, TimelineAttributes},
     verification::{ComputeDigests, CountSegments, ReplicaDigests, ScrubSegment, SegmentCounts},
 };
 use pagefork_simulated_platform::{DiskCopy, DiskOperation, Simulation, run_simulation};
@@ -106,13 +107,79 @@ impl Fixture {
     async fn force_recovery(&mut self, copies: &[DiskCopy]) {
         self.nodes.log_nodes.iter().for_each(|node| node.host.get_disk().wipe_content());
         self.nodes.log_nodes[0].host.get_disk().restore_copy(&copies[0]);
+        self.restart_log_nodes(LogConfig {
+            adjust_replication: Arc::new(|config| config.force_recovery = Some(Vec::new())),
+            ..LogConfig::default()
+        })
+        .await;
+    }
+
+    /// Makes the next entries look as if they were never committed: no storage node receives their
+    /// records, and no entry confirms them. Returns the log's disks without those entries.
+    async fn begin_superseded_entries(&mut self) -> Vec<DiskCopy> {
+        self.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        let confirmation_interval = Duration::from_secs(3600);
+        self.restart_log_nodes(LogConfig { confirmation_interval, ..LogConfig::default() }).await;
+        time::sleep(Duration::from_secs(20)).await;
+        self.copy_log_disks()
+    }
+
+    /// Replaces the entries after `common_disks` with a commit, and then recovers from the replaced log.
+    async fn recover_superseded_entries(&mut self, common_disks: &[DiskCopy]) {
+        time::sleep(Duration::from_secs(1)).await;
+        let surviving_disks = self.copy_log_disks();
+        self.restore_log_disks(common_disks).await;
+        self.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
+        self.tenant.write_pages(1..3, 10).await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        self.force_recovery(&surviving_disks).await;
+        time::sleep(SETTLING_DURATION).await;
+    }
+
+    async fn append_record(&self, record: Record) -> RecordOutcome {
+        let (client, tenant_id) = (&self.tenant.client, self.segment.tenant_id);
+        client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap()
+    }
+
+    async fn fork_branch(&self, name: &str, parent: &str, ttl_seconds: Option<u64>) {
+        self.append_record(Record::Fork(Fork {
+            name: Some(name.to_owned()),
+            parent: parent.to_owned(),
+            position: Position::Head,
+            ttl_seconds,
+            if_not_exists: false,
+        }))
+        .await;
+    }
+
+    async fn shorten_retention(&self) {
+        let update = TenantSettingsUpdate { retention_seconds: Some(1), ..Default::default() };
+        self.append_record(Record::UpdateTenant(update)).await;
+    }
+
+    /// Writes version 1 of so many pages that the first ones are staged.
+    async fn stage_pages(&self) -> CommitBuilder {
+        let base = self.tenant.open_head().await.unwrap();
+        let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
+        for page_number in 0..(2 * MAX_RECORD_PAGE_BYTES / 4096) as u32 {
+            commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+        }
+        commit
+    }
+
+    async fn compact_replicas(&self) {
+        for node in &self.nodes.storage_nodes {
+            let node_id = self.find_node_id(node).await;
+            self.nodes.cluster.send_to_node(node_id, &CompactEverything).await.unwrap();
+        }
+    }
+
+    /// Also empties the client's cache.
+    async fn restart_log_nodes(&mut self, log_config: LogConfig) {
         for node in &self.nodes.log_nodes {
             node.host.get_disk().lose_power();
             let (environment, config) = (node.host.start_process(), node.config.clone());
-            let log_config = LogConfig {
-                adjust_replication: Arc::new(|config| config.force_recovery = Some(Vec::new())),
-                ..LogConfig::default()
-            };
+            let log_config = log_config.clone();
             node.host.spawn_task(async move {
                 let listener = environment.network.listen(&config.descriptor.address).await;
                 start_node(environment, listener.unwrap(), config, async move |context, router| {
@@ -155,9 +222,7 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
     for lost_commit_count in 0..6 {
         run_simulation(1, async |simulation| {
             let mut fixture = Fixture::start(&simulation).await;
-            let common_disks = fixture.copy_log_disks();
-            // No storage node receives these records, as if their entries were never committed.
-            fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+            let common_disks = fixture.begin_superseded_entries().await;
             fixture.tenant.fork_branch("early").await.unwrap();
             // The last segment's last record is not the timeline's.
             fixture.tenant.page_count = 1 << 20;
@@ -182,10 +247,7 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
                 fixture.check_versions("main", &[1, 2, 0, 0]).await;
                 fixture.tenant.write_pages(3..4, 3).await.unwrap();
                 time::sleep(SETTLING_DURATION).await;
-                for node in &fixture.nodes.storage_nodes {
-                    let node_id = fixture.find_node_id(node).await;
-                    fixture.nodes.cluster.send_to_node(node_id, &CompactEverything).await.unwrap();
-                }
+                fixture.compact_replicas().await;
                 fixture.check_versions("main", &[1, 2, 0, 3]).await;
                 fixture.check_versions("early", &[0, 0, 0, 0]).await;
                 fixture.check_versions("late", &[1, 0, 0, 0]).await;
@@ -196,42 +258,97 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
     }
 }
 
-/// Recovers from a log that ends in a superseded commit, a fork `job`, and a fork `step` of that.
-/// Without `ttl_seconds`, the log also purges `job`.
-async fn recover_with_superseded_forks(fixture: &mut Fixture, ttl_seconds: Option<u64>) {
-    let common_disks = fixture.copy_log_disks();
-    fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
-    fixture.tenant.write_pages(0..1, 1).await.unwrap();
-    for (name, parent) in [("job", "main"), ("step", "job")] {
-        let record = Record::Fork(Fork {
-            name: Some(name.to_owned()),
-            parent: parent.to_owned(),
-            position: Position::Head,
-            ttl_seconds,
-            if_not_exists: false,
+#[test]
+fn replay_a_superseded_commit_that_precedes_nested_forks() {
+    for (job_ttl, step_ttl) in [(Some(3600), Some(3600)), (Some(3600), None), (None, None)] {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            let common_disks = fixture.begin_superseded_entries().await;
+            fixture.tenant.write_pages(0..1, 1).await.unwrap();
+            fixture.fork_branch("job", "main", job_ttl).await;
+            fixture.fork_branch("step", "job", step_ttl).await;
+            if job_ttl.is_none() {
+                fixture.tenant.delete_branch("job").await.unwrap();
+            }
+            fixture.recover_superseded_entries(&common_disks).await;
+            fixture.check_versions("main", &[1, 0, 0]).await;
+            if step_ttl.is_none() {
+                fixture.check_versions("step", &[1, 0, 0]).await;
+            }
         });
-        let (client, tenant_id) = (&fixture.tenant.client, fixture.segment.tenant_id);
-        client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();
     }
-    if ttl_seconds.is_none() {
-        fixture.tenant.delete_branch("job").await.unwrap();
-    }
-    time::sleep(Duration::from_secs(1)).await;
-    let surviving_disks = fixture.copy_log_disks();
-    fixture.restore_log_disks(&common_disks).await;
-    fixture.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
-    fixture.tenant.write_pages(1..3, 10).await.unwrap();
-    time::sleep(SETTLING_DURATION).await;
-    fixture.force_recovery(&surviving_disks).await;
-    time::sleep(SETTLING_DURATION).await;
 }
 
 #[test]
-fn replay_a_superseded_commit_that_precedes_nested_ttl_branches() {
+fn replay_a_superseded_commit_that_is_older_than_the_retention() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation).await;
-        recover_with_superseded_forks(&mut fixture, Some(3600)).await;
+        let common_disks = fixture.begin_superseded_entries().await;
+        fixture.tenant.write_pages(0..1, 1).await.unwrap();
+        fixture.shorten_retention().await;
+        fixture.recover_superseded_entries(&common_disks).await;
         fixture.check_versions("main", &[1, 0, 0]).await;
+    });
+}
+
+#[test]
+fn replay_a_superseded_commit_whose_chunks_are_confirmed() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        // The chunks stay in the backlog.
+        fixture.nodes.storage_nodes[1..].iter().for_each(|node| node.host.crash_process());
+        let commit = fixture.stage_pages().await;
+        let common_disks = fixture.begin_superseded_entries().await;
+        let attributes =
+            TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
+        commit.commit(attributes, None).await.unwrap();
+        fixture.recover_superseded_entries(&common_disks).await;
+        fixture.check_versions("main", &[1, 1, 1]).await;
+    });
+}
+
+#[test]
+fn keep_a_confirmed_commit_whose_base_was_collected_after_a_lost_entry() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        fixture.tenant.write_pages(1..16, 1).await.unwrap();
+        fixture.fork_branch("release", "main", None).await;
+        time::sleep(Duration::from_secs(1)).await;
+        let surviving_disks = fixture.copy_log_disks();
+        fixture.shorten_retention().await;
+        time::sleep(SETTLING_DURATION).await;
+        fixture.compact_replicas().await;
+        fixture.force_recovery(&surviving_disks).await;
+        for branch_name in ["main", "release"] {
+            fixture.check_versions(branch_name, &[0, 1, 1]).await;
+        }
+    });
+}
+
+#[test]
+fn deliver_no_record_of_a_log_that_has_lost_entries() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let mut other_tenant = fixture.create_tenant_in_same_partition().await;
+        other_tenant.write_pages(0..1, 1).await.unwrap();
+        let old_disks = fixture.copy_log_disks();
+        other_tenant.write_pages(0..1, 2).await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        let current_disks = fixture.copy_log_disks();
+        fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        fixture.restore_log_disks(&old_disks).await;
+        fixture.tenant.write_pages(0..1, 1).await.unwrap();
+        for node in &fixture.nodes.storage_nodes {
+            node.start_process();
+            time::sleep(Duration::from_secs(3)).await;
+        }
+        time::sleep(SETTLING_DURATION).await;
+
+        fixture.restore_log_disks(&current_disks).await;
+        fixture.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
+        time::sleep(SETTLING_DURATION).await;
+        assert_eq!(fixture.count_segments().await.diverged_count, 0);
+        fixture.check_versions("main", &[0]).await;
     });
 }
 
@@ -240,7 +357,14 @@ fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation).await;
         let mut other_tenant = fixture.create_tenant_in_same_partition().await;
-        recover_with_superseded_forks(&mut fixture, None).await;
+        let commit = fixture.stage_pages().await;
+        // The chunks leave the backlog, so that the recovery cannot replay the commit.
+        time::sleep(Duration::from_secs(20)).await;
+        let common_disks = fixture.begin_superseded_entries().await;
+        let attributes =
+            TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
+        commit.commit(attributes, None).await.unwrap();
+        fixture.recover_superseded_entries(&common_disks).await;
         let snapshot = fixture.tenant.open_head().await.unwrap();
         let error = snapshot.read_page_uncached(0).await.unwrap_err();
         assert!(error.message.contains("diverged"), "{error}");

@@ -1,0 +1,54 @@
+//! Records in the log which of its LSNs are committed, so that a forced recovery replays only later ones.
+//!
+//! Invariant: a leader confirms only LSNs that it has applied. A confirmation is therefore true even if
+//! its own entry is never committed.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use pagefork_catalog::Command;
+use pagefork_types::{Lsn, TenantId};
+use parking_lot::Mutex;
+use tokio::{sync::Notify, time};
+
+use crate::partition::Partition;
+
+const MAX_TENANTS_PER_COMMAND: usize = 8192;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub(crate) struct Confirmations {
+    pending_lsns: Mutex<BTreeMap<TenantId, Lsn>>,
+    lsn_added: Notify,
+}
+
+impl Confirmations {
+    /// `lsn` must be applied, and must not decrease for `tenant_id`.
+    pub fn add_lsn(&self, tenant_id: TenantId, lsn: Lsn) {
+        if self.pending_lsns.lock().insert(tenant_id, lsn).is_none() {
+            self.lsn_added.notify_one();
+        }
+    }
+}
+
+/// Confirms what earlier leaders left unconfirmed, and then new LSNs at most once per `interval`.
+pub(crate) async fn run_confirmations(
+    partition: &Partition,
+    confirmations: &Confirmations,
+    interval: Duration,
+) {
+    let catalog = partition.machine.0.read().catalog.clone();
+    let mut lsns: Vec<_> = catalog.list_unconfirmed_lsns().collect();
+    drop(catalog);
+    loop {
+        for lsns in lsns.chunks(MAX_TENANTS_PER_COMMAND) {
+            while partition.install_rules().await.is_err()
+                || partition.group.propose(Command::ConfirmLsns(lsns.to_vec())).await.is_err()
+            {
+                time::sleep(RETRY_DELAY).await;
+            }
+        }
+        time::sleep(interval).await;
+        confirmations.lsn_added.notified().await;
+        lsns = Vec::from_iter(std::mem::take(&mut *confirmations.pending_lsns.lock()));
+    }
+}
