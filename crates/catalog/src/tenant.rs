@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    backup::{PinId, RestoreSource},
+    backup::{PinHistory, PinId, RestoreSource},
     record::{IdempotencyKey, Record, RecordOutcome},
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
@@ -93,6 +93,8 @@ pub struct Tenant {
     /// No leader can have superseded a record up to this LSN. See `Command::ConfirmLsns`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) confirmed_lsn: Lsn,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub(crate) pin_history: PinHistory,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,6 +159,7 @@ impl Tenant {
             revoked_tokens: OrdSet::new(),
             idempotent_outcomes: OrdMap::new(),
             pins: OrdMap::new(),
+            pin_history: PinHistory::default(),
             last_restore: None,
             replaced_timelines: OrdSet::new(),
             creation_nonce: None,

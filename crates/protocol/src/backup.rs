@@ -36,6 +36,38 @@ pub enum PinAction {
     Release,
 }
 
+const MAX_PIN_HISTORY_TERMS: usize = 32;
+
+/// Distinguishes the histories of a log that was rolled back, and so reused LSNs.
+///
+/// Each leader's term has a random nonce, and writes one history. A log that holds a term's pin at some
+/// LSN therefore holds all that the term had pinned up to that LSN.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PinHistory {
+    evicted_count: u64,
+    /// The nonce of each recent term that pinned the tenant, and the LSN of its last pin. Oldest first.
+    terms: Vec<(u64, Lsn)>,
+}
+
+impl PinHistory {
+    pub fn add_pin(&mut self, term_nonce: u64, lsn: Lsn) {
+        self.terms.pop_if(|(nonce, _)| *nonce == term_nonce);
+        if self.terms.len() == MAX_PIN_HISTORY_TERMS {
+            self.terms.remove(0);
+            self.evicted_count += 1;
+        }
+        self.terms.push((term_nonce, lsn));
+    }
+
+    /// Returns whether this history contains the last pin of `earlier`, or `None` if that is unknown.
+    pub fn contains_history(&self, earlier: &Self) -> Option<bool> {
+        let (&(earlier_nonce, earlier_lsn), preceding_terms) = earlier.terms.split_last()?;
+        let term_number = earlier.evicted_count.checked_add(preceding_terms.len() as u64)?;
+        let term = self.terms.get(term_number.checked_sub(self.evicted_count)? as usize);
+        Some(term.is_some_and(|&(nonce, lsn)| nonce == earlier_nonce && lsn >= earlier_lsn))
+    }
+}
+
 /// A tenant's live branches at one position.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TenantDescription {
