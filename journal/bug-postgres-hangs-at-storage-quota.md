@@ -22,7 +22,8 @@ reports one of three states. A backend asks its node for the state before a stat
 | At the quota | Reads, `DELETE` with its triggers, row locks, sequences, `ALTER TABLE`, maintenance, `DROP` and `TRUNCATE` |
 | Reserve used up | Reads, `DROP` and `TRUNCATE` |
 
-A statement that is already running still fails when it extends a relation.
+A statement that is already running still fails when it extends a relation. One that writes only WAL is cancelled 64 MiB after the
+reserve is used up.
 
 ## Options that lost
 
@@ -37,5 +38,6 @@ A statement that is already running still fails when it extends a relation.
 ## Cost and limits
 
 One FUSE request for each writing statement. Updates and definitions, including those of temporary tables, now fail at the quota.
-Only the write quota bounds what is never refused: background writes, `DROP` and `TRUNCATE`, transactions that only take an ID, and the
-rest of a running statement that extends no relation.
+Only the write quota bounds what is never refused: background writes, transactions that only take an ID, `DROP` and `TRUNCATE`.
+A loop of them therefore passes the reserve, which `tests/known_issues/repeated_truncate_exceeds_reserve.py` shows. Any fixed bound on them
+would again leave a tenant unable to free space.

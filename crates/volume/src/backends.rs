@@ -4,15 +4,19 @@ use std::{
     pin::Pin,
     sync::{
         Arc, Weak,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
     },
 };
 
 use pagefork_protocol::quota::StorageState;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::branch::Branch;
+
+/// A backend that writes this much WAL after the reserve is used up has its statement cancelled.
+const MAX_EXCESS_WAL_BYTES: u64 = 64 << 20;
 
 /// Returns whether the backend may write a commit record now.
 pub type CommitAuthorizer =
@@ -22,6 +26,7 @@ pub struct ClientBackend {
     authorize_commit: CommitAuthorizer,
     /// Whether its last writing statement is one that may extend relations at the storage quota.
     is_freeing_space: AtomicBool,
+    excess_wal_bytes: AtomicU64,
 }
 
 /// The keys are process IDs in the node's namespace.
@@ -30,7 +35,11 @@ pub(crate) struct ClientBackends(Mutex<FxHashMap<u32, Weak<ClientBackend>>>);
 
 impl ClientBackends {
     pub fn add_backend(&self, pid: u32, authorize_commit: CommitAuthorizer) -> Arc<ClientBackend> {
-        let backend = Arc::new(ClientBackend { authorize_commit, is_freeing_space: false.into() });
+        let backend = Arc::new(ClientBackend {
+            authorize_commit,
+            is_freeing_space: false.into(),
+            excess_wal_bytes: 0.into(),
+        });
         let mut backends = self.0.lock();
         backends.retain(|_, backend| backend.strong_count() > 0);
         backends.insert(pid, Arc::downgrade(&backend));
@@ -58,6 +67,20 @@ impl Branch {
         self.quota.get_storage_state() != StorageState::WithinQuota
             && (self.backends.find_backend(pid))
                 .is_some_and(|backend| !backend.is_freeing_space.load(Relaxed))
+    }
+
+    /// Bounds a statement that was accepted within the quota, and extends no relation.
+    pub fn record_wal_write(&self, pid: u32, size_bytes: u64) {
+        if self.quota.get_storage_state() == StorageState::ReserveExhausted
+            && let Some(backend) = self.backends.find_backend(pid)
+            && !backend.is_freeing_space.load(Relaxed)
+            && backend.excess_wal_bytes.fetch_add(size_bytes, Relaxed) >= MAX_EXCESS_WAL_BYTES
+            && let Some(pid) = Pid::from_raw(pid as i32)
+        {
+            backend.excess_wal_bytes.store(0, Relaxed);
+            // The process cannot exit while it waits for the reply to its write, so `pid` is valid.
+            let _ = kill_process(pid, Signal::INT);
+        }
     }
 
     /// Returns whether the process may write a commit record.

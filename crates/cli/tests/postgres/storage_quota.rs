@@ -119,3 +119,15 @@ pub async fn count_and_keep_unlogged_rows_of_a_fork(major_version: u8) -> TestRe
     assert_eq!(run_query(&session, "SELECT count(*) FROM items").await, "70000");
     Ok(())
 }
+
+pub async fn cancel_running_statement_that_writes_only_wal(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    set_storage_quota(&fixture, 16 << 20).await;
+    let sql = format!(
+        "WITH payload AS MATERIALIZED (SELECT {RANDOM_BYTES} AS content FROM generate_series(1, 500) AS id)
+        SELECT count(pg_logical_emit_message(true, '', content)) FROM payload, generate_series(1, 1000)"
+    );
+    let result = try_query(&fixture.connect(0, "main").await, &sql).await;
+    assert_contains(&describe_error(result), "57014");
+    Ok(())
+}

@@ -317,6 +317,9 @@ impl Filesystem for FuseAdapter {
         let length = data.len() as u32;
         let is_synchronous = OFlags::from_bits_retain(flags.0 as u32).intersects(OFlags::DSYNC);
         let flush = Flush::from_write(data, is_synchronous);
+        if id.domain == Domain::Wal {
+            branch.record_wal_write(request.pid(), length.into());
+        }
         let is_growth_refused = branch.is_growth_refused(request.pid());
         let write_data = move |files: &mut Transaction<'_>, data: &[u8]| {
             files.set_is_storage_full(is_growth_refused);
