@@ -1,6 +1,6 @@
 """Revoking a token ends every token that it created.
 
-Under the previous release, a tenant token creates a write token. It is revoked after the upgrade. A refusal of that
+Under the previous release, a second tenant token creates a write token. It is revoked after the upgrade. A refusal of that
 revocation is accepted. With --control, both runs use this release.
 """
 
@@ -13,10 +13,11 @@ def main() -> None:
     first_binary = BINARY if IS_CONTROL else FIRST_RELEASE_BINARY
     with create_temporary_directory() as directory:
         with start_cluster(binary=first_binary, data_directory=directory / "data") as cluster:
-            tenant = cluster.call_api("POST", "/v1/tenants", {"name": "acme"})
-            descendant = cluster.call_api("POST", "/v1/tenants/acme/tokens", {"access": "write"}, token=tenant["token"])
+            cluster.call_api("POST", "/v1/tenants", {"name": "acme"})
+            creator = cluster.call_api("POST", "/v1/tenants/acme/tokens", {"access": "tenant"})
+            descendant = cluster.call_api("POST", "/v1/tenants/acme/tokens", {"access": "write"}, token=creator["token"])
         with start_cluster(data_directory=directory / "data") as cluster:
-            status, _ = cluster.send_request("DELETE", f"/v1/tenants/acme/tokens/{tenant['token_id']}")
+            status, _ = cluster.send_request("DELETE", f"/v1/tenants/acme/tokens/{creator['id']}")
             assert status < 500, f"the revocation returned {status}"
             time.sleep(8)
             try:

@@ -345,10 +345,9 @@ impl Tenant {
         if context.rules_version >= RulesVersion::V3 {
             let end = NameRelease { lsn: Lsn(lsn.0 - 1), time: context.now };
             self.add_ambiguous_range(timeline_id, deleted_at, end);
-            let branch = self.get_branch(principal, new_name)?.into();
-            return Ok(RecordOutcome::Branch { branch, created: false });
+        } else {
+            self.record_ambiguous_range(timeline_id, deleted_at, lsn);
         }
-        self.record_ambiguous_range(timeline_id, deleted_at, lsn);
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 

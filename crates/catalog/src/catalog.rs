@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Command, Effects, PartitionSettings, RecordCommand, RulesVersion, Segment, Tenant,
     access::require_admin,
+    idempotency::OutcomeStore,
     sessions::ClientSessions,
     tenant::{ApplyContext, Lifecycle},
 };
@@ -25,7 +26,7 @@ pub struct Catalog {
     time: Timestamp,
     settings: Arc<PartitionSettings>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
-    tenants: OrdMap<TenantId, Arc<Tenant>>,
+    pub(crate) tenants: OrdMap<TenantId, Arc<Tenant>>,
     /// The evidence on which storage nodes delete a tenant's segments.
     purged_tenants: OrdSet<TenantId>,
     /// Each tenant's earliest deadline.
@@ -43,12 +44,15 @@ pub struct Catalog {
     pub(crate) max_segment_count: usize,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) rules_version: RulesVersion,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub(crate) outcomes: OutcomeStore,
 }
 
 impl Catalog {
     /// Starts an entry: moves the time forward, never back, and applies the deadlines that passed.
     pub fn advance_time(&mut self, time: Timestamp, effects: &mut Effects) {
         self.time = self.time.max(time);
+        self.outcomes.remove_expired_entries(self.time);
         if let Some(tenant) = self.discarded_tenants.last_mut()
             && Arc::make_mut(tenant).free_memory_slice()
         {
@@ -140,12 +144,12 @@ impl Catalog {
         effects: &mut Effects,
     ) -> Result<RecordOutcome> {
         let Some(request_id) = command.request_id else {
-            return self.apply_record(command, effects);
+            return self.apply_record_idempotently(command, effects);
         };
         if let Some(outcome) = self.sessions.get_outcome(&request_id) {
             return outcome;
         }
-        let outcome = self.apply_record(command, effects);
+        let outcome = self.apply_record_idempotently(command, effects);
         // A client retries after `Unavailable` with the same request ID, and that retry may succeed.
         if !outcome.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
             self.sessions.add_outcome(&request_id, outcome.clone(), self.time, self.rules_version);
@@ -153,7 +157,7 @@ impl Catalog {
         outcome
     }
 
-    fn apply_record(
+    pub(crate) fn apply_record(
         &mut self,
         command: RecordCommand,
         effects: &mut Effects,
@@ -264,6 +268,7 @@ impl Catalog {
 
     pub fn get_next_deadline(&self) -> Option<Timestamp> {
         let deadline = self.deadlines.get_min().map(|&(time, _)| time);
+        let deadline = deadline.into_iter().chain(self.outcomes.get_next_expiry()).min();
         if self.discarded_tenants.is_empty() { deadline } else { Some(self.time) }
     }
 

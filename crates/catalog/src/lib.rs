@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - It is deterministic and performs no I/O. Time enters only with the entries.
-//! - A rejected record changes nothing.
+//! - A rejected record changes no tenant.
 //! - A clone costs O(1) and is isolated from later changes, so a snapshot never stalls the log.
 //! - A [`RetentionSnapshot`](pagefork_protocol::retention::RetentionSnapshot) contains every position
 //!   that any later record or lookup accepts.
@@ -16,6 +16,7 @@ mod command;
 mod commits;
 mod deadlines;
 mod history;
+mod idempotency;
 mod lookups;
 mod name_history;
 mod nested_names;

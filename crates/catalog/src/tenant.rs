@@ -6,7 +6,7 @@ use arcstr::ArcStr;
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     backup::{PinHistory, PinId, RestoreSource},
-    record::{IdempotencyKey, Record, RecordOutcome},
+    record::{IdempotencyKey, Record, RecordOutcome, StoredOutcome},
     tenant::{Engine, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate, TenantUsage},
 };
 use pagefork_types::{
@@ -19,6 +19,7 @@ use crate::{
     Effects, PartitionSettings, RecordCommand, RulesVersion,
     access::{require_admin, require_tenant_scope},
     deadlines::Deadline,
+    idempotency::{IDEMPOTENCY_WINDOW, compute_key},
     name_history::NameHistory,
     nested_names::NameRule,
     pins::Pin,
@@ -30,7 +31,6 @@ use crate::{
     timelines::{BranchState, Timeline},
 };
 
-const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
 /// The longest TTL and retention period: ten years.
 const MAX_DURATION_SECONDS: u64 = 10 * 366 * 24 * 60 * 60;
 
@@ -69,7 +69,7 @@ pub struct Tenant {
     pub(crate) deadlines: OrdSet<(Timestamp, Deadline)>,
     pub(crate) token_generation: u16,
     pub(crate) revoked_tokens: OrdSet<TokenId>,
-    /// The request hash and outcome for each recent idempotency key.
+    /// The request hash and outcome for each recent idempotency key. Empty since `RulesVersion::V3`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) idempotent_outcomes: OrdMap<u64, (u64, RecordOutcome)>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
@@ -224,16 +224,12 @@ impl Tenant {
             return self.dispatch_record(principal, record, context);
         };
 
-        // Each token has its own key space, so one token cannot read another's outcomes.
-        let token_id = principal.get_token().map_or(0, |(id, _)| id.0);
-        let key = key_hash as u64 ^ (key_hash >> 64) as u64 ^ token_id;
+        // Only entries from before `RulesVersion::V3` arrive here with a key.
+        let key = compute_key(principal, key_hash);
         if let Some((original_hash, outcome)) = self.idempotent_outcomes.get(&key) {
-            ensure!(
-                *original_hash == request_hash,
-                InvalidArgument,
-                "the Idempotency-Key was already used for a different request"
-            );
-            return Ok(outcome.clone());
+            let outcome =
+                StoredOutcome { request_hash: *original_hash, result: Ok(outcome.clone()) };
+            return outcome.replay_result(request_hash);
         }
         let outcome = self.dispatch_record(principal, record, context)?;
         self.idempotent_outcomes.insert(key, (request_hash, outcome.clone()));
@@ -339,6 +335,14 @@ impl Tenant {
                 require_admin(principal)?;
                 self.rotate_tokens(context)?;
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
+            }
+            Record::StoreOutcome(result) => *result,
+            Record::AddPredecessors(_) => {
+                Err(error!(InvalidArgument, "only the partition applies this record"))
+            }
+            Record::RevokeInitialToken { token_id } => {
+                self.check_descendants_are_known(token_id)?;
+                self.dispatch_record(principal, Record::RevokeToken { token_id }, context)
             }
             Record::RevokeToken { token_id } => {
                 require_tenant_scope(principal)?;

@@ -3,7 +3,7 @@
 //! A forced recovery can lose rotations whose tokens are in use. Those stay valid until the next rotation,
 //! which must not issue one of them again, and after which only its own generation is accepted.
 
-use pagefork_types::{Result, ensure, mix_bits};
+use pagefork_types::{Result, TokenId, ensure, mix_bits};
 
 use crate::{RulesVersion, Tenant, tenant::ApplyContext};
 
@@ -11,6 +11,21 @@ use crate::{RulesVersion, Tenant, tenant::ApplyContext};
 const MIN_SKIPPED_GENERATION_COUNT: u16 = 4096;
 
 impl Tenant {
+    /// Fails if `token_id` belongs to a valid generation that may have begun under 0.1.0, whose tokens do not
+    /// record their creators. The first rotation since `RulesVersion::V2` skips beyond all of those.
+    pub(crate) fn check_descendants_are_known(&self, token_id: TokenId) -> Result<()> {
+        ensure!(
+            self.creation_nonce.is_some()
+                || !(self.token_generation..MIN_SKIPPED_GENERATION_COUNT)
+                    .contains(&token_id.get_generation())
+                || self.revoked_tokens.contains(&token_id),
+            InvalidArgument,
+            "nothing was revoked: this tenant token precedes an upgrade, so the tokens that it created may not \
+             record their creator; revoke it together with all of them by `pagefork token rotate`"
+        );
+        Ok(())
+    }
+
     pub(crate) fn rotate_tokens(&mut self, context: &ApplyContext) -> Result<()> {
         let remaining_count = u16::MAX - self.token_generation;
         ensure!(

@@ -33,6 +33,7 @@ pub enum RulesVersion {
     /// - A fork with `if_not_exists` renews an existing branch whose parent is deleted.
     V2,
     /// - A position before a fork's creation or an undelete is refused, whatever data the name had.
+    /// - The partition keeps the outcomes of idempotency keys, final refusals too, within a memory limit.
     V3,
 }
 
@@ -68,6 +69,7 @@ impl Catalog {
         }
         if self.rules_version < RulesVersion::V3 && version >= RulesVersion::V3 {
             self.modify_all_tenants(effects, |tenant, _| tenant.name_history = Default::default());
+            self.migrate_outcomes(effects);
         }
         self.rules_version = self.rules_version.max(version);
     }

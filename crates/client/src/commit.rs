@@ -6,7 +6,7 @@ use bytes::Bytes;
 use pagefork_protocol::{
     lookup::SnapshotInfo,
     quota::Rate,
-    record::{AppendRecord, Commit, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
+    record::{AppendRecord, Commit, IdempotencyKey, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     tenant::{Engine, Principal, TimelineAttributes},
 };
 use pagefork_types::{
@@ -56,6 +56,7 @@ pub struct CommitBuilder {
     may_use_storage_reserve: bool,
     /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
     is_admitted: bool,
+    idempotency_key: Option<IdempotencyKey>,
 }
 
 impl CommitBuilder {
@@ -73,6 +74,7 @@ impl CommitBuilder {
             inline_pages: PageBatchBuilder::default(),
             cached_pages: Vec::new(),
             chunk_pages: PageBatchBuilder::default(),
+            idempotency_key: None,
             stage_id: None,
             stage_renewal: JoinSet::new(),
             chunks_in_flight: JoinSet::new(),
@@ -82,6 +84,11 @@ impl CommitBuilder {
     /// Lets a change that deletes data exceed the tenant's storage quota. Precedes the first page.
     pub fn allow_storage_reserve(&mut self) {
         self.may_use_storage_reserve = true;
+    }
+
+    /// The commit fails with `OutcomeUnknown`, and is not applied, if `key` already has an outcome.
+    pub fn set_idempotency_key(&mut self, key: Option<IdempotencyKey>) {
+        self.idempotency_key = key;
     }
 
     /// Writes a page. Page numbers must ascend. After an error, drop the builder.
@@ -157,7 +164,7 @@ impl CommitBuilder {
                 tenant_id,
                 principal: self.principal,
                 request_id: None,
-                idempotency_key: None,
+                idempotency_key: self.idempotency_key,
                 record: Record::Commit(commit.clone()),
                 undelete_lsn: info.undelete_lsn,
                 release_lock: lock.as_ref().map(|lock| lock.0.owner),

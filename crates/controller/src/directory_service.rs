@@ -9,10 +9,10 @@ use pagefork_protocol::{
     backup::GetMapVersion,
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
-        DirectoryEntry, DirectoryRequestKey, ListTenants, PurgeTenant, ResolveTenant,
-        RestoreTenant, WatchDirectory,
+        DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListTenants, PurgeTenant,
+        ResolveTenant, RestoreTenant, WatchDirectory,
     },
-    record::{AppendRecord, RecordOutcome},
+    record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
     ticket::{Ticket, Ticketed},
 };
@@ -30,6 +30,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(500);
 const DEADLINE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, IsRequestKeyUsed { request_key }| {
+            controller.group.confirm_leadership().await?;
+            Ok(controller.state_machine.read_state().directory.is_request_key_used(request_key))
+        },
+    );
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, Ticketed { ticket, request }| {
@@ -170,16 +177,23 @@ impl Controller {
         operation: &Operation,
     ) -> Result<RecordResult> {
         let tenant_id = operation.entry.id;
-        let request = AppendRecord {
+        let create_request = |record| AppendRecord {
             tenant_id,
             principal: Principal::Admin,
             request_id: None,
             idempotency_key: None,
-            record: operation.create_record(operation_id),
+            record,
             undelete_lsn: None,
             release_lock: None,
             known_lsn: None,
         };
+        let predecessor_ids =
+            self.state_machine.read_state().directory.list_predecessors(&operation.entry);
+        let request = create_request(operation.create_record(operation_id));
+        if !predecessor_ids.is_empty() && !matches!(request.record, Record::DeleteTenant { .. }) {
+            let request = create_request(Record::AddPredecessors(predecessor_ids));
+            self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await?;
+        }
         match self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await {
             Ok(response) => Ok(Ok(match response.outcome {
                 RecordOutcome::TenantDeleted { restorable_until } => restorable_until,

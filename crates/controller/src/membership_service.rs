@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
-    AnnounceShutdown, DrainNode, GetControllerStatus, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeInfo,
-    NodeRole, NodeState, RemoveNode, SendHeartbeat,
+    AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, MIN_HEARTBEAT_INTERVAL,
+    MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, SendHeartbeat,
 };
 use pagefork_protocol::ticket::Ticketed;
 use pagefork_rpc::Router;
@@ -25,6 +25,7 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_heartbeat);
     router.add_route(controller.clone(), Controller::handle_shutdown);
     router.add_route(controller.clone(), Controller::drain_node);
+    router.add_route(controller.clone(), Controller::drain_node_once);
     router.add_route(controller.clone(), Controller::remove_node);
     router.add_route(
         controller.clone(),
@@ -81,6 +82,16 @@ impl Controller {
     ) -> Result<NodeInfo> {
         let DrainNode { node_id, is_draining } = request;
         self.propose_once(ticket, Command::SetDraining { node_id, is_draining }).await?;
+        self.state_machine.read_state().membership.require_node(node_id).cloned()
+    }
+
+    async fn drain_node_once(
+        self: Arc<Self>,
+        Ticketed { ticket, request }: Ticketed<DrainNodeOnce>,
+    ) -> Result<NodeInfo> {
+        let DrainNodeOnce { request_key, drain: DrainNode { node_id, is_draining } } = request;
+        let command = Box::new(Command::SetDraining { node_id, is_draining });
+        self.propose_once(ticket, Command::ApplyWithKey { request_key, command }).await?;
         self.state_machine.read_state().membership.require_node(node_id).cloned()
     }
 

@@ -34,6 +34,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<cluster::SendHeartbeat>();
     fuzz_request::<cluster::AnnounceShutdown>();
     fuzz_request::<cluster::DrainNode>();
+    fuzz_request::<cluster::DrainNodeOnce>();
     fuzz_request::<cluster::RemoveNode>();
     fuzz_request::<cluster::GetControllerStatus>();
     fuzz_request::<cluster::GetPartitionStatus>();
@@ -42,6 +43,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<directory::PurgeTenant>();
     fuzz_request::<directory::RestoreTenant>();
     fuzz_request::<directory::ResolveTenant>();
+    fuzz_request::<directory::IsRequestKeyUsed>();
     fuzz_request::<directory::ListTenants>();
     fuzz_request::<directory::WatchDirectory>();
     fuzz_request::<history::ListHistory>();
@@ -61,6 +63,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<quota::ReportUsage>();
     fuzz_request::<quota::ListBusiestTenants>();
     fuzz_request::<record::AppendRecord>();
+    fuzz_request::<record::FindOutcome>();
     fuzz_request::<retention::GetAncestry>();
     fuzz_request::<retention::GetRetention>();
     fuzz_request::<retention::ListReplacedSegments>();

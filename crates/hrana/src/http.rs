@@ -20,7 +20,10 @@ use crate::{
     Service,
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
-    path::{DatabasePath, parse_database_path, split_endpoint},
+    path::{
+        DatabasePath, create_ambiguity_error, may_lack_last_segment, parse_database_path,
+        split_endpoint,
+    },
     websocket,
 };
 
@@ -71,6 +74,12 @@ async fn serve_endpoint(
     let token = authorization.and_then(|value| parse_bearer_token(value.as_bytes()));
     let Access { tenant_id, principal, .. } =
         service.authenticator.authenticate(token, &tenant_name).await?;
+    if position == pagefork_protocol::tenant::Position::Head
+        && may_lack_last_segment(parts.uri.path())
+        && service.authenticator.has_nested_name(tenant_id, principal, &branch_name).await?
+    {
+        return Err(create_ambiguity_error(&tenant_name, &branch_name).into());
+    }
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let target = service.create_target(branch, position, token.unwrap_or_default());
     let mut permit = service.memory_limiter.create_empty_permit(tenant_id);

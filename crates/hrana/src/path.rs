@@ -10,7 +10,7 @@
 use std::borrow::Cow;
 
 use pagefork_protocol::tenant::Position;
-use pagefork_types::{Lsn, Result, ensure, error, validate_branch_name};
+use pagefork_types::{Error, Lsn, Result, ensure, error, validate_branch_name};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +89,22 @@ pub fn parse_database_path(path: &str) -> Result<DatabasePath<'_>> {
     Ok(DatabasePath { tenant_name: decode_name(tenant)?, branch_name, position })
 }
 
+/// Returns whether `@libsql/client` may have sent `path` for a longer name. It uses only this endpoint.
+pub fn may_lack_last_segment(path: &str) -> bool {
+    (path.strip_suffix("/v2/pipeline").and_then(|database| decode_name(database).ok()))
+        .is_some_and(|database| !database.trim_end_matches('/').ends_with(SLASH_SUBSTITUTE))
+}
+
+pub fn create_ambiguity_error(tenant_name: &str, branch_name: &str) -> Error {
+    error!(
+        InvalidArgument,
+        "the URL is ambiguous: a branch's name starts with \"{branch_name}/\", and some clients drop the \
+         last segment of a URL without a trailing slash. For that branch, add the trailing slash; for \
+         {branch_name:?}, use {}",
+        format_branch_path(tenant_name, branch_name, true)
+    )
+}
+
 fn split_last_segment(path: &str) -> (&str, &str) {
     let path = path.trim_end_matches('/');
     path.rsplit_once('/').unwrap_or(("", path))
@@ -115,6 +131,8 @@ mod tests {
         let names = ["main", "v2", "at", "v2/pipeline", "x/at/5", "x/at", "a%2Fb#1", "@größe/分支"];
         for (name, has_nested_name) in names.into_iter().flat_map(|it| [(it, false), (it, true)]) {
             let path = format_branch_path("t", name, has_nested_name);
+            assert_eq!(may_lack_last_segment(&format!("{path}v2/pipeline")), !has_nested_name);
+            assert!(!may_lack_last_segment(&format!("{path}v3/pipeline")));
             for endpoint in ["v2", "v2/pipeline", "v3/cursor", "/v3/pipeline"] {
                 let head_path = format!("{path}{endpoint}");
                 assert_eq!(parse_path(&head_path), Ok((name.into(), Position::Head)));

@@ -7,7 +7,8 @@ use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint},
     lookup::{GetBranch, GetWrittenPages, IsTimelinePurged, ReleaseLock, RenewLock},
     record::{
-        AppendRecord, AppendResponse, GetSessionGeneration, MAX_RECORD_PAGE_BYTES, RecordOutcome,
+        AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
+        RecordOutcome,
     },
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     tenant::Principal,
@@ -42,6 +43,12 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let partition = node.find_partition(request.partition_id)?;
         partition.group.confirm_leadership().await?;
         Ok(partition.machine.0.read().catalog.get_session_generation())
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: FindOutcome| {
+        let partition = node.find_partition(request.partition_id)?;
+        partition.group.confirm_leadership().await?;
+        partition.install_rules().await?;
+        partition.machine.0.read().catalog.find_outcome(&request)
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTimelinePurged| {
         let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;

@@ -249,6 +249,14 @@ pub struct DrainNode {
 }
 define_request!(102, DrainNode => NodeInfo, needs_ticket = true);
 
+/// A [`DrainNode`] that has one result for each `request_key` within ten minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DrainNodeOnce {
+    pub request_key: u64,
+    pub drain: DrainNode,
+}
+define_request!(108, DrainNodeOnce => NodeInfo, needs_ticket = true);
+
 /// Removes a node from the map. Fails with `NodeRequired` unless it is drained. Succeeds if an earlier
 /// request has removed it.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -85,6 +85,13 @@ pub struct RestoreTenant {
 }
 define_request!(112, RestoreTenant => DirectoryEntry, needs_ticket = true);
 
+/// Returns whether a change with `request_key` is in progress or has an outcome.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsRequestKeyUsed {
+    pub request_key: DirectoryRequestKey,
+}
+define_request!(109, IsRequestKeyUsed => bool);
+
 /// A linearizable lookup of a live tenant.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResolveTenant {

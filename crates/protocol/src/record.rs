@@ -51,12 +51,48 @@ pub struct GetSessionGeneration {
 }
 define_request!(203, GetSessionGeneration => SessionGeneration);
 
-/// A client's `Idempotency-Key` header. The catalog replays the outcome for the same key and
-/// request for ten minutes, and rejects the same key with another request.
+/// A client's `Idempotency-Key` header. The catalog replays the outcome or the final refusal for the same
+/// key and request for ten minutes, and rejects the same key with another request.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IdempotencyKey {
     pub key_hash: u128,
     pub request_hash: u64,
+}
+
+/// What the catalog keeps for an [`IdempotencyKey`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoredOutcome {
+    pub request_hash: u64,
+    pub result: Result<RecordOutcome>,
+}
+
+impl StoredOutcome {
+    /// Returns the response to a request with the same key.
+    pub fn replay_result(self, request_hash: u64) -> Result<RecordOutcome> {
+        ensure!(
+            self.request_hash == request_hash,
+            InvalidArgument,
+            "the Idempotency-Key was already used for a different request"
+        );
+        self.result
+    }
+}
+
+/// Looks up a key in tenants of one partition, which may be deleted or purged. It checks no revocation.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindOutcome {
+    pub partition_id: PartitionId,
+    pub tenant_ids: Vec<TenantId>,
+    pub principal: Principal,
+    pub key_hash: u128,
+}
+define_request!(207, FindOutcome => OutcomeLookup);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutcomeLookup {
+    pub outcome: Option<StoredOutcome>,
+    /// See [`Record::AddPredecessors`]. Those of the first tenant.
+    pub predecessor_ids: Vec<TenantId>,
 }
 
 /// Answered once a majority has synced the record and the catalog has accepted it.
@@ -163,6 +199,14 @@ pub enum Record {
         settings: TenantSettings,
         creation_nonce: u64,
     },
+    /// Changes nothing, and has this result, which its [`IdempotencyKey`] then keeps.
+    StoreOutcome(Box<Result<RecordOutcome>>),
+    /// Names the tenants that recently had the tenant's name, and so may have outcomes of the administrator's
+    /// requests for it. Precedes `CreateTenant` or `RestoreTenant`. Idempotent. Outcome: `Done`.
+    AddPredecessors(Vec<TenantId>),
+    /// A `RevokeToken` for the first token of a generation. Rejected if tokens that were created from it
+    /// may not record that.
+    RevokeInitialToken { token_id: TokenId },
 }
 
 /// What a client saw of the branches that its record names.
@@ -227,6 +271,7 @@ impl Record {
                 | Self::PurgeBranch { .. }
                 | Self::RestoreBranch { .. }
                 | Self::Conditional(_)
+                | Self::StoreOutcome(_)
         )
     }
 

@@ -11,6 +11,7 @@ use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
+    record::IdempotencyKey,
     storage::MAX_PAGES_PER_READ,
     tenant::{Engine, Position, TimelineAttributes},
 };
@@ -131,17 +132,22 @@ impl SqliteEngine {
 impl DatabaseImport {
     /// Commits the file whose content is `chunks`, unless one of them is an error. Returns the commit's
     /// LSN and the database's size. With `is_inspected`, the client has run the [`OverflowScan`] and
-    /// erased what is safe to erase, so the file is stored unchanged.
+    /// erased what is safe to erase, so the file is stored unchanged. `create_key` runs after the last chunk.
     pub async fn import_file(
         self,
         chunks: impl Stream<Item = Result<Bytes>> + Send + Unpin + 'static,
         file_bytes: Option<u64>,
         is_inspected: bool,
+        create_key: impl FnOnce() -> Option<IdempotencyKey> + Send + 'static,
     ) -> Result<(Lsn, u64)> {
         let (engine, tenant_id) = (self.engine.clone(), self.base.get_tenant_id());
         let quota = engine.get_tenant_quota(tenant_id);
         engine
-            .run_task(tenant_id, &quota, self.commit_chunks(chunks, file_bytes, is_inspected))
+            .run_task(
+                tenant_id,
+                &quota,
+                self.commit_chunks(chunks, file_bytes, is_inspected, create_key),
+            )
             .await
     }
 
@@ -150,6 +156,7 @@ impl DatabaseImport {
         mut chunks: impl Stream<Item = Result<Bytes>> + Unpin,
         file_bytes: Option<u64>,
         is_inspected: bool,
+        create_key: impl FnOnce() -> Option<IdempotencyKey>,
     ) -> Result<(Lsn, u64)> {
         let page_size = self.base.get_info().layout.page_size as usize;
         let mut buffer = Vec::new();
@@ -212,6 +219,7 @@ impl DatabaseImport {
             page_count,
             engine_tag: generate_import_tag(self.base.get_info().attributes.engine_tag),
         };
+        writer.builder.set_idempotency_key(create_key());
         let Self { engine, branch, lock, .. } = self;
         let (task_engine, tenant_id) = (engine.clone(), branch.tenant_id);
         let commit = async move {

@@ -62,6 +62,26 @@ pub enum ErrorCode {
     PreconditionFailed,
 }
 
+impl ErrorCode {
+    /// Returns whether the error stays the outcome of its `Idempotency-Key`. Clients repeat a request under
+    /// the same key after the other errors, and expect it to apply.
+    pub fn is_final_refusal(&self) -> bool {
+        matches!(
+            self,
+            Self::InvalidArgument
+                | Self::TooLarge
+                | Self::PermissionDenied
+                | Self::BranchNotFound
+                | Self::AlreadyExists
+                | Self::Protected
+                | Self::PositionNotRetained
+                | Self::HeadMoved
+                | Self::TimelineReplaced
+                | Self::PreconditionFailed
+        )
+    }
+}
+
 impl Error {
     pub fn new(code: ErrorCode, message: impl Into<String>) -> Self {
         Self { code, message: message.into() }

@@ -134,7 +134,10 @@ impl Fixture {
         let new_snapshot = codec::encode(&self.catalog);
         assert_eq!((&outcome, &new_snapshot), (&replica_outcome, &codec::encode(&replica)));
         assert!(
-            outcome.is_ok() || command.request_id.is_some() || new_snapshot == snapshot,
+            outcome.is_ok()
+                || command.request_id.is_some()
+                || command.idempotency_key.is_some()
+                || new_snapshot == snapshot,
             "{command:?}"
         );
         outcome

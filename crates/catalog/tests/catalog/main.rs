@@ -4,6 +4,7 @@ mod branches;
 mod commits;
 mod delayed_requests;
 mod fixture;
+mod idempotency;
 mod nested_names;
 mod ownership;
 mod parents;

@@ -27,3 +27,23 @@ fn revoke_the_tokens_of_rotations_that_a_recovery_lost() {
         assert_eq!(lost_tokens.map(is_admitted), [false; 3]);
     }
 }
+
+#[test]
+fn refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown() {
+    let revoke_token = |fixture: &mut Fixture| {
+        let token_id = TokenId::new(fixture.get_tenant().get_info().token_generation, u64::MAX);
+        fixture.append_record(Record::RevokeInitialToken { token_id })
+    };
+    revoke_token(&mut Fixture::new()).unwrap();
+
+    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::V1);
+    let info = fixture.get_tenant().get_info();
+    fixture.tenant_id.0 += 1;
+    let (engine, layout, settings) = (info.engine, info.layout, info.settings);
+    fixture.append_record(Record::LegacyCreateTenant { engine, layout, settings }).unwrap();
+    fixture.append_record(Record::RevokeAllTokens).unwrap();
+    fixture.set_rules(pagefork_catalog::RulesVersion::CURRENT);
+    assert!(revoke_token(&mut fixture).unwrap_err().message.contains("token rotate"));
+    fixture.append_record(Record::RevokeAllTokens).unwrap();
+    revoke_token(&mut fixture).unwrap();
+}

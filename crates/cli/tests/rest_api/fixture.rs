@@ -139,3 +139,45 @@ pub fn assert_sql_rejected<T: Debug>(result: Result<T, ApiError>, expected_text:
     assert!(matches!(error, ApiError::Response { .. } | ApiError::Sql(_)), "{error:?}");
     assert!(error.to_string().contains(expected_text), "{error:?}");
 }
+
+/// Forks `main` with the record, and the hashes of the `Idempotency-Key` `key`, that 0.1.0 used.
+pub async fn append_legacy_fork(fixture: &Fixture, name: &str, key: &str) {
+    use pagefork_protocol::{
+        record::{AppendRecord, Fork, IdempotencyKey, Record},
+        tenant::{Position, Principal},
+    };
+    use pagefork_types::{TenantId, codec::encode};
+
+    let record = Record::LegacyFork(Fork {
+        name: Some(name.into()),
+        parent: "main".into(),
+        position: Position::Head,
+        ttl_seconds: None,
+        if_not_exists: false,
+    });
+    let [key_hash, request_hash] = [encode(key), encode(&record)].map(|bytes| {
+        let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &bytes);
+        u128::from_le_bytes(*hash.as_ref().first_chunk().unwrap())
+    });
+    let request = AppendRecord {
+        tenant_id: TenantId(fixture.tenant.tenant.id),
+        principal: Principal::Admin,
+        request_id: None,
+        idempotency_key: Some(IdempotencyKey { key_hash, request_hash: request_hash as u64 }),
+        record,
+        undelete_lsn: None,
+        release_lock: None,
+        known_lsn: None,
+    };
+    let cluster = &fixture.cluster;
+    let mut node_ids = cluster.list_node_ids(NodeRole::Log).into_iter().cycle();
+    let append_record = async || {
+        let address = cluster.get_node(node_ids.next().unwrap()).address;
+        cluster
+            .get_rpc_client()
+            .call(&address, &request, pagefork_test_support::TEST_TIMEOUT)
+            .await
+            .is_ok()
+    };
+    pagefork_test_support::wait_until(append_record, pagefork_test_support::TEST_TIMEOUT).await;
+}

@@ -155,8 +155,23 @@ impl Directory {
         stable_ids.map(|id| (id, live_ids.contains(&id))).collect()
     }
 
+    pub fn is_request_key_used(&self, request_key: DirectoryRequestKey) -> bool {
+        self.outcomes.contains_key(&request_key)
+    }
+
     pub fn get_outcome(&self, request_key: DirectoryRequestKey) -> Option<Result<DirectoryEntry>> {
         self.outcomes.get(&request_key)?.clone()
+    }
+
+    /// Returns the other tenants that have had the name of `entry` within [`OUTCOME_RETENTION`]. For a
+    /// reused name, it visits every outcome.
+    pub fn list_predecessors(&self, entry: &DirectoryEntry) -> Vec<TenantId> {
+        if !self.name_changes.has_change(&entry.name) {
+            return Vec::new();
+        }
+        let changed_entries = self.outcomes.values().flatten().flatten();
+        let predecessors = changed_entries.filter(|it| it.name == entry.name && it.id != entry.id);
+        BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
     }
 
     /// Returns the operations in progress whose ID is greater than `after_id`.
@@ -216,7 +231,7 @@ impl Directory {
         excluded_partition_ids: &BTreeSet<PartitionId>,
         now: Timestamp,
     ) -> Result<()> {
-        if self.outcomes.contains_key(&request_key) {
+        if self.is_request_key_used(request_key) {
             return Ok(());
         }
         membership.check_partitions_exist()?;

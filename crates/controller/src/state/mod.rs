@@ -98,6 +98,11 @@ pub(crate) enum Command {
         map_version: u64,
     },
     ChangeTokenKeys(ChangeTokenKeys),
+    /// Applies `command`, unless `request_key` has had a result within [`directory::OUTCOME_RETENTION`].
+    ApplyWithKey {
+        request_key: u64,
+        command: Box<Command>,
+    },
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -249,6 +254,11 @@ impl ControllerState {
                 self.directory.finish_change(operation_id, result, self.time)
             }
             Command::ApplyOnce { ticket, command } => self.apply_once(ticket, *command)?,
+            Command::ApplyWithKey { request_key: nonce, command } => {
+                let deadline = self.time + directory::OUTCOME_RETENTION;
+                let ticket = self.ticket_results.keys().find(|ticket| ticket.nonce == nonce);
+                self.apply_once(ticket.copied().unwrap_or(Ticket { deadline, nonce }), *command)?
+            }
             Command::SetFoundingId(founding_id) => self.membership.set_founding_id(founding_id),
             Command::MarkFounded(partition_ids) => self.membership.mark_founded(&partition_ids),
             Command::ReplacePartition(partition_id) => {

@@ -27,6 +27,10 @@ impl NameChanges {
         self.last_version
     }
 
+    pub(super) fn has_change(&self, name: &str) -> bool {
+        self.versions.contains_key(name)
+    }
+
     pub(super) fn skip_versions(&mut self, min_version: u64) {
         self.last_version = self.last_version.max(min_version);
     }

@@ -5,11 +5,15 @@
 use aws_lc_rs::digest::{SHA256, digest};
 use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
-use pagefork_protocol::record::{IdempotencyKey, Record};
-use pagefork_types::{Result, codec, ensure};
+use pagefork_auth::Access;
+use pagefork_protocol::{
+    record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
+    tenant::Principal,
+};
+use pagefork_types::{ErrorCode, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
-use super::request::RequestContext;
+use super::{RestState, request::RequestContext};
 
 const MAX_KEY_BYTES: usize = 255;
 
@@ -31,12 +35,77 @@ fn get_key(headers: &HeaderMap) -> Result<Option<&[u8]>> {
 
 pub(super) fn create_record_key(
     headers: &HeaderMap,
-    record: &Record,
+    request: &impl Serialize,
 ) -> Result<Option<IdempotencyKey>> {
     Ok(get_key(headers)?.map(|key| IdempotencyKey {
         key_hash: compute_hash(&key),
-        request_hash: compute_hash(record) as u64,
+        request_hash: compute_hash(request) as u64,
     }))
+}
+
+/// Returns the `request_hash` that an earlier release gave the same request, if that differs.
+fn compute_legacy_hash(record: &Record) -> Option<u64> {
+    let legacy_record = match record.clone() {
+        Record::Fork(fork) => Record::LegacyFork(fork),
+        Record::RestoreBranch { name, timeline_id, new_name } => {
+            Record::LegacyRestoreBranch { name, timeline_id, new_name }
+        }
+        Record::RevokeInitialToken { token_id } => Record::RevokeToken { token_id },
+        _ => return None,
+    };
+    Some(compute_hash(&legacy_record) as u64)
+}
+
+/// Returns the outcome of a key. The admin token selects a tenant by its name, so its outcome may be in a
+/// former tenant of that name. Those apply no more records, so their absent outcomes stay absent.
+pub(super) async fn find_outcome(
+    state: &RestState,
+    Access { tenant_id, principal, .. }: Access,
+    key_hash: u128,
+) -> Result<Option<StoredOutcome>> {
+    let query_tenants = |tenant_ids: Vec<TenantId>| async move {
+        let partition_id = tenant_ids[0].get_partition_id();
+        let request = FindOutcome { partition_id, tenant_ids, principal, key_hash };
+        state.cluster.query_partition(partition_id, &request).await
+    };
+    let OutcomeLookup { mut outcome, mut predecessor_ids } = query_tenants(vec![tenant_id]).await?;
+    while outcome.is_none()
+        && principal == Principal::Admin
+        && let Some(partition_id) = predecessor_ids.last().map(|id| id.get_partition_id())
+    {
+        let tenant_ids =
+            predecessor_ids.extract_if(.., |id| id.get_partition_id() == partition_id).collect();
+        outcome = query_tenants(tenant_ids).await?.outcome;
+    }
+    Ok(outcome)
+}
+
+/// Appends `record`, unless `key` has an outcome.
+pub(super) async fn append_record_once(
+    state: &RestState,
+    access: Access,
+    record: &Record,
+    key: Option<IdempotencyKey>,
+) -> Result<RecordOutcome> {
+    let append =
+        state.client.append_record(access.tenant_id, access.principal, record.clone(), key);
+    let Some(IdempotencyKey { key_hash, request_hash }) = key else { return append.await };
+    let replay_outcome = |outcome: StoredOutcome| {
+        let legacy_hash = compute_legacy_hash(record).filter(|&hash| hash == outcome.request_hash);
+        outcome.replay_result(legacy_hash.unwrap_or(request_hash))
+    };
+    if access.principal == Principal::Admin
+        && let Some(outcome) = find_outcome(state, access, key_hash).await?
+    {
+        return replay_outcome(outcome);
+    }
+    match append.await {
+        // The catalog takes a legacy hash for that of a different request.
+        Err(error) if error.code == ErrorCode::InvalidArgument => {
+            find_outcome(state, access, key_hash).await?.map_or(Err(error), replay_outcome)
+        }
+        result => result,
+    }
 }
 
 /// Returns a hash of the header and `request`, or a random number if there is no header.

@@ -9,6 +9,7 @@ mod cluster_metrics;
 mod error;
 mod history;
 mod idempotency;
+mod import_key;
 mod keys;
 mod nodes;
 mod operations;
@@ -154,7 +155,9 @@ fn add_common_definitions(document: &mut openapi::OpenApi) {
         .schema(Some(<String as utoipa::PartialSchema>::schema()))
         .build();
     for path in document.paths.paths.values_mut() {
-        for operation in [&mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten() {
+        for operation in
+            [&mut path.put, &mut path.post, &mut path.patch, &mut path.delete].into_iter().flatten()
+        {
             operation.parameters.get_or_insert_default().push(idempotency_key.clone().into());
         }
         let operations =

@@ -7,11 +7,16 @@ use futures_util::future::join_all;
 use pagefork_api::{ClusterStatus, Node, NodeDrain, Partition};
 use pagefork_membership::{Cluster, ClusterHealth};
 use pagefork_protocol::cluster::{
-    DrainNode, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo, Ping, RemoveNode,
+    DrainNode, DrainNodeOnce, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo,
+    Ping, RemoveNode,
 };
-use pagefork_types::{ErrorCode, NodeId};
+use pagefork_types::{ErrorCode, NodeId, Result};
 
-use super::{error::RestResult, request::RestRequest};
+use super::{
+    error::RestResult,
+    idempotency::create_request_key,
+    request::{RequestContext, RestRequest},
+};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -72,8 +77,7 @@ pub(super) async fn drain_node(
     RestRequest { context, path: id, .. }: RestRequest<u32>,
 ) -> RestResult<(StatusCode, Json<NodeDrain>)> {
     context.require_admin(None)?;
-    let request = DrainNode { node_id: NodeId(id), is_draining: true };
-    let node = context.state.cluster.submit_to_controller(&request).await?;
+    let node = submit_drain(&context, DrainNode { node_id: NodeId(id), is_draining: true }).await?;
     Ok((StatusCode::ACCEPTED, Json(NodeDrain { id, version: node.version })))
 }
 
@@ -84,9 +88,13 @@ pub(super) async fn cancel_drain(
     RestRequest { context, path: id, .. }: RestRequest<u32>,
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
-    let request = DrainNode { node_id: NodeId(id), is_draining: false };
-    context.state.cluster.submit_to_controller(&request).await?;
+    submit_drain(&context, DrainNode { node_id: NodeId(id), is_draining: false }).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+async fn submit_drain(context: &RequestContext, drain: DrainNode) -> Result<NodeInfo> {
+    let request_key = create_request_key(context, &("drain", &drain))? as u64;
+    context.state.cluster.submit_to_controller(&DrainNodeOnce { request_key, drain }).await
 }
 
 /// Remove a drained node, or a query node, from the cluster (admin)

@@ -287,10 +287,7 @@ impl RequestContext {
         let (state, record) = (&self.state, &record);
         self.run_with_access(tenant, |access| async move {
             state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
-            state
-                .client
-                .append_record(access.tenant_id, access.principal, record.clone(), key)
-                .await
+            idempotency::append_record_once(state, access, record, key).await
         })
         .await
     }

@@ -6,8 +6,8 @@ use pagefork_api::{
 use pagefork_auth::Access;
 use pagefork_protocol::{
     directory::{
-        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, ListTenants, PurgeTenant,
-        RestoreTenant,
+        CreateTenant, DeleteTenant, DeleteTenantById, DirectoryEntry, IsRequestKeyUsed,
+        ListTenants, PurgeTenant, RestoreTenant,
     },
     quota::Quota,
     record::{Record, RecordOutcome},
@@ -134,9 +134,14 @@ pub(super) async fn delete_tenant(
     context.require_admin(Some(&name))?;
     validate_tenant_name(&name)?;
     let expected_id = context.restrict_precondition(&[])?.tenant_id.map(TenantId);
-    let request_key =
+    let mut request_key =
         create_request_key(&context, &("delete", &name, query.purge, query.id, expected_id))?;
     let cluster = &context.state.cluster;
+    // The key that 0.1.0 gave this request.
+    let legacy_key = create_request_key(&context, &("delete", &name, query.purge, query.id))?;
+    if cluster.query_controller(&IsRequestKeyUsed { request_key: legacy_key }).await? {
+        request_key = legacy_key;
+    }
     match (query.purge, query.id.map(TenantId), expected_id) {
         (purge, None, Some(tenant_id)) => {
             cluster

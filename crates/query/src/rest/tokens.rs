@@ -198,12 +198,16 @@ pub(super) fn create_initial_token(
     tenant_name: &str,
     generation: u16,
 ) -> (String, String) {
-    let token_id = TokenId::new(generation, compute_hash(&tenant_id) as u64);
+    let token_id = compute_initial_token_id(tenant_id, generation);
     let tenant_name = tenant_name.to_owned();
     let (scope, creators) = (TokenScope::Tenant, TokenCreators::default());
     let grant = TenantGrant { tenant_id, tenant_name, token_id, scope, creators };
     let (token, _) = context.state.authenticator.get_signer().create_tenant_token(grant, None);
     (format_token_id(tenant_id, token_id), token)
+}
+
+fn compute_initial_token_id(tenant_id: TenantId, generation: u16) -> TokenId {
+    TokenId::new(generation, compute_hash(&tenant_id) as u64)
 }
 
 /// Revoke a token, and every token that was created from it
@@ -219,7 +223,12 @@ pub(super) async fn revoke_token(
         let message = format!("tenant {tenant:?} has no token with this id");
         RestError::new(StatusCode::NOT_FOUND, "token_not_found", message)
     })?;
-    context.append_record(&tenant, Record::RevokeToken { token_id }).await?;
+    let record = if token_id == compute_initial_token_id(info.id, token_id.get_generation()) {
+        Record::RevokeInitialToken { token_id }
+    } else {
+        Record::RevokeToken { token_id }
+    };
+    context.append_record(&tenant, record).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -9,19 +9,24 @@ use axum::{
     http::header,
     response::IntoResponse,
 };
-use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use pagefork_api::{
     DATABASE_CONTENT_TYPE, DatabaseChecksum, ExportOptions, ImportOptions, ImportedDatabase,
     LSN_HEADER,
 };
 use pagefork_auth::{Access, TokenLease};
 use pagefork_client::BranchAddress;
-use pagefork_types::{Result, ensure, error, validate_branch_name};
+use pagefork_protocol::record::StoredOutcome;
+use pagefork_sqlite::DatabaseImport;
+use pagefork_types::{ErrorCode, RequestScope, Result, ensure, error, validate_branch_name};
+use parking_lot::Mutex;
 
 use super::{
     RestState,
     branches::parse_position,
     error::RestResult,
+    idempotency::{create_record_key, find_outcome},
+    import_key::ImportKey,
     request::{NoFields, RestRequest},
 };
 
@@ -51,21 +56,70 @@ async fn run_import(
             .await?;
     validate_branch_name(&name)?;
     context.restrict_precondition(&[])?;
-    let begin_import = |access| {
-        let (engine, branch) = (&state.engine, create_address(access, &name));
-        async move { Ok((access, engine.begin_import(&branch).await?)) }
-    };
-    let (access, import) = context.run_with_access(&tenant, begin_import).await?;
+    let is_inspected = query.inspected;
+    let key =
+        create_record_key(&context.headers, &("import", &name, &query.checksum, is_inspected))?
+            .map(|key| ImportKey { key, is_inspected });
+    let begin_import =
+        |access| begin_import(&state, access, &name, key).map_ok(move |start| (access, start));
+    let (access, start) = context.run_with_access(&tenant, begin_import).await?;
     let file_bytes = body.size_hint().exact();
     let chunks =
         supervise_stream(read_chunks(body, query.checksum), context.create_token_lease(access));
     // The end of the body, which starts the commit, can arrive long after its last chunk.
     let token = context.create_token_lease(access);
     let last_check = async move { stream::iter(token.confirm_token().await.err().map(Err)) };
-    let chunks = chunks.chain(stream::once(last_check).flatten());
-    let (lsn, size_bytes) =
-        import.import_file(Box::pin(chunks), file_bytes, query.inspected).await?;
-    Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
+    let chunks = chunks.chain(stream::once(last_check).flatten()).boxed();
+    let import = match start {
+        ImportStart::New(import) => import,
+        ImportStart::Repeated(key, outcome) => {
+            return Ok(Json(key.replay_import(&state, access, outcome, chunks, file_bytes).await?));
+        }
+    };
+    let checksum = Arc::new(Mutex::new(DatabaseChecksum::default()));
+    let chunks = chunks.inspect_ok({
+        let checksum = checksum.clone();
+        move |chunk| checksum.lock().add_bytes(chunk)
+    });
+    let create_key = move || key.map(|key| key.create_commit_key(&checksum.lock()));
+    let commit = import.import_file(chunks.boxed(), file_bytes, is_inspected, create_key);
+    // A task, so that the response is also stored after a disconnect. One during the upload ends `chunks`.
+    let task = tokio::spawn(RequestScope::new(async move {
+        let (lsn, size_bytes) = commit.await?;
+        if let Some(key) = key {
+            key.store_completion(&state, access, lsn).await;
+        }
+        Ok(Json(ImportedDatabase { lsn: lsn.0, size_bytes }))
+    }));
+    task.await.map_err(|cause| error!(OutcomeUnknown, "the import failed: {cause}"))?
+}
+
+enum ImportStart {
+    New(Box<DatabaseImport>),
+    Repeated(ImportKey, StoredOutcome),
+}
+
+async fn begin_import(
+    state: &RestState,
+    access: Access,
+    name: &str,
+    key: Option<ImportKey>,
+) -> Result<ImportStart> {
+    if let Some(key) = key
+        && let Some(outcome) = find_outcome(state, access, key.key.key_hash).await?
+    {
+        return Ok(ImportStart::Repeated(key, outcome));
+    }
+    match (state.engine.begin_import(&create_address(access, name)).await, key) {
+        (Err(error), Some(key)) if error.code.is_final_refusal() => {
+            Ok(ImportStart::Repeated(key, key.store_refusal(state, access, error).await?))
+        }
+        // A copy of this request may hold the lock, so the refusal is not final.
+        (Err(error), Some(_)) if error.code == ErrorCode::LockTimeout => {
+            Err(error!(Unavailable, "{error}"))
+        }
+        (result, _) => Ok(ImportStart::New(result?.into())),
+    }
 }
 
 /// Export a branch as a SQLite database file

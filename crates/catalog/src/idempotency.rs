@@ -1,0 +1,207 @@
+//! The outcomes of requests with an `Idempotency-Key`. See journal/idempotency.md.
+//!
+//! Invariants:
+//! - The first success or final refusal of a key is its only outcome for [`IDEMPOTENCY_WINDOW`], also if
+//!   its tenant is purged meanwhile.
+//! - No outcome is evicted. When their memory is used up, requests with new keys are refused.
+
+use std::{sync::Arc, time::Duration};
+
+use imbl::{OrdMap, OrdSet, Vector};
+use pagefork_protocol::{
+    record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
+    tenant::Principal,
+};
+use pagefork_types::{Result, TenantId, Timestamp, codec, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Catalog, Effects, RecordCommand, RulesVersion, access::require_admin};
+
+pub(crate) const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
+/// The memory of an outcome's allocation header and index entries.
+const OUTCOME_OVERHEAD_BYTES: u64 = 88;
+/// The limit of a partition whose settings are not installed yet.
+const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 10;
+const MAX_EXPIRIES_PER_ENTRY: usize = 1024;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct OutcomeStore {
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    tenants: OrdMap<TenantId, TenantOutcomes>,
+    /// The time at which each key expires, ascending.
+    expiries: Vector<(Timestamp, TenantId, u64)>,
+    size_bytes: u64,
+    /// The expiry time of each pair of a tenant and its predecessor.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
+    predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct TenantOutcomes {
+    /// Each value is an encoded `StoredOutcome`, which takes a third of the decoded one's memory. A format
+    /// version that adds a field to it must convert them.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
+    by_key: OrdMap<u64, Arc<[u8]>>,
+    size_bytes: u64,
+}
+
+/// Each token has its own key space, so one token cannot read another's outcomes.
+pub(crate) fn compute_key(principal: Principal, key_hash: u128) -> u64 {
+    key_hash as u64 ^ (key_hash >> 64) as u64 ^ principal.get_token().map_or(0, |(id, _)| id.0)
+}
+
+impl OutcomeStore {
+    fn get_outcome(&self, tenant_id: TenantId, key: u64) -> Result<Option<StoredOutcome>> {
+        let bytes = self.tenants.get(&tenant_id).and_then(|tenant| tenant.by_key.get(&key));
+        bytes.map(|bytes| codec::decode(bytes)).transpose()
+    }
+
+    fn add_outcome(
+        &mut self,
+        tenant_id: TenantId,
+        key: u64,
+        outcome: &StoredOutcome,
+        now: Timestamp,
+    ) {
+        let bytes = codec::encode(outcome);
+        let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
+        let tenant = self.tenants.entry(tenant_id).or_default();
+        tenant.by_key.insert(key, bytes.into());
+        tenant.size_bytes += size_bytes;
+        self.size_bytes += size_bytes;
+        self.expiries.push_back((now + IDEMPOTENCY_WINDOW, tenant_id, key));
+    }
+
+    fn add_predecessor(&mut self, pair: (TenantId, TenantId), now: Timestamp) {
+        let expiry_time = now + IDEMPOTENCY_WINDOW;
+        if let Some(previous_time) = self.predecessors.insert(pair, expiry_time) {
+            self.predecessor_expiries.remove(&(previous_time, pair));
+        }
+        self.predecessor_expiries.insert((expiry_time, pair));
+    }
+
+    pub fn get_next_expiry(&self) -> Option<Timestamp> {
+        self.expiries.front().map(|&(time, ..)| time)
+    }
+
+    pub fn remove_expired_entries(&mut self, now: Timestamp) {
+        while let Some(&(time, pair)) = self.predecessor_expiries.get_min()
+            && time <= now
+        {
+            self.predecessor_expiries.remove_min();
+            self.predecessors.remove(&pair);
+        }
+        for _ in 0..MAX_EXPIRIES_PER_ENTRY {
+            let Some(&(_, tenant_id, key)) = self.expiries.front().filter(|it| it.0 <= now) else {
+                return;
+            };
+            self.expiries.pop_front();
+            let tenant = self.tenants.get_mut(&tenant_id).expect("the tenant has an outcome");
+            let bytes = tenant.by_key.remove(&key).expect("a key has one expiry");
+            let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
+            tenant.size_bytes -= size_bytes;
+            self.size_bytes -= size_bytes;
+            if tenant.by_key.is_empty() {
+                self.tenants.remove(&tenant_id);
+            }
+        }
+    }
+}
+
+impl Catalog {
+    pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
+        let (store, key) = (&self.outcomes, compute_key(request.principal, request.key_hash));
+        let outcome =
+            request.tenant_ids.iter().find_map(|&id| store.get_outcome(id, key).transpose());
+        let predecessor_ids = (request.tenant_ids.iter().take(1))
+            .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
+            .map(|(&(_, predecessor_id), _)| predecessor_id);
+        Ok(OutcomeLookup {
+            outcome: outcome.transpose()?,
+            predecessor_ids: predecessor_ids.collect(),
+        })
+    }
+
+    /// Takes over the outcomes that the tenants kept before `RulesVersion::V3`.
+    pub(crate) fn migrate_outcomes(&mut self, effects: &mut Effects) {
+        let now = self.get_time();
+        for (&tenant_id, tenant) in &self.tenants {
+            for (&key, (request_hash, outcome)) in &tenant.idempotent_outcomes {
+                let outcome =
+                    StoredOutcome { request_hash: *request_hash, result: Ok(outcome.clone()) };
+                self.outcomes.add_outcome(tenant_id, key, &outcome, now);
+            }
+        }
+        self.modify_all_tenants(effects, |tenant, _| tenant.idempotent_outcomes.clear());
+    }
+
+    pub(crate) fn apply_record_idempotently(
+        &mut self,
+        mut command: RecordCommand,
+        effects: &mut Effects,
+    ) -> Result<RecordOutcome> {
+        if self.rules_version < RulesVersion::V3 {
+            return self.apply_record(command, effects);
+        }
+        let (tenant_id, principal, now) = (command.tenant_id, command.principal, self.get_time());
+        if let Record::AddPredecessors(predecessor_ids) = command.record {
+            require_admin(principal)?;
+            predecessor_ids
+                .into_iter()
+                .for_each(|id| self.outcomes.add_predecessor((tenant_id, id), now));
+            return Ok(RecordOutcome::Done);
+        }
+        let key =
+            (command.idempotency_key.take()).map(|IdempotencyKey { key_hash, request_hash }| {
+                (compute_key(principal, key_hash), request_hash)
+            });
+        if let Some((key, request_hash)) = key {
+            self.find_tenant(tenant_id, principal)?;
+            if let Some(outcome) = self.outcomes.get_outcome(tenant_id, key)? {
+                // The writer would cache its pages at the LSN of the other commit.
+                ensure!(
+                    !matches!(command.record, Record::Commit(_)),
+                    OutcomeUnknown,
+                    "another request with this Idempotency-Key ended meanwhile; repeat the request for its outcome"
+                );
+                return outcome.replay_result(request_hash);
+            }
+            self.check_outcome_memory(&command)?;
+        }
+        let mut result = self.apply_record(command, effects);
+        if let (Ok(RecordOutcome::Branch { branch, .. }), Some(tenant)) =
+            (&mut result, self.get_tenant(tenant_id))
+        {
+            tenant.complete_branch_info(branch);
+        }
+        let is_final = result.as_ref().err().is_none_or(|error| error.code.is_final_refusal());
+        let Some((key, request_hash)) = key.filter(|_| is_final) else { return result };
+        let outcome = StoredOutcome { request_hash, result };
+        self.outcomes.add_outcome(tenant_id, key, &outcome, now);
+        outcome.result
+    }
+
+    /// Once the partition's outcomes reach their limit, only tenants below an equal share of a further
+    /// quarter may add one. A tenant's branch operations cannot prevent the revocation of their token.
+    fn check_outcome_memory(&self, command: &RecordCommand) -> Result<()> {
+        let store = &self.outcomes;
+        let mut max_bytes =
+            (self.get_settings().max_backlog_bytes / 4 * 3).max(MIN_MEMORY_LIMIT_BYTES);
+        let share_bytes = max_bytes / 4 / store.tenants.len().max(1) as u64;
+        if !command.record.is_branch_operation() {
+            if command.principal == Principal::Admin {
+                return Ok(());
+            }
+            max_bytes += max_bytes / 4;
+        }
+        let tenant_bytes = store.tenants.get(&command.tenant_id).map_or(0, |it| it.size_bytes);
+        ensure!(
+            store.size_bytes < max_bytes || tenant_bytes <= share_bytes,
+            QuotaExceeded,
+            "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \
+             and its log partition has no memory for more; retry later"
+        );
+        Ok(())
+    }
+}

@@ -1,0 +1,83 @@
+use std::time::Duration;
+
+use pagefork_catalog::{Command, PartitionSettings, RecordCommand, RulesVersion};
+use pagefork_protocol::record::{Fork, IdempotencyKey, Record, RecordOutcome};
+use pagefork_types::{ErrorCode, Result, TenantId, codec};
+
+use crate::fixture::*;
+
+const WINDOW: Duration = Duration::from_secs(600);
+
+/// Omits the fixture's snapshot round trip, whose time grows with the number of keys.
+fn append_with_key(fixture: &mut Fixture, key_hash: u128, record: Record) -> Result<RecordOutcome> {
+    let idempotency_key = Some(IdempotencyKey { key_hash, request_hash: u64::MAX });
+    let command = RecordCommand { idempotency_key, ..fixture.create_command(record) };
+    fixture.catalog.apply_command(Command::Record(command), &mut Default::default())
+}
+
+fn create_deletion(name: &str) -> Record {
+    Record::DeleteBranch { name: name.into(), purge: false }
+}
+
+#[test]
+fn keep_a_refusal_as_the_outcome_of_its_key() {
+    let mut fixture = Fixture::new();
+    let refusal = append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
+    fixture.fork_branch("a", "main").unwrap();
+    assert_eq!(append_with_key(&mut fixture, 1, create_deletion("a")), Err(refusal));
+    fixture.advance_time(WINDOW);
+    append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
+}
+
+#[test]
+fn keep_the_outcomes_of_earlier_rules() {
+    for rules_version in [RulesVersion::V1, RulesVersion::V2] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        let fork = Record::Fork(create_fork("a", "main"));
+        append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
+        let outcome = append_with_key(&mut fixture, 2, fork.clone()).unwrap();
+        append_with_key(&mut fixture, 1, create_deletion("a")).unwrap();
+        fixture.set_rules(RulesVersion::CURRENT);
+        assert_eq!(append_with_key(&mut fixture, 2, fork), Ok(outcome));
+        fixture.advance_time(WINDOW);
+    }
+}
+
+#[test]
+fn refuse_only_new_keys_of_the_tenant_that_exhausts_their_memory() {
+    let mut fixture = Fixture::new();
+    let update = Record::UpdateBranch { name: "main".into(), ttl_seconds: None, protected: None };
+    let send_update = |fixture: &mut Fixture, key| append_with_key(fixture, key, update.clone());
+    let refused_key = (0..100_000).find(|&key| send_update(&mut fixture, key).is_err()).unwrap();
+    assert_eq!(get_error_code(send_update(&mut fixture, refused_key)), ErrorCode::QuotaExceeded);
+    assert!((codec::encode(&fixture.catalog).len() as u64) < MAX_BACKLOG_BYTES);
+    send_update(&mut fixture, 0).unwrap();
+    fixture.append_record(update.clone()).unwrap();
+    append_with_key(&mut fixture, refused_key + 1, Record::RevokeAllTokens).unwrap();
+
+    fixture.tenant_id = TenantId(2);
+    fixture.create_tenant().unwrap();
+    (0..100).for_each(|key| drop(send_update(&mut fixture, key).unwrap()));
+    fixture.tenant_id = TENANT_ID;
+    fixture.advance_time(WINDOW);
+    send_update(&mut fixture, refused_key).unwrap();
+}
+
+#[test]
+fn keep_the_keys_of_500_branch_jobs_a_second_with_a_budget_of_256_mib() {
+    let mut fixture = Fixture::new();
+    let settings = PartitionSettings {
+        max_backlog_bytes: 128 << 20,
+        ..fixture.catalog.get_settings().clone()
+    };
+    fixture.catalog.apply_command(Command::Configure(settings), &mut fixture.effects).unwrap();
+    // Current timestamps have longer encodings.
+    fixture.advance_time(Duration::from_secs(1_800_000_000));
+    for job_index in 0..500 * 620 {
+        let name = format!("job-{job_index:032}");
+        let fork = Fork { ttl_seconds: Some(3600), ..create_fork(&name, "main") };
+        append_with_key(&mut fixture, 2 * job_index, Record::Fork(fork)).unwrap();
+        append_with_key(&mut fixture, 2 * job_index + 1, create_deletion(&name)).unwrap();
+        fixture.advance_time(Duration::from_millis(2));
+    }
+}

@@ -1,0 +1,90 @@
+//! A request with an `Idempotency-Key` has one outcome, whatever happens before its repetition.
+
+use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Method};
+use pagefork_test_support::{NodeRole, TestCluster};
+use serde_json::Value;
+
+use crate::fixture::*;
+
+#[tokio::test]
+async fn spare_the_successors_of_a_tenant() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    let retrying_admin = fixture.admins[1].with_idempotency_key("key").unwrap();
+    fixture.fork_branch("work", "main").await;
+    retrying_admin.delete_branch(TENANT, "work", true).await.unwrap();
+    for purge in [true, false] {
+        admin.delete_tenant(TENANT, purge).await.unwrap();
+        create_tenant(admin, TENANT).await;
+        admin.create_branch(TENANT, &CreateBranchRequest::new("work", "main")).await.unwrap();
+        // This refreshes the second node's copy of the directory.
+        fixture.admins[1].get_branch(TENANT, "work").await.unwrap();
+        retrying_admin.delete_branch(TENANT, "work", true).await.unwrap();
+        admin.get_branch(TENANT, "work").await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn replay_a_fork_of_the_first_release() {
+    let fixture = Fixture::start().await;
+    append_legacy_fork(&fixture, "job", "key").await;
+    let client = fixture.admins[0].with_idempotency_key("key").unwrap();
+    assert_eq!(send_request(&client, "POST", BRANCHES_PATH, r#"{"name": "job"}"#).await.0, 201);
+    assert_eq!(send_request(&client, "POST", BRANCHES_PATH, r#"{"name": "other"}"#).await.0, 400);
+}
+
+async fn import_file(client: &ApiClient, key: &str, file: &[u8]) -> (u16, Value) {
+    let (path, headers) = ("/v1/tenants/beta/branches/work/database", [("Idempotency-Key", key)]);
+    let response = client.send_raw(Method::PUT, path, &headers, file.to_vec()).await.unwrap();
+    (response.status.as_u16(), response.parse_json().unwrap())
+}
+
+#[tokio::test]
+async fn replay_an_import_and_its_refusal() {
+    let fixture = Fixture::start().await;
+    let [first, second] = &fixture.admins;
+    let mut files = Vec::new();
+    for item in ["first", "second"] {
+        fixture.insert_item("main", item).await;
+        let path = format!("{BRANCHES_PATH}/main/database");
+        files.push(first.send_raw(Method::GET, &path, &[], "").await.unwrap().body);
+    }
+    first.create_tenant(&CreateTenantRequest::new("beta")).await.unwrap();
+    first.create_branch("beta", &CreateBranchRequest::new("work", "main")).await.unwrap();
+    let success = import_file(first, "applied", &files[0]).await;
+    let refusal = import_file(first, "refused", &files[0]).await;
+    assert_eq!((success.0, refusal.0), (200, 409));
+    assert_eq!(import_file(second, "applied", &files[0]).await, success);
+
+    let reset_path = "/v1/tenants/beta/branches/work/reset";
+    assert_eq!(send_request(first, "POST", reset_path, r#"{"source": "main"}"#).await.0, 200);
+    assert_eq!(import_file(second, "applied", &files[0]).await, success);
+    assert_eq!(import_file(second, "refused", &files[0]).await, refusal);
+    assert_eq!(import_file(second, "applied", &files[1]).await.0, 400);
+    assert_sql_rejected(list_items(first, "beta", "work").await, "no such table");
+}
+
+#[tokio::test]
+async fn apply_a_drain_and_its_cancellation_once() {
+    let cluster =
+        TestCluster::start_with_config(BINARY_PATH, |config| config.storage.node_count = Some(4))
+            .await;
+    let address = cluster.get_node(cluster.list_node_ids(NodeRole::Storage)[0]).address;
+    let nodes = cluster.client.get_cluster_status().await.unwrap().nodes;
+    let node_id = nodes.iter().find(|node| node.address == address).unwrap().id;
+    let send_drain = async |method, key| {
+        let client = cluster.client.with_idempotency_key(key).unwrap();
+        let (status, body) =
+            send_request(&client, method, &format!("/v1/cluster/nodes/{node_id}/drain"), "").await;
+        assert!(status < 300, "{body}");
+        body["version"].as_u64()
+    };
+    // A drain raises the node's version only if the node is not draining yet.
+    send_drain("POST", "first").await;
+    send_drain("DELETE", "cancellation").await;
+    let cancelled_version = send_drain("POST", "first").await;
+    let draining_version = send_drain("POST", "second").await;
+    assert!(draining_version > cancelled_version);
+    send_drain("DELETE", "cancellation").await;
+    assert_eq!(send_drain("POST", "third").await, draining_version);
+}
