@@ -10,7 +10,7 @@ leader still counted its acknowledgement, and confirmed a commit that two disks 
 **Fix.** Every voter must respond, and must record the replica's new generation. A leader or candidate that has missed this is refused until its
 next term. [replica-generations.md](replica-generations.md) has the argument and the options that lost.
 
-**Cost.** With five voters, a rebooted one waits while another is absent, as it did with three.
+**Cost.** With five voters, a rebooted one waited while another was absent, until [a later fix](bug-minority-reboot-stops-five-replicas.md).
 
 **Tests.** `old_disks::lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement` in `crates/replication` failed before the fix.
 

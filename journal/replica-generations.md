@@ -16,6 +16,7 @@ that it knows of every replica. This is the crash vector of diskless recovery pr
 
 1. An unverified replica collects statuses. The membership of the longest log is the candidate for the current one. **Every** voter of it must
    respond, and a quorum must still hold its replica. If any does not, the nodes of the member list must respond too.
+   A verified quorum suffices instead, with [a fence that ends the term](bug-minority-reboot-stops-five-replicas.md).
 2. A node that erases a replica keeps a *tombstone*: the log ID of the committed membership that allowed it. If a voter's address reports a
    tombstone beyond the longest log, the membership is obsolete, and the replica waits.
 3. The replica takes the next generation, and every voter that holds its replica syncs that number.
@@ -25,7 +26,7 @@ that it knows of every replica. This is the crash vector of diskless recovery pr
    and refuses the request if it knows a higher one itself. A leader raises a generation within its term only in step 3, which it takes part in,
    and only by one. A leader that cannot raise it ends its term. A sender discards the response if it knows a higher generation
    of the receiver than its request named.
-6. A replica that hears of a higher generation of itself becomes unverified. A read names the generation of each witness.
+6. A replica that hears of a higher generation of itself becomes unverified. A read names [every generation](bug-superseded-leader-confirms-stale-read.md).
 
 ## Why it is safe
 
@@ -77,7 +78,7 @@ knows of the move, and still names the old generation.
 |---|---|
 | Every voter responds, without generations | Misses the copy on the first machine. Also misses a leader that has removed itself: it is no voter, and still counts acknowledgements |
 | A restarted process asks a quorum for its last boot token | Needs the same stored state, does not reach later voters, and delays every restart |
-| A verified quorum that includes the leader | A candidate counts votes too. With five voters, two that return to old copies would outvote one that was absent for both moves |
+| A verified quorum that includes the leader | A candidate counts votes too. A second objection, that two old copies would outvote a voter that missed both moves, [was wrong](bug-minority-reboot-stops-five-replicas.md) |
 | Every verification ends the term | An election per reboot of a follower, in every group of the node |
 | A new replica ID after each reboot | Erases a good disk, and cannot recover from a power loss of a majority |
 | Generations in the identity file | A full disk on one voter would block the others. The WAL has preallocated space |
@@ -86,7 +87,7 @@ knows of the move, and still names the old generation.
 
 ## Costs and limits
 
-- With five voters, a rebooted one waits while another is absent, until that one returns or is drained. With three it already did.
+- A rebooted voter waits for an absent one unless the others are a verified quorum, which among three they never are.
 - Step 3 was later [relaxed](bug-unwritable-voter-blocks-reboot.md) for a voter that cannot write its WAL, and the member list of step 1 [got other sources](bug-erased-tombstone-revives-old-log.md).
 - A request to a follower carries one number per replica of the group that has ever rebooted, former ones too: about 11 bytes each.
 - The WAL has a new record, and the identity file has version 2. Both old forms are read.

@@ -15,7 +15,9 @@ use openraft::BasicNode;
 use tokio::time::{self, Instant};
 
 use crate::{
-    fence::{Fence, compute_fence, find_latest_membership, list_external_members},
+    fence::{
+        Fence, compute_complete_fence, compute_fence, find_latest_membership, list_external_members,
+    },
     generations::Generations,
     group::{GroupState, Statuses},
     identity::Origin,
@@ -185,26 +187,29 @@ pub(crate) async fn collect_all_statuses(
     statuses
 }
 
-/// Collects one round of statuses. The error is the reason to wait.
-async fn collect_fence(group: &GroupState, replica: &Replica) -> Result<Fence, String> {
-    let statuses = collect_all_statuses(group, replica, &[]).await;
-    compute_fence(replica.id, &statuses)
-}
-
 /// Records a new generation on the voters, and returns the higher of the fences before and after that.
 pub(crate) async fn wait_for_fence(group: &GroupState, replica: &Replica) -> Fence {
     let mut poller = Poller::new(group.id);
     let (mut term, mut last_log_id, mut generation) = (0, None, None);
     let (mut recorded_ids, mut synced_ids) = (BTreeSet::new(), BTreeSet::from([replica.id]));
     loop {
-        let reason = match collect_fence(group, replica).await {
+        let statuses = collect_all_statuses(group, replica, &[]).await;
+        let reason = match compute_fence(replica.id, &statuses) {
             Err(reason) => reason,
             Ok(mut fence) => {
                 (term, last_log_id) = (fence.term.max(term), fence.last_log_id.max(last_log_id));
-                let next_generation = fence.generations.get_generation(replica.id) + 1;
+                let next_generation =
+                    fence.generations.get_generation(replica.id) + fence.generation_step;
                 let generation = *generation.get_or_insert(next_generation);
                 fence.generations.merge_from(&Generations::from_iter([(replica.id, generation)]));
                 replica.log.merge_generations(&fence.generations);
+                // A voter may have returned to an old disk since it recorded the generation.
+                for status in statuses.values().filter(|status| status.replica_id != replica.id) {
+                    if status.generations.get_generation(replica.id) < generation {
+                        recorded_ids.remove(&status.replica_id);
+                        synced_ids.remove(&status.replica_id);
+                    }
+                }
                 fence.voters.retain(|id, _| !synced_ids.contains(id));
                 if is_quorum(&fence.membership, |id| synced_ids.contains(&id)) {
                     fence.voters.retain(|id, _| !recorded_ids.contains(id));
@@ -257,8 +262,9 @@ pub(crate) async fn wait_for_catch_up(group: &GroupState, replica: &Replica) {
         }
         poller.wait_for_next_poll(&format!("the log has not caught up with entry {fence:?}")).await;
         // The fence can name an unsynced entry that its only holder has since lost. Any two consecutive
-        // rounds are sufficient by themselves, so the lower fence applies.
-        if let Ok(Fence { last_log_id, .. }) = collect_fence(group, replica).await {
+        // complete rounds are sufficient by themselves, so the lower fence applies.
+        let statuses = collect_all_statuses(group, replica, &[]).await;
+        if let Ok(Fence { last_log_id, .. }) = compute_complete_fence(replica.id, &statuses) {
             *replica.fence.lock() = fence.min(last_log_id.max(previous_log_id));
             previous_log_id = last_log_id;
         }

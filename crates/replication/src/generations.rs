@@ -1,9 +1,10 @@
 //! Numbers the runs of a replica that can have forgotten something. See journal/replica-generations.md.
 //!
 //! Invariants:
-//! - An unverified voter answers no Raft request before every voter has recorded its new generation, and
-//!   those that have synced it form a quorum with it.
-//! - A replica answers no Raft request whose sender knows less of a generation than it does.
+//! - An unverified voter answers no Raft request before every voter, or a verified quorum, has recorded its
+//!   new generation, and those that have synced it form a quorum with it.
+//! - A replica answers no Raft request, and confirms no read, of a leader that knows less of a generation
+//!   than it does.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -30,6 +31,12 @@ impl Generations {
     /// Returns whether no generation in `other` is higher.
     pub fn covers_all(&self, other: &Self) -> bool {
         other.0.iter().all(|(&id, &generation)| self.get_generation(id) >= generation)
+    }
+
+    /// Replica IDs are random, so the results for different generations differ.
+    pub fn compute_checksum(&self) -> u64 {
+        let products = self.0.iter().map(|(id, generation)| id.wrapping_mul(*generation));
+        products.fold(0, u64::wrapping_add)
     }
 
     pub fn merge_from(&mut self, other: &Self) {
@@ -154,8 +161,9 @@ impl Replica {
         })
     }
 
-    /// Returns the ID under which `replica_id` confirms reads. Each of its generations has another.
+    /// Returns the ID under which `replica_id` confirms reads. A leader and a witness agree on it only if
+    /// they know the same generations, so the witness knows of no superseded run in the read's quorum.
     pub fn get_witness_id(&self, replica_id: ReplicaId) -> u64 {
-        replica_id.wrapping_add(self.log.get_generation(replica_id))
+        replica_id.wrapping_add(self.log.compute_generation_checksum())
     }
 }

@@ -36,6 +36,8 @@ pub(crate) struct LogStore {
     is_discarded: AtomicBool,
     /// Set when an entry that is read back fails its checksum.
     pub corruption: Mutex<Option<Error>>,
+    /// Set when an entry cannot be read back.
+    pub has_read_error: AtomicBool,
     /// Notified when the vote changes, and when the first entry of a term is applied.
     pub term_changed: Notify,
 }
@@ -43,8 +45,16 @@ pub(crate) struct LogStore {
 impl LogStore {
     pub fn new(node: Arc<Node>, replica_id: ReplicaId, content: LogContent) -> Arc<Self> {
         let (content, corruption) = (Mutex::new(content), Mutex::default());
-        let (is_discarded, term_changed) = Default::default();
-        Arc::new(Self { node, replica_id, content, is_discarded, corruption, term_changed })
+        let (is_discarded, has_read_error, term_changed) = Default::default();
+        Arc::new(Self {
+            node,
+            replica_id,
+            content,
+            is_discarded,
+            corruption,
+            has_read_error,
+            term_changed,
+        })
     }
 
     /// Returns the latest vote, which changes before any peer learns of the change.
@@ -62,6 +72,10 @@ impl LogStore {
 
     pub fn get_generation(&self, replica_id: ReplicaId) -> u64 {
         self.content.lock().state.generations.get_generation(replica_id)
+    }
+
+    pub fn compute_generation_checksum(&self) -> u64 {
+        self.content.lock().state.generations.compute_checksum()
     }
 
     /// Returns the stored generations if any of them is higher than in `generations`.
@@ -225,6 +239,8 @@ impl LogStore {
         self.node.environment.run_blocking(read).await.map_err(|error| {
             if wal::is_corrupt(&error) {
                 *self.corruption.lock() = Some(error.clone());
+            } else {
+                self.has_read_error.store(true, Ordering::Relaxed);
             }
             io::Error::other(error)
         })

@@ -100,7 +100,7 @@ impl Peer {
         Box::pin(async move {
             let (result, peer_time, is_space_low) = response.await.map_err(convert_error)?;
             self.replica.low_space_peers.record_report(self.target.replica_id, is_space_low);
-            self.replica.peer_clocks.record_time(self.target.replica_id, peer_time, sent_at);
+            self.replica.record_peer_time(self.target.replica_id, peer_time, sent_at);
             Ok(self
                 .replica
                 .unwrap_checked_response(self.target.replica_id, generation, result)

@@ -77,7 +77,7 @@ pub(crate) struct PeerClocks(Mutex<BTreeMap<ReplicaId, ClockReport>>);
 
 impl PeerClocks {
     /// Keeps the previous report if it is more precise, and the new one does not contradict it.
-    pub fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
+    fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
         let (mut reports, now) = (self.0.lock(), Instant::now());
         let report = ClockReport { time, sent_at, received_at: now };
         let bounds = report.get_bounds(now);
@@ -147,6 +147,28 @@ impl PeerClocks {
     }
 }
 
+/// Detects that the wall clock has advanced by more than the monotonic clock. Either it was set, or the machine
+/// was suspended, in which case every earlier report lags by the length of the suspension.
+pub(crate) struct ClockStepDetector {
+    last_reading: (Instant, Timestamp),
+    /// When the last step was detected, and the peers that have answered a later request.
+    pending_step: Option<(Instant, BTreeSet<ReplicaId>)>,
+}
+
+impl ClockStepDetector {
+    pub fn new(own_time: Timestamp) -> Self {
+        Self { last_reading: (Instant::now(), own_time), pending_step: None }
+    }
+
+    fn record_report(&mut self, replica_id: ReplicaId, sent_at: Instant) {
+        if let Some((detected_at, replica_ids)) = &mut self.pending_step
+            && sent_at > *detected_at
+        {
+            replica_ids.insert(replica_id);
+        }
+    }
+}
+
 /// The nodes among whose clocks a majority decides.
 #[derive(Default)]
 pub(crate) enum ClockSource {
@@ -167,6 +189,26 @@ fn has_too_few_voters(membership: &Membership, member_count: usize) -> bool {
 }
 
 impl Replica {
+    pub fn record_peer_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
+        self.peer_clocks.record_time(replica_id, time, sent_at);
+        self.clock_step_detector.lock().record_report(replica_id, sent_at);
+    }
+
+    /// Returns whether the wall clock has stepped forward since a quorum last reported its clocks.
+    fn detect_clock_step(&self) -> bool {
+        let mut detector = self.clock_step_detector.lock();
+        let (own_time, now) = (self.node.environment.clock.get_time(), Instant::now());
+        let (instant, time) = std::mem::replace(&mut detector.last_reading, (now, own_time));
+        if own_time > time + (now - instant) + MAX_CLOCK_OFFSET {
+            detector.pending_step = Some((now, BTreeSet::from([self.id])));
+        }
+        detector.pending_step.take_if(|(_, replica_ids)| {
+            self.get_active_membership()
+                .is_some_and(|it| is_quorum(it.membership(), |id| replica_ids.contains(&id)))
+        });
+        detector.pending_step.is_some()
+    }
+
     /// Asks the voters that have not reported their clocks in responses to entries. After this replica
     /// succeeds a failed leader, that leader's clock thus still outvotes a wrong one. Never returns.
     pub async fn poll_peer_clocks(&self, group: &GroupState) {
@@ -176,6 +218,7 @@ impl Replica {
             let mut interval = self.node.config.heartbeat_interval;
             if let Some(membership) = self.find_membership() {
                 interval = POLL_INTERVAL;
+                self.detect_clock_step();
                 self.peer_clocks.forget_wrong_reports(group.get_time_bounds());
                 self.select_clock_source(group, &membership, &mut member_ids).await;
                 let poll_clock = async |replica_id| {
@@ -183,7 +226,7 @@ impl Replica {
                     let request = GetTime(ReplicaKey { group_id: self.group_id, replica_id });
                     let sent_at = Instant::now();
                     let time = self.node.control_rpc.call(address, &request, POLL_INTERVAL).await;
-                    time.ok().map(|time| self.peer_clocks.record_time(replica_id, time, sent_at))
+                    time.ok().map(|time| self.record_peer_time(replica_id, time, sent_at))
                 };
                 let needs_report =
                     |&id: &ReplicaId| id != self.id && !self.peer_clocks.has_recent_report(id);
@@ -211,7 +254,7 @@ impl Replica {
             let poll_member = async |address| {
                 let sent_at = Instant::now();
                 let (address, status) = group.collect_statuses([address]).await.pop_first()?;
-                self.peer_clocks.record_time(status.replica_id, status.time, sent_at);
+                self.record_peer_time(status.replica_id, status.time, sent_at);
                 Some((address, status.replica_id))
             };
             member_ids
@@ -245,8 +288,18 @@ impl GroupState {
     }
 
     /// Returns a time between the call and its return. Waits only if no majority confirms this node's
-    /// clock, and fails with `Unavailable` if the clocks do not bound the time closely.
+    /// clock, or after that has stepped forward. Fails with `Unavailable` if the clocks do not bound the time closely.
     pub async fn wait_for_entry_time(&self) -> Result<Timestamp> {
+        let deadline = Instant::now() + MAX_UNCERTAINTY;
+        while self.get_replica().is_ok_and(|replica| replica.detect_clock_step()) {
+            ensure!(
+                Instant::now() < deadline,
+                Unavailable,
+                "no majority of group {} has reported its clocks since this node's clock stepped",
+                self.id
+            );
+            Box::pin(time::sleep(MAX_CLOCK_OFFSET)).await;
+        }
         let bounds = self.get_time_bounds();
         let uncertainty = bounds.get_uncertainty();
         ensure!(

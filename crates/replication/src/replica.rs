@@ -2,7 +2,7 @@
 
 use std::sync::{
     Arc,
-    atomic::{AtomicU64, Ordering},
+    atomic::{AtomicBool, AtomicU64, Ordering},
 };
 
 use openraft::{Instant, async_runtime::WatchReceiver};
@@ -18,7 +18,7 @@ use crate::{
     log_store::LogStore,
     messages::{RemovalProof, ReplicaKey, Trust},
     network::NetworkFactory,
-    quorum_time::{ClockSource, PeerClocks},
+    quorum_time::{ClockSource, ClockStepDetector, PeerClocks},
     raft_runtime::RANDOM_SOURCE,
     raft_types::{LogId, Membership, Raft, ReplicaId, SnapshotMeta, StoredMembership, Vote},
     snapshot_store::{PartialSnapshot, SnapshotContent, SnapshotStore},
@@ -38,11 +38,14 @@ pub(crate) struct Replica {
     pub group_id: u32,
     pub id: ReplicaId,
     pub identity: Mutex<Identity>,
+    /// This run only waits for a leader to replace it.
+    pub is_unreadable: AtomicBool,
     pub log: Arc<LogStore>,
     pub snapshots: Arc<SnapshotStore>,
     pub application: Arc<ApplicationHandle>,
     pub peer_clocks: PeerClocks,
     pub clock_source: Mutex<ClockSource>,
+    pub clock_step_detector: Mutex<ClockStepDetector>,
     pub low_space_peers: LowSpacePeers,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
@@ -74,10 +77,12 @@ impl Replica {
         application: Arc<dyn Application>,
     ) -> Arc<Self> {
         Arc::new(Self {
+            clock_step_detector: ClockStepDetector::new(node.environment.clock.get_time()).into(),
             node,
             group_id,
             id: storage.identity.replica_id,
             identity: Mutex::new(storage.identity),
+            is_unreadable: AtomicBool::new(false),
             log: storage.log,
             snapshots: storage.snapshots,
             application: ApplicationHandle::new(application),
@@ -106,7 +111,7 @@ impl Replica {
 
     pub fn get_trust(&self) -> Trust {
         let identity = self.identity.lock();
-        if identity.is_stale {
+        if identity.is_stale || self.is_unreadable.load(Ordering::Relaxed) {
             Trust::Stale
         } else if identity.verified_boot_token == self.node.wal.boot_token {
             Trust::Verified

@@ -19,7 +19,7 @@ use std::{
 use bytes::{Buf, BufMut};
 use crc_fast::{CrcAlgorithm, Digest};
 use pagefork_platform::{AlignedBuffer, DIRECT_IO_ALIGNMENT, File, IoMode};
-use pagefork_types::{Result, codec, ensure, error};
+use pagefork_types::{ErrorCode, Result, codec, ensure, error};
 use parking_lot::Mutex;
 
 use crate::{
@@ -74,6 +74,8 @@ pub(crate) struct SnapshotStore {
     is_discarded: tokio::sync::Mutex<bool>,
     /// Set when a follower or the scrubber found the current file corrupt.
     pub needs_rebuild: AtomicBool,
+    /// Set when [`Self::load_current`] cannot read the file.
+    pub has_read_error: AtomicBool,
 }
 
 pub(crate) fn get_snapshot_name(replica_id: ReplicaId) -> String {
@@ -89,6 +91,7 @@ impl SnapshotStore {
             current: Mutex::default(),
             is_discarded: tokio::sync::Mutex::default(),
             needs_rebuild: AtomicBool::new(false),
+            has_read_error: AtomicBool::new(false),
         })
     }
 
@@ -110,7 +113,9 @@ impl SnapshotStore {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
             result => result?,
         };
-        let content = self.read_content(file.clone()).await?;
+        let content = (self.read_content(file.clone()).await).inspect_err(|error| {
+            self.has_read_error.store(error.code == ErrorCode::Internal, Ordering::Relaxed)
+        })?;
         let (meta, length) = (content.meta.clone(), content.buffer.len() as u64);
         *self.current.lock() = Some(SnapshotFile { meta, file, length, temporary_path: None });
         Ok(Some(content))

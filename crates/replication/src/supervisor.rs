@@ -1,6 +1,10 @@
 //! Runs a group's replica on this node, and restarts or replaces it.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{
+    pin::pin,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use futures_util::{FutureExt, future::Fuse};
 use openraft::async_runtime::WatchReceiver;
@@ -31,6 +35,11 @@ const REMOVAL_TIMEOUT: Duration = Duration::from_secs(1);
 const VERIFICATION_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a follower checks that its Raft instance is running.
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A replica whose runs have ended with read errors for this long offers itself for replacement.
+const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(30);
+/// It then waits for a leader for this long before it reads again.
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Why a run of the replica ended.
 enum Exit {
@@ -68,10 +77,12 @@ impl Supervisor {
             None => self.create_storage(Origin::Unassigned, None).await,
         };
         let mut completed_reset: Option<ResetRequest> = None;
+        let mut unreadable_since = None;
         loop {
+            let start_time = time::Instant::now();
             let replica =
                 Replica::new(group.node.clone(), group.id, storage, self.application.clone());
-            let exit = match self.load_replica(&replica).await {
+            let mut exit = match self.load_replica(&replica).await {
                 Ok(applied) => {
                     *group.replica.write() = Some(replica.clone());
                     if let Some(request) = completed_reset.take() {
@@ -84,6 +95,20 @@ impl Supervisor {
             group.set_leader_term(None);
             group.replica.write().take();
             storage = replica.stop().await;
+            let has_read_error = storage.log.has_read_error.swap(false, Ordering::Relaxed)
+                | storage.snapshots.has_read_error.swap(false, Ordering::Relaxed);
+            if !has_read_error
+                || !matches!(exit, Exit::Failed(_))
+                || start_time.elapsed() > READ_ERROR_TIMEOUT
+            {
+                unreadable_since = None;
+            } else if unreadable_since.get_or_insert_with(time::Instant::now).elapsed()
+                > READ_ERROR_TIMEOUT
+            {
+                unreadable_since = None;
+                let request = self.wait_for_replacement(&storage, &mut reset_requests).await;
+                exit = request.map_or(exit, Exit::Reset);
+            }
             match exit {
                 Exit::Reset(request) => {
                     tracing::info!(group_id = group.id, "joining as a new learner");
@@ -119,6 +144,25 @@ impl Supervisor {
                 }
             }
         }
+    }
+
+    /// Reports an unreadable replica as stale, so that a leader replaces it. Only this process's memory says
+    /// so: read errors can end, and without a leader the replica may hold the only copy of a commit.
+    async fn wait_for_replacement(
+        &self,
+        storage: &ReplicaStorage,
+        reset_requests: &mut mpsc::Receiver<ResetRequest>,
+    ) -> Option<ResetRequest> {
+        let (group, application) = (&self.group, self.application.clone());
+        let replica = Replica::new(group.node.clone(), group.id, storage.clone(), application);
+        let statuses = admission::collect_all_statuses(group, &replica, &[]).await;
+        statuses.values().find(|status| status.is_leader)?;
+        replica.is_unreadable.store(true, Ordering::Relaxed);
+        *group.replica.write() = Some(replica.clone());
+        let request =
+            time::timeout(REPLACEMENT_TIMEOUT, wait_for_reset(&replica, reset_requests)).await;
+        group.replica.write().take();
+        request.ok()
     }
 
     fn open_storage(&self, identity: Identity, log: LogContent) -> ReplicaStorage {
@@ -180,14 +224,6 @@ impl Supervisor {
         applied: SnapshotMeta,
         reset_requests: &mut mpsc::Receiver<ResetRequest>,
     ) -> Exit {
-        let wait_for_reset = async {
-            loop {
-                let request = reset_requests.recv().await.expect("the group holds the sender");
-                if request.replica_id == replica.id {
-                    return request;
-                }
-            }
-        };
         let run = async {
             match forced_recovery::wait_for_decision(&self.group, replica).await {
                 Decision::ForceRecovery { latest_term, time } => {
@@ -203,7 +239,7 @@ impl Supervisor {
         };
         tokio::select! {
             biased;
-            request = wait_for_reset => Exit::Reset(request),
+            request = wait_for_reset(replica, reset_requests) => Exit::Reset(request),
             &generation = replica.superseding_generation.wait() => Exit::Superseded { generation },
             proof = self.wait_for_removal(replica) => Exit::Removed(proof),
             exit = run => exit,
@@ -355,6 +391,18 @@ impl Supervisor {
                 }
             }
             time::sleep(REMOVAL_POLL_INTERVAL).await;
+        }
+    }
+}
+
+async fn wait_for_reset(
+    replica: &Replica,
+    reset_requests: &mut mpsc::Receiver<ResetRequest>,
+) -> ResetRequest {
+    loop {
+        let request = reset_requests.recv().await.expect("the group holds the sender");
+        if request.replica_id == replica.id {
+            return request;
         }
     }
 }

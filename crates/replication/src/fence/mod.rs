@@ -12,6 +12,10 @@ use crate::{
     raft_types::{LogId, Membership, ReplicaId, get_address, is_quorum},
 };
 
+/// More than a leader can raise a generation by within one term, at one step for each interrupted
+/// verification.
+const TERM_ENDING_GENERATION_STEP: u64 = 1 << 20;
+
 /// An upper bound on what a replica has promised.
 #[derive(Debug)]
 pub(crate) struct Fence {
@@ -21,6 +25,8 @@ pub(crate) struct Fence {
     pub membership: Membership,
     /// The addresses of the voters that responded and hold their replicas.
     pub voters: BTreeMap<ReplicaId, String>,
+    /// The replica's next generation exceeds the one in `generations` by this.
+    pub generation_step: u64,
 }
 
 /// Returns the membership of the longest log that is not known to be stale.
@@ -86,11 +92,25 @@ fn combine_statuses(statuses: &Statuses, membership: &Membership) -> Fence {
         generations: merge_generations(statuses),
         membership: membership.clone(),
         voters: usable_statuses.map(|(address, it)| (it.replica_id, address.clone())).collect(),
+        generation_step: 1,
     }
 }
 
 /// Returns the fence of the replica `own_id`, or the reason to wait.
 pub(crate) fn compute_fence(own_id: ReplicaId, statuses: &Statuses) -> Result<Fence, String> {
+    compute_complete_fence(own_id, statuses).or_else(|reason| {
+        let membership = find_latest_membership(statuses).filter(|_| has_verified_quorum(statuses));
+        // An absent voter may still count a forgotten acknowledgement, so its term must end.
+        let fence = combine_statuses(statuses, membership.ok_or(reason)?);
+        Ok(Fence { generation_step: TERM_ENDING_GENERATION_STEP, ..fence })
+    })
+}
+
+/// Like [`compute_fence`], for a fence that also holds if the current term continues.
+pub(crate) fn compute_complete_fence(
+    own_id: ReplicaId,
+    statuses: &Statuses,
+) -> Result<Fence, String> {
     let describe_loss =
         || format!("most members' disks are empty, old or corrupt; {OVERRIDE_ADVICE}");
     let membership = find_latest_membership(statuses).ok_or_else(describe_loss)?;

@@ -3,7 +3,8 @@
 //! A node is an address with one replica. A request and its response are one step, and a candidate or
 //! leader keeps each response for the rest of its term, so any delay between two responses is covered. A
 //! crashed or partitioned node is one that takes no step. The fence comes from [`compute_fence`], for
-//! every majority that can respond. Collecting it and recording the generation are one step.
+//! every majority that can respond. Collecting it and recording the generation are one step, which
+//! may end after only the leader has recorded it.
 
 use std::collections::{HashSet, VecDeque};
 
@@ -14,6 +15,8 @@ use crate::raft_types::create_log_id;
 
 const MAX_NODE_COUNT: usize = 5;
 const MAX_LOG_LENGTH: usize = 6;
+/// Stands for `TERM_ENDING_GENERATION_STEP`. At most one verification is interrupted.
+const MAX_GENERATION_STEP: u64 = 2;
 
 /// One bit per node.
 type NodeSet = u8;
@@ -33,6 +36,8 @@ enum Rule {
     NoGenerations,
     /// A voter stays verified through a restart that loses an unsynced generation.
     NoSuspension,
+    /// A fence without every voter raises the generation by one, like any other.
+    NoTermEnd,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -61,6 +66,8 @@ struct Scenario {
     /// The nodes that may campaign.
     candidates: NodeSet,
     max_term: u8,
+    /// A node may crash in its first verification, when only a leader has recorded its generation.
+    has_interruptions: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -242,6 +249,10 @@ impl Model {
                 let statuses = self.create_statuses(&state);
                 let verify = |responders| self.verify_node(state, index, responders, &statuses);
                 steps.extend(responder_sets.filter_map(verify).map(Ok));
+                if self.scenario.has_interruptions {
+                    let interrupt = |peer| Self::interrupt_verification(state, index, peer);
+                    steps.extend(peers.filter_map(interrupt).map(Ok));
+                }
             }
             Role::Candidate { .. } => {
                 steps.extend(peers.map(|it| self.request_vote(state, index, it)))
@@ -432,6 +443,18 @@ impl Model {
         list_nodes(self.get_all_nodes()).map(create_node_status).collect()
     }
 
+    fn interrupt_verification(
+        mut state: State,
+        index: usize,
+        leader_index: usize,
+    ) -> Option<State> {
+        let is_first = state.nodes.iter().all(|node| node.disk.generations[index] == 0);
+        let leader = &mut state.nodes[leader_index];
+        let Role::Leader { generations, .. } = &mut leader.role else { return None };
+        (generations[index], leader.disk.generations[index]) = (1, 1);
+        is_first.then_some(state)
+    }
+
     fn verify_node(
         &self,
         mut state: State,
@@ -449,7 +472,10 @@ impl Model {
         if !matches!(self.rule, Rule::VerifiedQuorum | Rule::NoGenerations) {
             let mut generations: PerNode =
                 std::array::from_fn(|it| fence.generations.get_generation(it as ReplicaId) as u8);
-            generations[index] += 1;
+            generations[index] += match self.rule {
+                Rule::NoTermEnd => 1,
+                _ => fence.generation_step.min(MAX_GENERATION_STEP) as u8,
+            };
             state.nodes[index].disk.generations = generations;
             let is_stalled =
                 |id| id != index as ReplicaId && has_node(self.scenario.stalled_nodes, id as usize);
@@ -503,6 +529,7 @@ const THREE_VOTERS: Scenario = Scenario {
     stalled_nodes: 0,
     candidates: 0b1111,
     max_term: 2,
+    has_interruptions: false,
 };
 /// Node 3 replaces the leader.
 const REMOVED_LEADER: Scenario =
@@ -550,6 +577,18 @@ fn stay_safe_with_two_old_disks_among_five_voters() {
 }
 
 #[test]
+fn stay_safe_with_an_interrupted_verification_among_five_voters() {
+    for fault in [Fault::Rollback, Fault::Failback] {
+        assert_safety(Scenario {
+            has_interruptions: true,
+            fault,
+            candidates: 0b01000,
+            ..FIVE_VOTERS
+        });
+    }
+}
+
+#[test]
 fn stay_safe_with_a_failback_during_two_elections() {
     assert_safety(Scenario {
         fault: Fault::Failback,
@@ -588,6 +627,7 @@ fn find_the_violations_of_each_weaker_rule() {
     for (rule, scenario, expected) in [
         (Rule::VerifiedQuorum, FIVE_VOTERS, LostCommit),
         (Rule::VerifiedQuorum, FIVE_VOTERS, TwoLeaders),
+        (Rule::NoTermEnd, Scenario { has_interruptions: true, ..FIVE_VOTERS }, LostCommit),
         (Rule::NoTombstones, THREE_VOTERS, LostCommit),
         (
             Rule::NoGenerations,

@@ -44,28 +44,32 @@ fn compute_fence_of(trusts: &[Option<Trust>]) -> Option<(u64, u64)> {
 }
 
 #[test]
-fn require_all_voters_with_an_intact_majority() {
+fn require_a_verified_quorum_or_all_voters_with_an_intact_majority() {
     let (verified, unverified, stale) = (Some(Verified), Some(Unverified), Some(Stale));
     assert_eq!(compute_fence_of(&[unverified]), Some((0, 0)));
     assert_eq!(compute_fence_of(&[unverified, verified, None]), None);
     assert_eq!(compute_fence_of(&[unverified, unverified, unverified]), Some((2, 20)));
     assert_eq!(compute_fence_of(&[unverified, unverified, stale]), Some((2, 10)));
     assert_eq!(compute_fence_of(&[unverified, stale, stale]), None);
-    assert_eq!(compute_fence_of(&[unverified, verified, verified, verified, None]), None);
+    assert_eq!(compute_fence_of(&[unverified, verified, verified, verified, None]), Some((3, 30)));
     assert_eq!(compute_fence_of(&[unverified, verified, verified, unverified, None]), None);
 }
 
+/// A forgotten quorum consists of voters that are absent, stale, or unverified and rolled back. At
+/// most a minority of the disks is stale or rolled back.
 #[test]
-fn wait_exactly_while_a_voter_is_absent_or_a_majority_is_stale() {
+fn wait_exactly_while_a_quorum_may_have_left_no_witness() {
     let choices = [None, Some(Stale), Some(Unverified), Some(Verified)];
     for voter_count in [1, 3, 5] {
         for combination in 0..1 << (2 * voter_count) {
             let trusts: Vec<_> =
                 (0..voter_count).map(|index| choices[combination >> (2 * index) & 3]).collect();
-            let [absent_count, stale_count, ..] =
+            let [absent_count, stale_count, unverified_count, _] =
                 choices.map(|choice| trusts.iter().filter(|trust| **trust == choice).count());
-            let is_expected = absent_count == 0 && stale_count <= voter_count / 2;
-            assert_eq!(compute_fence_of(&trusts).is_some(), is_expected, "{trusts:?}");
+            let minority = voter_count / 2;
+            let lost_count = (stale_count + unverified_count).min(minority).max(stale_count);
+            let has_witness = absent_count + lost_count <= minority;
+            assert_eq!(compute_fence_of(&trusts).is_some(), has_witness, "{trusts:?}");
         }
     }
 }

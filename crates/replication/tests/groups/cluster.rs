@@ -71,6 +71,8 @@ pub struct Node {
     pub groups: Vec<(Group<NumberList>, Arc<NumberList>)>,
     /// Selects the high-water mark directory.
     pub boot_count: u32,
+    /// Makes every read fail once the next process has recovered its WAL.
+    pub has_read_errors: bool,
     /// Replaces the cluster's member list on this node.
     own_members: Option<watch::Sender<Vec<String>>>,
 }
@@ -110,7 +112,14 @@ pub fn run_seeds(
                 config.min_wal_retention_bytes = 4 * SEGMENT_BYTES;
                 config.entry_cache_bytes = 4096;
                 let host = simulation.add_host(&format!("host{index}"));
-                Node { host, config, groups: Vec::new(), boot_count: 0, own_members: None }
+                Node {
+                    host,
+                    config,
+                    groups: Vec::new(),
+                    boot_count: 0,
+                    has_read_errors: false,
+                    own_members: None,
+                }
             };
             let nodes = (0..node_count).map(create_node).collect();
             let members = watch::Sender::default();
@@ -234,10 +243,14 @@ impl Cluster {
         let mut config = node.config.clone();
         config.high_water_mark_directory = format!("/run/boot-{}", node.boot_count).into();
         let (founding_members, current_members) = (self.founding_members.clone(), members.clone());
+        let failing_host = node.has_read_errors.then(|| node.host.clone());
         let start = async move {
             let listener = environment.network.listen(&config.address).await.unwrap();
             let mut router = Router::default();
             let host = ReplicationHost::open(environment, config, &mut router).await?;
+            if let Some(host) = failing_host {
+                host.get_disk().set_error_probability(DiskOperation::Read, 1.0);
+            }
             host.set_founding_check(move |_| match &founding_members {
                 Some(list) if *list != *current_members.borrow() => {
                     Err("the group exists".to_owned())

@@ -214,6 +214,23 @@ fn refuse_commands_while_no_majority_of_the_clocks_agrees() {
 
 const DAY_MICROS: i64 = 86_400 * 1_000_000;
 
+/// A suspension stops the monotonic clocks, so every wall clock appears to step forward.
+#[test]
+fn date_no_entry_before_its_proposal_after_a_suspension() {
+    for size in [1, 3, 5] {
+        run_seeds(2, (size, size), async |cluster, _| {
+            cluster.start_with_commits(3).await;
+            cluster.nodes.iter().for_each(|node| node.host.set_clock_offset(DAY_MICROS));
+            let offset = Duration::from_micros(DAY_MICROS as u64);
+            let start_time = cluster.simulation.get_time() + offset;
+            cluster.propose_at(0).await.unwrap();
+            let entry_time = *cluster.nodes[0].get_list().latest_time.lock();
+            let expected_range = start_time..=cluster.simulation.get_time() + offset;
+            assert!(expected_range.contains(&entry_time), "{entry_time:?}, {expected_range:?}");
+        });
+    }
+}
+
 #[test]
 fn refuse_commands_while_all_clocks_differ() {
     run_seeds(6, (3, 3), async |cluster, seed| {

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use pagefork_protocol::confirmation::{Confirmation, GetTerm, Witness};
+use pagefork_rpc::RpcClient;
 use pagefork_simulated_platform::DiskOperation;
+use pagefork_types::ErrorCode;
 use tokio::time;
 
 use crate::cluster::{Cluster, DirectoryCopy, run_seeds};
@@ -101,13 +104,22 @@ fn lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement() {
         cluster.start_node(1).await;
         time::sleep(Duration::from_secs(2)).await;
         cluster.nodes[2].host.get_disk().clear_faults();
-        cluster.acknowledged.push((proposal.await.unwrap(), 0));
+        // The verification of node 1 ends the term, which leaves the proposal's outcome unknown.
+        match proposal.await {
+            Ok(index) => cluster.acknowledged.push((index, 0)),
+            Err(error) => assert_eq!(error.code, ErrorCode::OutcomeUnknown),
+        }
 
         cluster.nodes[0].host.crash_process();
         cluster.nodes[2].host.crash_process();
         cluster.simulation.reset_connections(&cluster.nodes[0].host);
         cluster.nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
-        cluster.assert_no_leader(&[1, 3, 4]).await;
+        time::sleep(Duration::from_secs(10)).await;
+        cluster
+            .nodes
+            .iter()
+            .filter(|node| node.is_leader())
+            .for_each(|node| cluster.check_list(node));
         cluster.simulation.heal_network();
         cluster.start_with_commits(3).await;
     });
@@ -274,6 +286,70 @@ fn rejoin_after_a_reboot_while_another_voter_cannot_write() {
             cluster.start_node(2).await;
             cluster.assert_no_leader(&[1, 2]).await;
         }
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn confirm_no_read_of_a_leader_that_has_missed_a_generation() {
+    for moved_index in 0..2 {
+        run_seeds(2, (3, 3), async |cluster, _| {
+            cluster.start_with_commits(3).await;
+            cluster.nodes[1].host.crash_process();
+            let confirmation = cluster.nodes[0].get_group().confirm_with_witnesses(&[]).await;
+            let Ok(Confirmation::Complete { witnesses, .. }) = confirmation else {
+                panic!("expected witnesses, got {confirmation:?}")
+            };
+            cluster.start_with_commits(3).await;
+            let rpc = RpcClient::new(cluster.simulation.add_host("client").start_process().network);
+            let Witness { address, key } = &witnesses[0];
+            rpc.send_request(address, &GetTerm(*key)).await.unwrap();
+
+            move_to_second_machine(cluster, moved_index).await;
+            let result = rpc.send_request(address, &GetTerm(*key)).await;
+            assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::Unavailable));
+        });
+    }
+}
+
+#[test]
+fn rejoin_after_each_reboot_while_one_of_five_voters_is_down() {
+    run_seeds(10, (5, 5), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        let indexes = [0, 1, 2, 3, 4].map(|offset| (seed as usize + offset) % 5);
+        cluster.nodes[indexes[0]].host.crash_process();
+        for &index in &indexes[1..] {
+            cluster.nodes[index].lose_power();
+            cluster.start_node(index).await;
+            cluster.commit_numbers(3).await;
+            time::sleep(Duration::from_secs(8)).await;
+        }
+        cluster.nodes[indexes[1]].host.crash_process();
+        cluster.commit_numbers(3).await;
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn distrust_two_first_machines_beside_a_voter_that_missed_both_moves() {
+    run_seeds(4, (5, 5), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes[0].host.crash_process();
+        let mut first_directories = Vec::new();
+        for index in 1..3 {
+            cluster.nodes[index].host.crash_process();
+            first_directories.push((index, cluster.nodes[index].copy_directory()));
+            cluster.nodes[index].boot_count += 1;
+            cluster.start_node(index).await;
+            time::sleep(Duration::from_secs(8)).await;
+            cluster.commit_numbers(3).await;
+        }
+        cluster.nodes.iter().for_each(|node| node.host.crash_process());
+        for (index, directory) in &first_directories {
+            return_to_first_machine(cluster, *index, directory).await;
+        }
+        cluster.start_node(0).await;
+        cluster.assert_no_leader(&[0, 1, 2]).await;
         cluster.start_with_commits(3).await;
     });
 }

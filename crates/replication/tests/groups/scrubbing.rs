@@ -135,3 +135,51 @@ fn restore_a_wal_whose_files_were_replaced_or_whose_directory_was_removed() {
         check_commits_after_power_loss(cluster).await;
     });
 }
+
+async fn restart_with_read_errors(cluster: &mut Cluster, index: usize) {
+    cluster.nodes[index].has_read_errors = true;
+    cluster.start_node(index).await;
+    cluster.nodes[index].has_read_errors = false;
+}
+
+#[test]
+fn replace_a_replica_that_cannot_read_its_snapshot_or_entries() {
+    for commit_count in [20, 150] {
+        run_seeds(2, (3, 3), async |cluster, _| {
+            cluster.group_count = 1;
+            cluster.start_with_commits(commit_count).await;
+            time::sleep(Duration::from_secs(1)).await;
+            let old_paths = cluster.nodes[1].list_files("snapshot-");
+            assert_eq!(old_paths.is_empty(), commit_count == 20);
+            let old_identity = read_identity_file(cluster, 1);
+            restart_with_read_errors(cluster, 1).await;
+            time::sleep(Duration::from_secs(180)).await;
+            cluster.nodes[1].host.get_disk().clear_faults();
+            assert_ne!(read_identity_file(cluster, 1), old_identity, "{commit_count}");
+            cluster.start_with_commits(3).await;
+        });
+    }
+}
+
+fn read_identity_file(cluster: &Cluster, index: usize) -> Vec<u8> {
+    let mut files = cluster.nodes[index].copy_directory().into_iter();
+    files.find(|(path, _)| path.ends_with("group-0")).unwrap().1
+}
+
+#[test]
+fn keep_every_replica_through_read_errors_on_all_members() {
+    for size in [1, 3] {
+        run_seeds(2, (size, size), async |cluster, _| {
+            cluster.group_count = 1;
+            cluster.start_with_commits(150).await;
+            time::sleep(Duration::from_secs(1)).await;
+            for index in 0..size {
+                restart_with_read_errors(cluster, index).await;
+            }
+            time::sleep(Duration::from_secs(180)).await;
+            cluster.assert_no_leader(&Vec::from_iter(0..size)).await;
+            cluster.nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+            cluster.start_with_commits(3).await;
+        });
+    }
+}
