@@ -17,4 +17,4 @@ That list replaces `--join`, in which a removed controller or an alias had block
 
 **Cost.** Heartbeats and statuses carry a list of addresses. That recovery of the controllers needs a running node of another role, and every controller that is neither draining nor lost.
 
-**Not covered.** The former controllers still revive if every node that reaches A has a map from before the move.
+The former controllers still revived if every node that reached A had a map from before the move, which was [fixed later](bug-stale-map-revives-former-controllers.md).

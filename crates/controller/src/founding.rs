@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_membership::SharedFoundingId;
 use pagefork_protocol::cluster::{GetPartitionStatus, NodeRole, NodeState, SendHeartbeat};
-use pagefork_types::{FoundingId, PartitionId, Result, ensure};
+use pagefork_types::{FoundingId, NodeId, PartitionId, Result, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -116,8 +116,11 @@ impl Controller {
     }
 
     /// Records what the releases without founding IDs did not, before a node receives the map. Fails for
-    /// a node whose ID the cluster has not adopted.
+    /// a node whose ID the cluster has not adopted, or whose directory has lost that ID.
     pub(crate) async fn upgrade_cluster(&self, request: &SendHeartbeat) -> Result<()> {
+        if request.founding_id == FoundingId::Legacy {
+            self.cluster.get_map().check_legacy_directory(&request.descriptor.address)?;
+        }
         let partition_ids: Vec<_> = {
             let state = self.state_machine.read_state();
             let unfounded_ids = state.membership.get_map().unfounded_partition_ids.iter().copied();
@@ -147,6 +150,23 @@ impl Controller {
              data directory may belong to another cluster",
             request.founding_id
         );
+        Ok(())
+    }
+
+    /// Log nodes and controllers are not recorded: their replicas have random IDs, by which a leader
+    /// recognizes and replaces those of another cluster.
+    pub(crate) async fn record_upgraded_node(
+        &self,
+        node_id: NodeId,
+        request: &SendHeartbeat,
+    ) -> Result<()> {
+        if matches!(request.descriptor.role, NodeRole::Storage | NodeRole::Query)
+            && matches!(request.founding_id, FoundingId::Upgraded(_))
+            && request.stored_map_version == request.known_map_version
+            && !self.cluster.get_map().upgraded_node_ids.contains(&node_id)
+        {
+            self.group.propose(Command::MarkUpgraded(node_id)).await??;
+        }
         Ok(())
     }
 

@@ -45,6 +45,7 @@ impl Controller {
         self.group.confirm_leadership().await?;
         self.upgrade_cluster(&request).await?;
         let node_id = self.register_node(&request).await?;
+        self.record_upgraded_node(node_id, &request).await?;
         self.missed_check_counts.lock().remove(&node_id);
         if let Some(load) = request.load {
             self.load_tracker.lock().record_load(node_id, load, Instant::now());
@@ -53,7 +54,10 @@ impl Controller {
             (self.state_machine.subscribe_to_map(), request.known_map_version);
         self.wait_for_change(async { drop(maps.wait_for(|map| map.version > version).await) })
             .await;
-        Ok(self.state_machine.read_state().membership.create_map_update(version))
+        let membership = &self.state_machine.read_state().membership;
+        // A map without the cluster's founding ID may be another cluster's, so it is replaced whole.
+        let has_founding_id = request.founding_id == membership.get_map().founding_id;
+        Ok(membership.create_map_update(if has_founding_id { version } else { 0 }))
     }
 
     /// Delays a response that every node waits for, until shortly after `change` or for at most the
@@ -110,6 +114,9 @@ impl Controller {
             return Ok(());
         }
         let node = membership.require_node(node_id)?;
+        if node.descriptor.role == NodeRole::Controller {
+            self.reported_members.lock().check_stored_entry(membership.get_map(), node)?;
+        }
         if node.descriptor.role != NodeRole::Query
             && let Some(reason) =
                 ClusterHealth::collect(&self.cluster).await.assess_node(node).removal_blocker

@@ -87,10 +87,13 @@ impl StateMachine for ControllerStateMachine {
     type Command = Command;
     type Output = Result<()>;
     type Snapshot = ControllerState;
-    const FORMAT_VERSION: u32 = 2;
+    const FORMAT_VERSION: u32 = 3;
 
-    fn decode_older_snapshot(_format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
-        ControllerState::decode_legacy_snapshot(bytes)
+    fn decode_older_snapshot(format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
+        match format_version {
+            2 => ControllerState::decode_version_2_snapshot(bytes),
+            _ => ControllerState::decode_legacy_snapshot(bytes),
+        }
     }
 
     fn get_command_size(command: &Command) -> usize {

@@ -3,9 +3,12 @@
 use std::{io, sync::Arc};
 
 use async_trait::async_trait;
+use futures_util::future::join_all;
 use pagefork_platform::{Listener, Network, Stream};
+use pagefork_protocol::cluster::{ClusterMap, GetCachedMap, NodeRole};
+use pagefork_rpc::RpcClient;
 use pagefork_types::{FoundingId, Result, ensure};
-use tokio::sync::watch;
+use tokio::{sync::watch, time};
 
 /// Clones share the ID. It changes only until it is final.
 #[derive(Clone)]
@@ -42,6 +45,38 @@ impl SharedFoundingId {
     /// Returns `network` with this ID, for every RPC client and server of the node.
     pub fn attach_to_network(&self, network: Arc<dyn Network>) -> Arc<dyn Network> {
         Arc::new(MemberNetwork { network, founding_id: self.clone() })
+    }
+}
+
+/// Returns a map with the ID that most log and storage nodes of `legacy_map` hold, so that the node at
+/// `own_address` can follow an upgrade without a controller. Never returns a map that refuses the node.
+pub(crate) async fn wait_for_upgraded_map(
+    network: Arc<dyn Network>,
+    legacy_map: &ClusterMap,
+    own_address: &str,
+) -> ClusterMap {
+    // Upgraded nodes refuse the node's own connections. This client presents no ID, and reads only maps.
+    let rpc = RpcClient::new(SharedFoundingId::new(FoundingId::Unknown).attach_to_network(network));
+    let interval = legacy_map.get_heartbeat_interval();
+    let request = GetCachedMap { known_version: Some(legacy_map.version) };
+    loop {
+        // A running controller responds within one interval.
+        time::sleep(2 * interval).await;
+        let nodes =
+            legacy_map.list_nodes(NodeRole::Log).chain(legacy_map.list_nodes(NodeRole::Storage));
+        let responses =
+            join_all(nodes.map(|node| rpc.call(&node.descriptor.address, &request, interval)))
+                .await;
+        let maps = responses.iter().flatten().flatten();
+        let has_majority_id = |map: &&Arc<ClusterMap>| {
+            let holder_count = maps.clone().filter(|it| it.founding_id == map.founding_id).count();
+            FoundingId::Legacy.can_advance_to(map.founding_id) && 2 * holder_count > responses.len()
+        };
+        if let Some(map) = maps.clone().filter(has_majority_id).max_by_key(|map| map.version)
+            && map.check_legacy_directory(own_address).is_ok()
+        {
+            return ClusterMap::clone(map);
+        }
     }
 }
 

@@ -7,16 +7,20 @@ use std::{
 
 use pagefork_platform::{Environment, MetadataFormat};
 use pagefork_protocol::cluster::{
-    ClusterMap, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, NodeDescriptor, NodeRole, NodeState,
-    SendHeartbeat,
+    ClusterMap, ClusterMapV2, LegacyClusterMap, MIN_HEARTBEAT_INTERVAL, MapUpdate, NodeDescriptor,
+    NodeRole, NodeState, SendHeartbeat,
 };
 use pagefork_rpc::RpcClient;
-use pagefork_types::{ErrorCode, Result};
+use pagefork_types::{ErrorCode, FoundingId, Result};
 use tokio::sync::watch;
 
-use crate::{Cluster, SharedFoundingId, cell::keep_peers_alive, relay::RelayNetwork};
+use crate::{
+    Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
+    relay::RelayNetwork,
+};
 
-const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 2 };
+const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 3 };
+const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
 const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
 const MAP_FILE_NAME: &str = "cluster-map";
 
@@ -32,11 +36,16 @@ pub async fn join_cluster(
 ) -> Result<Cluster> {
     let map_path = data_directory.join(MAP_FILE_NAME);
     let (file_system, path) = (environment.file_system.clone(), map_path.clone());
-    let read_map =
-        move || match LEGACY_MAP_FORMAT.read_file::<LegacyClusterMap>(&*file_system, &path) {
-            Ok(map) => Ok(map.map(ClusterMap::from)),
-            Err(_) => MAP_FORMAT.read_file(&*file_system, &path),
-        };
+    let read_map = move || {
+        let file_system = &*file_system;
+        if let Ok(Some(map)) = LEGACY_MAP_FORMAT.read_file::<LegacyClusterMap>(file_system, &path) {
+            return Ok(Some(ClusterMap::from(map)));
+        }
+        if let Ok(Some(map)) = MAP_FORMAT_V2.read_file::<ClusterMapV2>(file_system, &path) {
+            return Ok(Some(map.into()));
+        }
+        MAP_FORMAT.read_file(file_system, &path)
+    };
     let cached_map = environment
         .run_blocking(read_map)
         .await
@@ -93,18 +102,35 @@ struct Heartbeat {
 impl Heartbeat {
     async fn send_heartbeat(&mut self) -> Result<()> {
         let known_map = self.cluster.get_map();
+        let known_node_id = known_map.find_node(&self.descriptor.address).map(|node| node.id);
+        let partition = (known_map.partitions.iter())
+            .find(|partition| known_node_id.is_some_and(|id| partition.replicas.contains(&id)));
         let request = SendHeartbeat {
             descriptor: self.descriptor.clone(),
             founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
-            known_node_id: known_map.find_node(&self.descriptor.address).map(|node| node.id),
+            known_node_id,
             known_controllers: (known_map.list_nodes(NodeRole::Controller))
                 .filter(|node| !node.assignment.is_draining && node.state != NodeState::Lost)
                 .map(|node| node.descriptor.address.clone())
                 .collect(),
+            known_partition_replicas: partition
+                .map_or_else(Vec::new, |partition| known_map.list_replica_addresses(partition.id)),
+            stored_map_version: self.stored_map_version,
             load: self.cluster.0.load_source.get().map(|measure_load| measure_load()),
         };
-        let update = self.cluster.wait_on_controller(&request).await?;
+        let peer_map = wait_for_upgraded_map(
+            self.environment.network.clone(),
+            &known_map,
+            &self.descriptor.address,
+        );
+        let update = tokio::select! {
+            biased;
+            update = self.cluster.wait_on_controller(&request) => update?,
+            changes = peer_map, if request.founding_id == FoundingId::Legacy => {
+                Some(MapUpdate { changes, removed_node_ids: None })
+            }
+        };
         if let Some(update) = update.filter(|update| update.changes.version > known_map.version) {
             let map = Arc::new(update.apply_to(&known_map));
             self.founding_id.adopt_id(map.founding_id)?;

@@ -121,7 +121,15 @@ impl LeaderRoute {
                         } else {
                             next_address = None;
                         }
-                        last_error = Some(error);
+                        // A redirection must not hide the reason for which the leader refused.
+                        if last_error.is_none()
+                            || !matches!(
+                                error.code,
+                                ErrorCode::NotLeader { leader_address: Some(_) }
+                            )
+                        {
+                            last_error = Some(error);
+                        }
                     }
                     // A node can fail before the leader recognizes the request as a retry, and a delayed
                     // attempt can remove a node that is no longer required.

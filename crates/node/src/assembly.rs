@@ -10,12 +10,12 @@ use pagefork_membership::{
     Cluster, NodeContext, RelayListener, add_reachability_route, join_cluster,
 };
 use pagefork_platform::{Environment, Listener};
-use pagefork_protocol::cluster::{NodeDescriptor, NodeRole};
+use pagefork_protocol::cluster::{GetCachedMap, NodeDescriptor, NodeRole};
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{Result, error};
 
-use crate::{identity::IdentityFile, readiness::GetCachedMap};
+use crate::identity::IdentityFile;
 
 #[derive(Clone, Debug)]
 pub struct NodeConfig {

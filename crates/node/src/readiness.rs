@@ -5,26 +5,16 @@ use std::{sync::Arc, time::Duration};
 use futures_util::future::try_join_all;
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
-    cluster::{ClusterMap, NodeState},
-    define_request,
+    cluster::{ClusterMap, GetCachedMap, NodeState},
     directory::ListTenants,
     lookup::GetTenant,
     tenant::Principal,
 };
 use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, Result, TenantId, ensure, error};
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Returns the node's copy of the cluster map, unless it has `known_version`. A node of any role
-/// answers it, once it has joined the cluster and started its role.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetCachedMap {
-    pub known_version: Option<u64>,
-}
-define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
 
 /// Returns the cluster map of the node at `address`. Fails unless that node serves.
 pub async fn get_cached_map(rpc: &RpcClient, address: &str) -> Result<Arc<ClusterMap>> {

@@ -1,8 +1,8 @@
 //! Membership: requests to the controller leader, and the map that it publishes.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use pagefork_types::{CellId, FoundingId, NodeId, PartitionId};
+use pagefork_types::{CellId, FoundingId, NodeId, PartitionId, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{define_request, keys::TokenKeys};
@@ -110,6 +110,23 @@ pub struct ClusterMap {
     /// The partitions that have not reported a leader yet. Only these may be founded by empty log nodes,
     /// and only the others receive tenants.
     pub unfounded_partition_ids: BTreeSet<PartitionId>,
+    /// The storage and query nodes that have stored an `Upgraded` founding ID in their data directories.
+    pub upgraded_node_ids: BTreeSet<NodeId>,
+}
+
+/// The stored layout of a [`ClusterMap`] in format version 2.
+#[derive(Deserialize)]
+pub struct ClusterMapV2 {
+    legacy_map: LegacyClusterMap,
+    founding_id: FoundingId,
+    unfounded_partition_ids: BTreeSet<PartitionId>,
+}
+
+impl From<ClusterMapV2> for ClusterMap {
+    fn from(map: ClusterMapV2) -> Self {
+        let ClusterMapV2 { legacy_map, founding_id, unfounded_partition_ids } = map;
+        Self { founding_id, unfounded_partition_ids, ..legacy_map.into() }
+    }
 }
 
 /// The stored layout of a [`ClusterMap`] in the releases without founding IDs.
@@ -134,6 +151,7 @@ impl From<LegacyClusterMap> for ClusterMap {
             token_keys: map.token_keys,
             founding_id: FoundingId::Legacy,
             unfounded_partition_ids: BTreeSet::new(),
+            upgraded_node_ids: BTreeSet::new(),
         }
     }
 }
@@ -200,6 +218,20 @@ impl ClusterMap {
         self.nodes.iter().find(|node| node.descriptor.address == address)
     }
 
+    /// Fails unless the node at `address` may bring a `Legacy` data directory into the cluster. Nothing in
+    /// such a directory names its cluster, so only a node's first one is accepted.
+    pub fn check_legacy_directory(&self, address: &str) -> Result<()> {
+        ensure!(
+            self.find_node(address).is_none_or(|node| !self.upgraded_node_ids.contains(&node.id)),
+            Unavailable,
+            "node {address} has stored founding_id={}, which its data directory lacks, so that \
+             directory precedes the upgrade and may belong to another cluster; start the node on \
+             its current directory or an empty one",
+            self.founding_id
+        );
+        Ok(())
+    }
+
     /// Grows with the cluster, so that the controller receives a bounded number of heartbeats a second.
     pub fn get_heartbeat_interval(&self) -> Duration {
         (HEARTBEAT_INTERVAL_PER_NODE * self.nodes.len() as u32).max(MIN_HEARTBEAT_INTERVAL)
@@ -222,10 +254,22 @@ pub struct SendHeartbeat {
     pub known_node_id: Option<NodeId>,
     /// The addresses of that map's controllers that are neither draining nor lost.
     pub known_controllers: Vec<String>,
+    /// The replica addresses of one of the node's log partitions in that map. Empty for other roles.
+    pub known_partition_replicas: Vec<String>,
+    /// The version of the map that this process has last synced to its disk, or 0.
+    pub stored_map_version: u64,
     pub load: Option<NodeLoad>,
 }
 // The update is present if the map is newer than `known_map_version`.
 define_request!(100, SendHeartbeat => Option<MapUpdate>);
+
+/// Returns the node's copy of the cluster map, unless it has `known_version`. A node of any role
+/// answers it, once it has joined the cluster and started its role.
+#[derive(Serialize, Deserialize)]
+pub struct GetCachedMap {
+    pub known_version: Option<u64>,
+}
+define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
 
 /// Counts are totals since the node started.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -58,8 +58,9 @@ impl Handshake {
         codec::decode(&body)
     }
 
-    /// Fails once this node's founding ID advances to one that excludes `peer`. After an empty node's join,
-    /// that is every peer that has not presented the same ID. Otherwise it never returns.
+    /// Fails once this node's founding ID advances to one that excludes `peer`. That is every peer
+    /// that has not presented the same ID, except that an upgrade keeps the connections to a controller, and
+    /// those of peers without an ID. Otherwise it never returns.
     pub async fn detect_unverified_peer(
         &self,
         peer: &Self,
@@ -70,6 +71,9 @@ impl Handshake {
             let founding_id = *founding_ids.borrow_and_update();
             let is_verified = match std::mem::take(&mut was_unknown) {
                 true => peer.founding_id == founding_id,
+                false if peer.founding_id == FoundingId::Legacy => {
+                    self.accepts_upgrading_peers || peer.accepts_upgrading_peers
+                }
                 false => peer.founding_id.is_compatible_with(founding_id),
             };
             ensure!(

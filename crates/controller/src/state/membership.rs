@@ -78,12 +78,13 @@ pub(crate) struct Membership {
     max_lost_partition_id: Option<PartitionId>,
 }
 
-/// The layout of [`Membership`] in format version 1.
+/// The layout of [`Membership`] in format version 1. Version 2 has another `Map`, and appends
+/// `max_lost_partition_id`.
 #[derive(Deserialize)]
-pub(super) struct LegacyMembership {
+pub(super) struct LegacyMembership<Map = LegacyClusterMap> {
     settings: Option<Arc<ClusterSettings>>,
     min_controller_count: usize,
-    map: LegacyClusterMap,
+    map: Map,
     node_ids: BTreeMap<String, NodeId>,
     last_node_id: NodeId,
     removals: BTreeMap<u64, NodeId>,
@@ -92,20 +93,28 @@ pub(super) struct LegacyMembership {
 
 impl Membership {
     pub(super) fn from_legacy(legacy: LegacyMembership) -> Self {
-        let mut map = ClusterMap::from(legacy.map);
+        let mut membership = Self::from_older_layout(legacy, None);
+        let map = Arc::make_mut(&mut membership.map);
         map.unfounded_partition_ids = map.partitions.iter().map(|partition| partition.id).collect();
-        if legacy.settings.is_none() {
+        if membership.settings.is_none() {
             map.founding_id = FoundingId::Unknown;
         }
+        membership
+    }
+
+    pub(super) fn from_older_layout(
+        legacy: LegacyMembership<impl Into<ClusterMap>>,
+        max_lost_partition_id: Option<PartitionId>,
+    ) -> Self {
         Self {
             settings: legacy.settings,
             min_controller_count: legacy.min_controller_count,
-            map: Arc::new(map),
+            map: Arc::new(legacy.map.into()),
             node_ids: legacy.node_ids.into_iter().collect(),
             last_node_id: legacy.last_node_id,
             removals: legacy.removals.into_iter().collect(),
             min_delta_base_version: legacy.min_delta_base_version,
-            max_lost_partition_id: None,
+            max_lost_partition_id,
         }
     }
 
@@ -141,6 +150,7 @@ impl Membership {
                 partitions: partitions.cloned().collect(),
                 token_keys: map.token_keys.clone(),
                 unfounded_partition_ids: map.unfounded_partition_ids.clone(),
+                upgraded_node_ids: map.upgraded_node_ids.clone(),
                 ..*map
             },
             removed_node_ids: is_delta.then(|| removed_ids.collect()),
@@ -222,6 +232,12 @@ impl Membership {
         if let FoundingId::Original(salt) = founding_id {
             let keys = map.token_keys.keys.iter_mut();
             keys.filter(|key| key.kind == KeyKind::Signing).for_each(|key| key.salt = salt.into());
+        }
+    }
+
+    pub(super) fn mark_upgraded(&mut self, node_id: NodeId) {
+        if self.map.get_node(node_id).is_some() && !self.map.upgraded_node_ids.contains(&node_id) {
+            self.modify_map().upgraded_node_ids.insert(node_id);
         }
     }
 
@@ -406,7 +422,9 @@ impl Membership {
             "node {node_id} changed while its replicas were counted"
         );
         self.node_ids.remove(&node.descriptor.address);
-        self.modify_map().nodes.retain(|node| node.id != node_id);
+        let map = self.modify_map();
+        map.nodes.retain(|node| node.id != node_id);
+        map.upgraded_node_ids.remove(&node_id);
         self.removals.insert(self.map.version, node_id);
         if self.removals.len() > MAX_REMEMBERED_REMOVALS {
             let &(version, _) = self.removals.get_min().expect("removals is not empty");

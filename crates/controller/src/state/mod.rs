@@ -12,14 +12,14 @@ mod placement;
 #[cfg(test)]
 pub(crate) mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 use imbl::{OrdMap, Vector};
 pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
-    cluster::{NodeDescriptor, NodeState},
+    cluster::{ClusterMapV2, NodeDescriptor, NodeState},
     directory::DirectoryRequestKey,
     keys::{ChangeTokenKeys, TokenKey},
     ticket::Ticket,
@@ -103,6 +103,8 @@ pub(crate) enum Command {
         request_key: u64,
         command: Box<Command>,
     },
+    /// Records that the node has stored the cluster's `Upgraded` founding ID.
+    MarkUpgraded(NodeId),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -124,12 +126,39 @@ pub(crate) struct ControllerState {
     recent_keys: Vector<TokenKey>,
 }
 
+/// The layout of [`ControllerState`] in format version 2.
+#[derive(Deserialize)]
+struct ControllerStateV2 {
+    time: Timestamp,
+    membership: membership::LegacyMembership<ClusterMapV2>,
+    max_lost_partition_id: Option<PartitionId>,
+    directory: Directory,
+    audit_log: audit_log::AuditLog,
+    ticket_results: BTreeMap<Ticket, Result<()>>,
+    recent_keys: Vector<TokenKey>,
+}
+
 impl ControllerState {
     /// Decodes format version 1, to the state that a replay of the snapshot's entries gives.
     pub fn decode_legacy_snapshot(bytes: &[u8]) -> Result<Self> {
         let (time, membership, directory, audit_log) = codec::decode(bytes)?;
         let membership = Membership::from_legacy(membership);
         Ok(Self { time, membership, directory, audit_log, ..Self::default() })
+    }
+
+    pub fn decode_version_2_snapshot(bytes: &[u8]) -> Result<Self> {
+        let state: ControllerStateV2 = codec::decode(bytes)?;
+        Ok(Self {
+            time: state.time,
+            membership: Membership::from_older_layout(
+                state.membership,
+                state.max_lost_partition_id,
+            ),
+            directory: state.directory,
+            audit_log: state.audit_log,
+            ticket_results: state.ticket_results.into_iter().collect(),
+            recent_keys: state.recent_keys,
+        })
     }
 
     pub fn get_time(&self) -> Timestamp {
@@ -260,6 +289,7 @@ impl ControllerState {
                 self.apply_once(ticket.copied().unwrap_or(Ticket { deadline, nonce }), *command)?
             }
             Command::SetFoundingId(founding_id) => self.membership.set_founding_id(founding_id),
+            Command::MarkUpgraded(node_id) => self.membership.mark_upgraded(node_id),
             Command::MarkFounded(partition_ids) => self.membership.mark_founded(&partition_ids),
             Command::ReplacePartition(partition_id) => {
                 if let Some(replicas) = self.plan_replacement(partition_id) {

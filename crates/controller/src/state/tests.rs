@@ -440,3 +440,18 @@ fn keep_the_encoding_of_commands_that_need_a_larger_cluster() {
         [&[4, 1, 7], &[5], &[8, 8, 9, 1, 7], &[9, 0, 8, 9], &[9, 1, 7, 1, 10]];
     assert_eq!(commands.map(|command| codec::encode(&command)), expected_encodings);
 }
+
+#[test]
+fn decode_a_snapshot_of_format_version_2() {
+    let mut fixture = Fixture::create_serving();
+    fixture.run_change("acme", get_create_change()).unwrap();
+    fixture.apply_command(Command::SetFoundingId(FoundingId::Upgraded(7))).unwrap();
+    fixture.state.membership.skip_lost_partition_ids(Timestamp(1));
+    let (expected, map_bytes) = (codec::encode(&fixture.state), codec::encode(fixture.get_map()));
+    // Version 2 lacks the map's last field, which is an empty set here.
+    let map_offset = expected.windows(map_bytes.len()).position(|it| it == &map_bytes[..]).unwrap();
+    let mut bytes = expected.to_vec();
+    assert_eq!(bytes.remove(map_offset + map_bytes.len() - 1), 0);
+    let state = ControllerStateMachine::decode_older_snapshot(2, &bytes).unwrap();
+    assert_eq!(codec::encode(&state), expected);
+}

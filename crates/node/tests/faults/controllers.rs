@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_controller::ControllerConfig;
 use pagefork_protocol::{
-    cluster::{DrainNode, NodeRole, NodeState},
+    cluster::{DrainNode, NodeRole, NodeState, RemoveNode},
     directory::{DeleteTenant, ListTenants, PurgeTenant, ResolveTenant, RestoreTenant},
 };
 use pagefork_simulated_platform::{SeededRandom, run_simulation};
@@ -305,5 +305,63 @@ fn recover_from_a_power_loss_that_destroys_the_disk_of_one_controller() {
             cluster.submit_request(&ResolveTenant { name: entry.name.clone() }).await,
             Ok(entry)
         );
+    });
+}
+
+#[test]
+fn revive_no_former_controllers_through_a_node_with_an_old_map() {
+    for role in [NodeRole::Query, NodeRole::Log] {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let stale_node = match role {
+                NodeRole::Log => cluster.log_nodes[0].clone(),
+                _ => TestNode::new(&simulation, role, 1),
+            };
+            stale_node.start_process().await.unwrap();
+            let old_nodes = &cluster.controllers;
+            let old_disk = old_nodes[0].host.get_disk().create_copy();
+            [&old_nodes[1], &stale_node].iter().for_each(|node| node.host.crash_process());
+            let new_nodes = [3, 4].map(|it| TestNode::new(&simulation, NodeRole::Controller, it));
+            new_nodes.iter().for_each(|node| drop(node.start_process()));
+            for node in &old_nodes[1..] {
+                time::sleep(RECOVERY_TIMEOUT).await;
+                let map = cluster.cluster.get_map();
+                let node_id = map.find_node(&node.config.descriptor.address).unwrap().id;
+                cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+            }
+            time::sleep(RECOVERY_TIMEOUT).await;
+            let entry = cluster.submit_request(&create_request(1, "alice")).await.unwrap();
+
+            let other_nodes = [&new_nodes[..], &cluster.log_nodes, &cluster.storage_nodes].concat();
+            other_nodes.iter().for_each(|node| node.host.crash_process());
+            cluster.query_host.pause_process();
+            old_nodes[0].host.get_disk().restore_copy(&old_disk);
+            old_nodes[0].host.get_disk().lose_power();
+            old_nodes[2].host.get_disk().wipe_content();
+            old_nodes.iter().chain([&stale_node]).for_each(|node| drop(node.start_process()));
+            time::sleep(RECOVERY_TIMEOUT).await;
+            other_nodes.iter().for_each(|node| drop(node.start_process()));
+            cluster.query_host.resume_process();
+            time::sleep(RECOVERY_TIMEOUT).await;
+            let request = ResolveTenant { name: entry.name.clone() };
+            assert_eq!(cluster.submit_request(&request).await, Ok(entry));
+        });
+    }
+}
+
+#[test]
+fn remove_a_controller_only_after_the_log_nodes_have_stored_its_drain() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        cluster.log_nodes[1..].iter().for_each(|node| node.host.crash_process());
+        TestNode::new(&simulation, NodeRole::Controller, 3).start_process().await.unwrap();
+        let node_id = cluster.cluster.get_map().find_node("Controller2:1").unwrap().id;
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let request = RemoveNode { node_id };
+        let error = cluster.cluster.submit_to_controller(&request).await.unwrap_err();
+        assert!(error.message.contains("log nodes"), "{error}");
+        cluster.log_nodes[1].start_process();
+        cluster.submit_request(&request).await.unwrap();
     });
 }

@@ -4,13 +4,14 @@ use std::{slice, time::Duration};
 
 use pagefork_protocol::{
     Request,
-    cluster::{DrainNode, GetControllerStatus},
+    cluster::{DrainNode, GetControllerStatus, NodeRole, RemoveNode},
     directory::{PurgeTenant, ResolveTenant},
 };
 use pagefork_simulated_platform::{Host, Simulation, run_simulation};
+use pagefork_types::{ErrorCode, Result};
 use tokio::time;
 
-use crate::cluster::{TestCluster, create_request};
+use crate::cluster::{TestCluster, TestNode, create_request};
 
 const SETTLING_DELAY: Duration = Duration::from_secs(10);
 const HOUR_MICROS: i64 = 3_600_000_000;
@@ -21,6 +22,16 @@ async fn submit_past_paused_relay<R: Request + Clone>(
     cluster: &TestCluster,
     request: &R,
 ) -> Host {
+    let (relay, result) = try_submit_past_paused_relay(simulation, cluster, request).await;
+    result.unwrap();
+    relay
+}
+
+async fn try_submit_past_paused_relay<R: Request + Clone>(
+    simulation: &Simulation,
+    cluster: &TestCluster,
+    request: &R,
+) -> (Host, Result<R::Response>) {
     let mut hosts = Vec::new();
     for node in &cluster.controllers {
         let (rpc, address) = (cluster.cluster.get_rpc_client(), &node.config.descriptor.address);
@@ -42,10 +53,9 @@ async fn submit_past_paused_relay<R: Request + Clone>(
         relay.pause_process();
     };
     let (result, ()) = tokio::join!(cluster.cluster.submit_to_controller(request), pause_relay);
-    result.unwrap();
     simulation.set_network_delay(Duration::ZERO..=Duration::from_millis(2));
     simulation.heal_network();
-    relay
+    (relay, result)
 }
 
 #[test]
@@ -93,5 +103,22 @@ fn accept_changes_while_any_one_clock_is_wrong() {
             cluster.cluster.submit_to_controller(&request).await.unwrap();
             host.set_clock_offset(0);
         }
+    });
+}
+
+#[test]
+fn report_no_refusal_of_a_removal_whose_late_copy_applies() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let node = TestNode::new(&simulation, NodeRole::Storage, 3).start_process().await.unwrap();
+        let node_id = node.get_map().find_node("Storage3:1").unwrap().id;
+        let (relay, result) =
+            try_submit_past_paused_relay(&simulation, &cluster, &RemoveNode { node_id }).await;
+        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::OutcomeUnknown));
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        relay.resume_process();
+        time::sleep(SETTLING_DELAY).await;
+        assert_eq!(cluster.cluster.get_map().get_node(node_id), None);
     });
 }

@@ -14,4 +14,5 @@ mod quotas;
 mod segment_replicas;
 mod tenant;
 mod token_keys;
+mod upgrades;
 mod writers;

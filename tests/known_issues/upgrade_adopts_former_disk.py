@@ -1,7 +1,7 @@
 """A storage node with a former cluster's disk returns no rows of that cluster.
 
-A cluster of 0.1.0 is rebuilt on empty directories, with its addresses and join secret, and then upgraded. Its storage nodes
-restart on the former cluster's disks. With --control, the former cluster was upgraded too.
+A cluster of 0.1.0 is rebuilt on empty directories, with its addresses and join secret. Its storage nodes get the former
+cluster's disks, and it is upgraded. With --control, the former cluster was upgraded too.
 """
 
 import shutil
@@ -35,16 +35,11 @@ def main() -> None:
             restart_cluster(BINARY)
         restart_cluster(FIRST_RELEASE_BINARY, is_rebuild=True)
         create_tenant("bob")
-        restart_cluster(BINARY)
-
-        for node in cluster.list_nodes("storage", "query"):
-            cluster.kill_node(node)
         for node in cluster.list_nodes("storage"):
+            cluster.kill_node(node)
             shutil.rmtree(node["data_dir"])
             shutil.move(f"{node['data_dir']}.former", node["data_dir"])
-        for node in cluster.list_nodes("storage", "query"):
-            cluster.start_node(node)
-        time.sleep(5)
+        restart_cluster(BINARY)
         try:
             rows = cluster.execute_sql("bob", "main", "SELECT owner FROM t")
         except SqlError as error:

@@ -1,0 +1,20 @@
+# A rebuilt cluster accepts the rotated first admin token (open)
+
+**Found by** a model tester of the operator's tools. The first admin token is rotated, and the cluster is rebuilt on empty directories with the same join secret. The old token works again.
+
+**Cause.** `cluster init` derives that token from the join secret, before any node exists.
+
+**Why the nodes cannot fix it.** Take two executions:
+
+1. `cluster init` writes the secret and the token. The nodes start on empty directories.
+2. The same, and the token is rotated. Every directory is emptied, and the nodes start again.
+
+The nodes have the same files, arguments and messages in both. The manual's first deployment needs the token to work in the first, so it works in the second.
+
+| Option (reasoned) | Why it lost |
+|---|---|
+| Salt the first admin key with the founding ID | The file that `cluster init` writes would never work, which breaks every deployment that follows the released manual |
+| Let the first token expire, or bind it to a founding soon after `cluster init` | A rebuild with an unrotated token, as before a restore, would lock the operator out, and an early rebuild would still revive it |
+| Record the rotation beside the secret file | That file is often read-only or provisioned anew, and new machines lack the record |
+
+A new secret, which `cluster init` writes into an empty directory, avoids it. `tests/known_issues/rebuild_revives_first_admin_token.py` shows the bug.

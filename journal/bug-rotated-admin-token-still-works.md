@@ -1,0 +1,20 @@
+# A partitioned query node accepts a rotated admin token (open)
+
+**Found by** a model audit of the known failures. A query node and two of three log nodes are partitioned from the controllers. The rotation returns `"confirmed": false`, and the old token still commits there.
+
+**Cause.** A majority of one log partition renews the [key lease](key-rotation.md).
+
+**Why no fix keeps both promises.** Take two executions:
+
+1. Every controller and the third log node crash.
+2. They are partitioned from the query node and the two log nodes, and the admin token is rotated on their side.
+
+The query node and its log nodes receive the same messages in both. In the first, the manual promises that the admin token keeps working on known tenants, for any length of time. So it works in the second.
+
+| Option (reasoned) | Why it lost |
+|---|---|
+| The admin token needs a lease from the controller | Withdraws that promise, and retired signing keys would need the same for every tenant token |
+| Refuse a rotation that cannot be confirmed | The old token then works on every node, instead of on the partitioned ones |
+| Query nodes and log nodes pass keys to each other | Helps only if some link crosses the partition |
+
+`tests/known_issues/rotated_admin_token_still_works.py` shows the bug.
