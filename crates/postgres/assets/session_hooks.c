@@ -9,11 +9,14 @@
  * - A session that starts with pagefork.read_only=on cannot write; see read_only_hooks.h.
  * - At the storage quota, only statements that free space can write; see storage_quota.h.
  * - The page file system learns of a schema change before its commit record is written.
+ *
+ * It also provides the commands of `pagefork import`; see import_commands.h.
  */
 #include <pthread.h>
 #include <string.h>
 #include <sys/resource.h>
 
+#include "import_commands.h"
 #include "magic_block.h"
 #include "message_boundaries.h"
 #include "node_calls.h"
@@ -157,6 +160,9 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
 static void detect_schema_change(void *statement, const char *text, bool is_tree_read_only,
                                  int context, void *parameters, void *environment, void *receiver,
                                  void *completion) {
+    if (handle_import_command(statement, text, context)) {
+        return;
+    }
     if (context != PROCESS_UTILITY_SUBCOMMAND) {
         check_command_quota(statement);
     }
@@ -216,6 +222,7 @@ void _PG_init(void) {
     pthread_atfork(NULL, NULL, raise_recovery_memory_limit);
     RegisterXactCallback(handle_transaction_event, NULL);
     ExecutorCheckPerms_hook = check_relations;
+    shmem_request_hook = request_spare_shared_memory;
     install_message_hook();
     /* Only the startup packet can set it, and a parallel worker inherits it. */
     DefineCustomBoolVariable("pagefork.read_only", "Whether the session has a read token.", NULL,

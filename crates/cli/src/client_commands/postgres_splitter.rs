@@ -1,8 +1,14 @@
 //! Splits a PostgreSQL script into statements as it is read, by the rules that `psql` uses.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 
-use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES, ScriptStatement};
+use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES};
+
+/// A statement in the session's `client_encoding`.
+pub struct EncodedStatement {
+    pub bytes: Vec<u8>,
+    pub line_number: usize,
+}
 
 #[derive(Default)]
 pub struct PostgresSplitter {
@@ -14,6 +20,10 @@ pub struct PostgresSplitter {
     scan: TokenScan,
     statement: Option<OpenStatement>,
     is_input_complete: bool,
+    /// Whether `standard_conforming_strings` is off, if that is known for the current statement.
+    has_backslash_escapes: Option<bool>,
+    /// Whether the last chunk has a backslash before a quote or at its end.
+    has_ambiguous_quote: bool,
 }
 
 /// Where the scan of an incomplete token continues, so that a literal of many chunks is read once.
@@ -42,6 +52,19 @@ impl PostgresSplitter {
         self.offset -= consumed_bytes;
         self.buffer.extend_from_slice(chunk);
         self.is_input_complete = chunk.is_empty();
+        self.has_ambiguous_quote =
+            chunk.ends_with(b"\\") || chunk.windows(2).any(|bytes| bytes == b"\\'");
+    }
+
+    /// Returns whether [`Self::set_backslash_escapes`] must precede [`Self::take_statement`].
+    pub fn needs_backslash_escapes(&self) -> bool {
+        self.has_ambiguous_quote
+            && self.has_backslash_escapes.is_none()
+            && !self.buffer[self.offset..].trim_ascii_start().is_empty()
+    }
+
+    pub fn set_backslash_escapes(&mut self, has_backslash_escapes: bool) {
+        self.has_backslash_escapes = Some(has_backslash_escapes);
     }
 
     /// Returns whether all input so far has been scanned and belongs to no open statement.
@@ -50,9 +73,13 @@ impl PostgresSplitter {
     }
 
     /// Returns `None` if the next statement needs more input, or after the last one.
-    pub fn take_statement(&mut self) -> Result<Option<ScriptStatement>> {
+    pub fn take_statement(&mut self) -> Result<Option<EncodedStatement>> {
         while let rest @ [_, ..] = &self.buffer[self.offset..] {
-            let length = match measure_token(rest, &mut self.scan) {
+            let length = match (rest[0], self.has_backslash_escapes) {
+                (b'\'', Some(true)) => measure_escape_string(rest, 1, &mut self.scan),
+                _ => measure_token(rest, &mut self.scan),
+            };
+            let length = match length {
                 // A token that ends otherwise may continue in the next chunk.
                 Some(length) if length < rest.len() || b";\n".contains(&rest[length - 1]) => length,
                 _ if self.is_input_complete => rest.len(),
@@ -75,19 +102,16 @@ impl PostgresSplitter {
             }
             let open_statement = || OpenStatement { start, line_number, ..Default::default() };
             if self.statement.get_or_insert_with(open_statement).add_token(token) {
-                return self.close_statement();
+                return Ok(self.close_statement());
             }
         }
-        if self.is_input_complete { self.close_statement() } else { Ok(None) }
+        Ok(if self.is_input_complete { self.close_statement() } else { None })
     }
 
-    fn close_statement(&mut self) -> Result<Option<ScriptStatement>> {
-        let Some(OpenStatement { start, line_number, .. }) = self.statement.take() else {
-            return Ok(None);
-        };
-        let sql = str::from_utf8(&self.buffer[start..self.offset])
-            .with_context(|| format!("line {line_number}: the statement is not UTF-8"))?;
-        Ok(Some(ScriptStatement { sql: sql.to_owned(), line_number }))
+    fn close_statement(&mut self) -> Option<EncodedStatement> {
+        let OpenStatement { start, line_number, .. } = self.statement.take()?;
+        self.has_backslash_escapes = None;
+        Some(EncodedStatement { bytes: self.buffer[start..self.offset].to_vec(), line_number })
     }
 }
 
@@ -155,7 +179,7 @@ fn measure_token(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
     match text {
         [b'-', b'-', ..] => text.iter().position(|byte| b"\r\n".contains(byte)),
         [b'/', b'*', ..] => measure_block_comment(text, scan),
-        [b'e' | b'E', b'\'', ..] => measure_escape_string(text, scan),
+        [b'e' | b'E', b'\'', ..] => measure_escape_string(text, 2, scan),
         // A doubled quote reads as two adjacent tokens.
         [b'\'' | b'"', ..] => find_end(1, &text[..1]),
         [b'$', b'0'..=b'9', ..] => Some(1),
@@ -185,8 +209,12 @@ fn measure_block_comment(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
     }
 }
 
-fn measure_escape_string(text: &[u8], TokenScan { length, .. }: &mut TokenScan) -> Option<usize> {
-    *length = (*length).max(2);
+fn measure_escape_string(
+    text: &[u8],
+    prefix_length: usize,
+    TokenScan { length, .. }: &mut TokenScan,
+) -> Option<usize> {
+    *length = (*length).max(prefix_length);
     loop {
         match text.get(*length..)? {
             [] => return None,
@@ -219,8 +247,33 @@ mod tests {
                 splitter.add_input(chunk);
                 results.extend(std::iter::from_fn(|| splitter.take_statement().unwrap()));
             }
-            assert_eq!(Vec::from_iter(results.iter().map(|result| &result.sql)), statements);
+            assert_eq!(
+                Vec::from_iter(results.iter().map(|result| &result.bytes)),
+                statements.map(str::as_bytes)
+            );
             assert_eq!(results[6].line_number, 8);
+        }
+    }
+
+    #[test]
+    fn follow_standard_conforming_strings() {
+        // The setting is off for those with an odd index.
+        let statements =
+            [r"SELECT 'a\';", r"SELECT 'a\n\\\'; b', '\\';", r"SELECT '\';", r"SELECT '\'';"];
+        let script = statements.concat();
+        for chunk_bytes in 1..=script.len() {
+            let (mut splitter, mut results) = (PostgresSplitter::default(), Vec::new());
+            for chunk in script.as_bytes().chunks(chunk_bytes).chain([&[][..]]) {
+                splitter.add_input(chunk);
+                loop {
+                    if splitter.needs_backslash_escapes() {
+                        splitter.set_backslash_escapes(results.len() % 2 == 1);
+                    }
+                    let Some(statement) = splitter.take_statement().unwrap() else { break };
+                    results.push(String::from_utf8(statement.bytes).unwrap());
+                }
+            }
+            assert_eq!(results, statements, "chunk_bytes={chunk_bytes}");
         }
     }
 

@@ -13,7 +13,9 @@ use tokio_postgres::{
 };
 
 use super::{
-    postgres_splitter::PostgresSplitter, sql::INPUT_CHUNK_BYTES, sql_output::ResultPrinter,
+    postgres_splitter::{EncodedStatement, PostgresSplitter},
+    sql::INPUT_CHUNK_BYTES,
+    sql_output::ResultPrinter,
     sql_progress::ScriptProgress,
 };
 
@@ -34,10 +36,14 @@ pub async fn run_script(
     loop {
         let length = input.read(&mut chunk).await.context("cannot read standard input")?;
         splitter.add_input(&chunk[..length]);
-        while let Some(statement) = splitter.take_statement()? {
-            (run_statement(&client, &statement.sql, printer).await)
-                .with_context(|| format!("line {}", statement.line_number))?;
-            progress.record_success(&statement.sql);
+        while let Some(EncodedStatement { bytes, line_number }) =
+            take_statement(&mut splitter, &client).await?
+        {
+            let sql = str::from_utf8(&bytes)
+                .with_context(|| format!("line {line_number}: the statement is not UTF-8"))?;
+            (run_statement(&client, sql, printer).await)
+                .with_context(|| format!("line {line_number}"))?;
+            progress.record_success(sql);
         }
         printer.flush_output()?;
         if length == 0 {
@@ -47,6 +53,19 @@ pub async fn run_script(
     let messages = client.simple_query(SELECT_IF_IN_TRANSACTION).await.map_err(convert_error);
     let is_row = |message: &_| matches!(message, SimpleQueryMessage::Row(_));
     progress.check_final_state(messages.map(|messages| !messages.iter().any(is_row)))
+}
+
+/// Splits off the next statement by the session's `standard_conforming_strings`.
+pub async fn take_statement(
+    splitter: &mut PostgresSplitter,
+    client: &Client,
+) -> Result<Option<EncodedStatement>> {
+    if splitter.needs_backslash_escapes() {
+        // Unlike a query, this takes no snapshot, so that `SET TRANSACTION` can follow.
+        let row = client.query_typed_one("SHOW standard_conforming_strings", &[]).await;
+        splitter.set_backslash_escapes(row.map_err(convert_error)?.try_get::<_, &str>(0)? == "off");
+    }
+    splitter.take_statement()
 }
 
 async fn run_statement(client: &Client, sql: &str, printer: &mut ResultPrinter<'_>) -> Result<()> {

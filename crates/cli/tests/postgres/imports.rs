@@ -17,11 +17,12 @@ const SCHEMA_SECTION: &str = "CREATE EXTENSION pg_trgm;
     CREATE INDEX ON users USING gin (name gin_trgm_ops);
     CREATE FUNCTION set_threshold() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN SET pg_trgm.similarity_threshold = 0.5; RETURN NULL; END';
-    CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users INITIALLY DEFERRED
+    CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users DEFERRABLE
         FOR EACH ROW EXECUTE FUNCTION set_threshold();
     CREATE FUNCTION similarity(integer) RETURNS integer RETURN 1;
     GRANT ALL PRIVILEGES ON ALL FUNCTIONS IN SCHEMA public TO app;
-    GRANT ALL ON FUNCTION public.similarity(text, text) TO app;";
+    GRANT ALL ON FUNCTION public.similarity(text, text) TO app;
+    DO $$ BEGIN GRANT ALL ON FUNCTION show_trgm TO app; END $$;";
 const DATA_SECTION: &str =
     "INSERT INTO users VALUES ('alice', 'bob'); INSERT INTO users VALUES ('bob', 'alice');";
 
@@ -84,6 +85,21 @@ pub async fn match_psql(major_version: u8) -> TestResult {
             .await;
     }
     assert_eq!(run_psql(&url, "-c", "SELECT count(*) FROM users").await, "2\n");
+
+    // As many locks as 10,000 new tables with a key take.
+    let lock_script =
+        "SELECT count(pg_advisory_xact_lock(id)) FROM generate_series(1, 70000) AS id";
+    let latin1_script = b"SET client_encoding = 'LATIN1'; CREATE TABLE colors (\"gr\xfcn\" text);
+        INSERT INTO colors VALUES ('\xe4'); UPDATE colors SET \"gr\xfcn\" = \"gr\xfcn\" || '\xdf';
+        BEGIN; COPY colors (\"gr\xfcn\") FROM stdin;\n\xf6\n\\.\nINSERT INTO colors VALUES ('\xc3\xa9'); END;";
+    for script in [latin1_script, lock_script.as_bytes()] {
+        let path = get_path("section");
+        fs::write(&path, script).unwrap();
+        run_command(&mut fixture.create_pagefork_command(&["import", TENANT, "sections", &path]))
+            .await;
+    }
+    let sql = "SET client_encoding = 'UTF8'; TABLE colors";
+    assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\n");
     Ok(())
 }
 
@@ -123,56 +139,20 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ("COMMIT CREATE TABLE later ();", "syntax error"),
         ("PREPARE TRANSACTION 'name';", "prepared transactions are disabled"),
         ("DO $$ BEGIN COMMIT; END $$;", "invalid transaction termination"),
-        (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; --'", "multiple commands"),
+        (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; SELECT 1 / 0; --'", "division by zero"),
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
-        ("DO $$ BEGIN SET LOCAL search_path = other; END $$;", "changing search_path"),
-        ("DO $$ BEGIN PERFORM set_config('app.id', '1', false); END $$;", "changing app.id"),
+        ("SAVEPOINT outside_block;", "only be used in transaction blocks"),
         (
-            "CREATE FUNCTION set_context(name text) RETURNS text RETURN set_config(name, '1', true);
-            SELECT set_context('app.id');",
-            "changing app.id",
+            "CREATE TABLE nodes (id integer PRIMARY KEY, parent_id integer REFERENCES nodes INITIALLY DEFERRED);
+            INSERT INTO nodes VALUES (1, 2); SET CONSTRAINTS ALL DEFERRED; DELETE FROM nodes;",
+            "violates foreign key",
         ),
+        ("BEGIN; DECLARE ids CURSOR FOR SELECT 1; COMMIT; CLOSE ids;", "does not exist"),
+        ("SET default_transaction_read_only = on; DELETE FROM items;", "read-only transaction"),
         (
-            "CREATE FUNCTION stage_rows() RETURNS integer LANGUAGE plpgsql
-                AS 'BEGIN CREATE TEMP TABLE staged () ON COMMIT DROP; RETURN 1; END';
-            CREATE TABLE report AS SELECT stage_rows();",
-            "ON COMMIT in",
-        ),
-        (
-            "BEGIN; SET CONSTRAINTS ALL IMMEDIATE; COMMIT;
-            CREATE CONSTRAINT TRIGGER later AFTER UPDATE ON items INITIALLY DEFERRED
-                FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();",
-            "SET CONSTRAINTS ALL",
-        ),
-        (
-            "INSERT INTO scratch SELECT length(set_config('timezone', 'Asia/Tokyo', true));",
-            "changing timezone",
-        ),
-        ("DO $$ BEGIN CREATE TEMP TABLE staged () ON COMMIT DROP; END $$;", "ON COMMIT in"),
-        (
-            "BEGIN; SET LOCAL a.b = 1; SAVEPOINT s; SET a.b = 2; ROLLBACK TO s; END;",
-            "ROLLBACK TO after",
-        ),
-        (
-            "SET LOCAL app.id = 1; DO $$ BEGIN EXECUTE format('SET %s = 2', 'app.id'); END $$;",
-            "changing app.id",
-        ),
-        (
-            "SET LOCAL app.id = 1; DO $$ BEGIN EXECUTE 'SET app.' || 'id = 2'; END $$;",
-            "changing app.id",
-        ),
-        (
-            "BEGIN; DO $$ BEGIN SET LOCAL app.id = 1; END $$; DO $$ BEGIN SET app.id = 1; END $$; END;",
-            "may assign app.id for the session",
-        ),
-        (
-            "CREATE FUNCTION update_items() RETURNS trigger LANGUAGE plpgsql
-                AS $$ BEGIN UPDATE items SET id = id WHERE TG_OP = 'INSERT'; RETURN NULL; END $$;
-            CREATE CONSTRAINT TRIGGER update_items AFTER INSERT OR UPDATE ON items INITIALLY DEFERRED
-                FOR EACH ROW EXECUTE FUNCTION update_items();
-            INSERT INTO items VALUES (9);",
-            "a deferred trigger that writes",
+            "DO $$ BEGIN GRANT ALL ON FUNCTION citext_eq TO other WITH GRANT OPTION; END $$;",
+            "no privileges were granted",
         ),
         ("BEGIN READ ONLY; DELETE FROM items; COMMIT;", "read-only transaction"),
         ("GRANT SELECT ON pg_statistic TO other;", "no privileges were granted"),
@@ -186,10 +166,6 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ),
         ("SET SESSION AUTHORIZATION other; INSERT INTO notes DEFAULT VALUES;", "SESSION_USER"),
         ("DELETE FROM items", "may be truncated"),
-        (
-            r"SET standard_conforming_strings = off; SELECT 'a\'; DELETE FROM items; --';",
-            "unterminated",
-        ),
     ] {
         let error = import(&format!("{CHANGES}\n{statements}")).await.unwrap_err();
         assert_contains(&error, expected_text);

@@ -147,3 +147,59 @@ INSERT INTO flags DEFAULT VALUES;
 CREATE TABLE orders (id integer CONSTRAINT node_key REFERENCES nodes INITIALLY DEFERRED);
 CREATE TABLE posts (id integer CONSTRAINT node_key REFERENCES nodes, CONSTRAINT deferred_count CHECK (id > 0));
 INSERT INTO posts VALUES (1);
+
+-- Settings that functions assign, also under computed names.
+CREATE FUNCTION record_state() RETURNS void LANGUAGE sql AS $$ INSERT INTO public.steps (name)
+    SELECT concat_ws(' ', current_setting('app.id', true), current_setting('search_path'), current_user) $$;
+DO $$ BEGIN SET LOCAL search_path = other; PERFORM set_config('app.id', 'session', false); END $$;
+SELECT record_state();
+SELECT set_config(concat('app', chr(46), 'id'), 'Set ' || 'local', true);
+SELECT record_state();
+BEGIN; SET LOCAL app.id = 2; SET app.id = 3; SET LOCAL app.id = 1; DO $$ BEGIN SET app.id = 1; END $$; END;
+SELECT record_state();
+DO $$ BEGIN EXECUTE concat_ws(' ', 'SET', lower('APP.ID'), '= 4'); END $$;
+BEGIN; SET LOCAL app.id = 5; SAVEPOINT s; SET app.id = 6; ROLLBACK TO s; COMMIT AND CHAIN;
+SELECT record_state();
+SET LOCAL ROLE app;
+SET LOCAL ROLE api;
+END;
+INSERT INTO flags SELECT set_config('search_path', 'other', true);
+SELECT record_state();
+
+-- Temporary tables, cursors and descriptors of large objects end with their transaction.
+CREATE FUNCTION stage_rows() RETURNS text LANGUAGE plpgsql
+    AS 'BEGIN CREATE TEMP TABLE flags (value text) ON COMMIT DROP; RETURN 1; END';
+INSERT INTO flags SELECT stage_rows();
+INSERT INTO flags SELECT stage_rows();
+BEGIN;
+DECLARE ids CURSOR FOR SELECT id FROM entries;
+DECLARE held_ids CURSOR WITH HOLD FOR SELECT nextval('tickets');
+INSERT INTO flags SELECT lo_open(7, 262144);
+COMMIT;
+INSERT INTO flags SELECT lo_open(7, 262144) || ' ' || nextval('tickets');
+INSERT INTO flags SELECT name FROM pg_cursors WHERE name <> '';
+CLOSE held_ids;
+
+-- A deferred trigger that shares its name, causes another, or is created by an INSERT.
+INSERT INTO entries VALUES (5);
+BEGIN; TRUNCATE entries; INSERT INTO entries VALUES (6); COMMIT;
+CREATE FUNCTION add_entries() RETURNS trigger LANGUAGE plpgsql
+    AS 'BEGIN INSERT INTO entries VALUES (7); INSERT INTO entries VALUES (8); RETURN NULL; END';
+BEGIN; SET CONSTRAINTS ALL IMMEDIATE; COMMIT;
+CREATE CONSTRAINT TRIGGER add_entries AFTER INSERT ON posts INITIALLY DEFERRED
+    FOR EACH ROW EXECUTE FUNCTION add_entries();
+INSERT INTO posts VALUES (2);
+DROP TRIGGER add_entries ON posts;
+DROP TRIGGER deferred_count ON entries;
+CREATE FUNCTION create_trigger() RETURNS integer LANGUAGE plpgsql AS 'BEGIN CREATE CONSTRAINT TRIGGER deferred_count
+    AFTER INSERT ON entries INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION count_entries(); RETURN 1; END';
+INSERT INTO orders VALUES (1);
+CREATE INDEX ON orders (id);
+INSERT INTO orders SELECT create_trigger();
+INSERT INTO entries VALUES (9);
+INSERT INTO entries VALUES (10);
+
+SET standard_conforming_strings = off;
+INSERT INTO flags VALUES ('a\'); DELETE FROM flags; --');
+RESET standard_conforming_strings;
+INSERT INTO flags VALUES ('b\');

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, ensure};
 use pagefork_sdk::ApiClient;
 use tokio_postgres::{
     Client,
@@ -10,7 +10,7 @@ use tokio_postgres::{
     types::Type,
 };
 
-use crate::client_commands::postgres_sql::convert_error;
+use crate::client_commands::{postgres_splitter::split_keywords, postgres_sql::convert_error};
 
 const PRIVILEGE_WARNINGS: [SqlState; 2] =
     [SqlState::WARNING_PRIVILEGE_NOT_GRANTED, SqlState::WARNING_PRIVILEGE_NOT_REVOKED];
@@ -33,36 +33,54 @@ impl ImportConnection {
         Ok(Self { client: result.map_err(convert_error)?, privilege_warnings })
     }
 
-    fn take_privilege_warnings(&self) -> Vec<DbError> {
-        std::mem::take(&mut self.privilege_warnings.lock().expect("no holder panics"))
+    /// Fails if `sql` has caused a warning, except about a redundant grant.
+    pub(super) async fn check_privilege_warnings(&self, sql: &str) -> Result<()> {
+        let warnings =
+            std::mem::take(&mut *self.privilege_warnings.lock().expect("no holder panics"));
+        for warning in warnings {
+            let command = warning.where_().map_or(Some(sql), parse_nested_command);
+            ensure!(
+                command.is_some_and(is_function_grant) && self.is_grant_redundant(&warning).await?,
+                "{}: the current role lacks the grant option, as it does for built-in objects and those \
+                 of extensions; remove the GRANT or REVOKE",
+                warning.message()
+            );
+        }
+        Ok(())
     }
 
-    /// Follows a `GRANT` on functions. Discards the warnings about those that `PUBLIC` may execute and a
-    /// superuser owns: no session can revoke that privilege, so the grantee keeps it. A warning has no
-    /// signature, so this checks each overload for which the current role lacks the grant option.
-    pub(super) async fn discard_redundant_grant_warnings(&self) -> Result<()> {
+    /// Returns whether `PUBLIC` may execute the function and a superuser owns it: no session can revoke
+    /// that privilege, so the grantee keeps it. A warning has no signature, so this checks each overload
+    /// for which the current role lacks the grant option.
+    async fn is_grant_redundant(&self, warning: &DbError) -> Result<bool> {
         const SQL: &str = "SELECT pg_catalog.bool_and(
                 rolsuper AND pg_catalog.has_function_privilege('public', pg_proc.oid, 'EXECUTE')) IS TRUE
             FROM pg_catalog.pg_proc JOIN pg_catalog.pg_roles ON pg_roles.oid = proowner
             WHERE proname = pg_catalog.split_part($1, '\"', 2)::pg_catalog.name
                 AND NOT pg_catalog.has_function_privilege(pg_proc.oid, 'EXECUTE WITH GRANT OPTION')";
-        for warning in self.take_privilege_warnings() {
-            let rows = self.client.query_typed(SQL, &[(&warning.message(), Type::TEXT)]).await;
-            if !rows.map_err(convert_error)?[0].try_get::<_, bool>(0)? {
-                self.privilege_warnings.lock().expect("no holder panics").push(warning);
-            }
-        }
-        Ok(())
+        let row = self.client.query_typed_one(SQL, &[(&warning.message(), Type::TEXT)]).await;
+        Ok(row.map_err(convert_error)?.try_get(0)?)
     }
+}
 
-    pub(super) fn check_privilege_warnings(&self) -> Result<()> {
-        let Some(warning) = self.take_privilege_warnings().into_iter().next() else {
-            return Ok(());
-        };
-        bail!(
-            "{}: the current role lacks the grant option, as it does for built-in objects and those of \
-             extensions; remove the GRANT or REVOKE",
-            warning.message()
-        )
-    }
+/// Returns the command of a function or `DO` block that a warning's `context` quotes.
+fn parse_nested_command(context: &str) -> Option<&str> {
+    Some(context.strip_prefix("SQL statement \"")?.split_once("\"\nPL/pgSQL function ")?.0)
+}
+
+/// Returns whether `sql` is one `GRANT` on functions, without the grant option.
+fn is_function_grant(sql: &str) -> bool {
+    let keywords = split_keywords(sql);
+    let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
+    let (["grant", _, "on", target @ ..] | ["grant", "all", "privileges", "on", target @ ..]) =
+        &tokens[..]
+    else {
+        return false;
+    };
+    matches!(
+        target,
+        ["function" | "procedure" | "routine", ..]
+            | ["all", "functions" | "procedures" | "routines", ..]
+    ) && !target.contains(&";")
+        && !target.contains(&"grant")
 }

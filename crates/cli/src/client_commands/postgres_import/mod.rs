@@ -8,7 +8,6 @@
 mod connection;
 mod grantor;
 mod roles;
-mod session_state;
 mod transaction;
 
 use std::{path::Path, pin::pin, process::Stdio};
@@ -16,21 +15,19 @@ use std::{path::Path, pin::pin, process::Stdio};
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures_util::SinkExt;
-use pagefork_transfer::sql_splitter::{
-    BYTE_ORDER_MARK, ScriptStatement, UNTERMINATED_STATEMENT_MESSAGE,
-};
+use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, UNTERMINATED_STATEMENT_MESSAGE};
 use tokio::{
     fs::File,
     io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
 };
-use tokio_postgres::Client;
+use tokio_postgres::{Client, types::Type};
 
 pub use self::connection::ImportConnection;
 use self::transaction::ImportTransaction;
 use super::{
     postgres_export::create_tool_command,
-    postgres_splitter::{PostgresSplitter, list_tokens},
-    postgres_sql::convert_error,
+    postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
+    postgres_sql::{convert_error, take_statement},
     sql::INPUT_CHUNK_BYTES,
 };
 
@@ -125,9 +122,14 @@ async fn run_script(
             }
         }
         splitter.add_input(&line);
-        while let Some(ScriptStatement { sql, line_number }) = splitter.take_statement()? {
+        while let Some(EncodedStatement { bytes, line_number }) =
+            take_statement(&mut splitter, transaction.client).await?
+        {
             let line_number = line_number + data_line_count;
-            let result = run_statement(transaction, &sql, &mut input).await;
+            let result = match str::from_utf8(&bytes) {
+                Ok(sql) => run_statement(transaction, sql, &mut input).await,
+                Err(_) => run_encoded_statement(transaction, &bytes, &mut input).await,
+            };
             data_line_count += result.with_context(|| format!("line {line_number}"))?;
             statement_count += 1;
             ensure!(!line.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
@@ -145,12 +147,42 @@ async fn run_statement(
     sql: &str,
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
-    if list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("copy")) {
-        transaction.check_session_user(sql)?;
+    if is_copy(sql) {
+        transaction.begin_data_statement(sql).await?;
         let line_count = copy_rows(transaction.client, sql, input).await?;
-        return transaction.finish_data_statement().await.map(|()| line_count);
+        return transaction.finish_statement(sql).await.map(|()| line_count);
     }
     transaction.run_statement(sql).await.map(|()| 0)
+}
+
+fn is_copy(sql: &str) -> bool {
+    list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("copy"))
+}
+
+/// The driver sends only UTF-8, so the server first converts `bytes` from the script's `client_encoding`.
+async fn run_encoded_statement(
+    transaction: &mut ImportTransaction<'_>,
+    bytes: &[u8],
+    input: &mut (impl AsyncBufRead + Unpin),
+) -> Result<usize> {
+    const CONVERT_TEXT: &str = "SELECT pg_catalog.pg_client_encoding(),
+        pg_catalog.convert($1, pg_catalog.pg_client_encoding(), 'UTF8')";
+    let client = transaction.client;
+    let row = client.query_typed_one(CONVERT_TEXT, &[(&bytes, Type::BYTEA)]).await;
+    let row = row.map_err(convert_error)?;
+    let (encoding, mut sql): (&str, _) = (row.try_get(0)?, String::from_utf8(row.try_get(1)?)?);
+    if is_copy(&sql) {
+        // The rows are not converted.
+        sql = format!("{}\nENCODING '{encoding}'", sql.trim_end_matches(';'));
+    }
+    let set_encoding = async |name: &str| {
+        let sql = format!("SET LOCAL client_encoding = '{name}'");
+        client.batch_execute(&sql).await.map_err(convert_error)
+    };
+    transaction.end_series(&sql).await?;
+    set_encoding("UTF8").await?;
+    let line_count = run_statement(transaction, &sql, input).await?;
+    set_encoding(encoding).await.map(|()| line_count)
 }
 
 /// Sends the lines up to `\.`, and returns their number.

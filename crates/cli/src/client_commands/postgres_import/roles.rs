@@ -44,9 +44,9 @@ pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Resu
             let Some(grantor) = find_grantor(client, tokens).await? else {
                 return run_with_prerequisites(client, sql, tokens).await;
             };
-            run_with_prerequisites(client, &format!("SET ROLE {grantor}"), &[]).await?;
+            run_with_prerequisites(client, &format!("SET LOCAL ROLE {grantor}"), &[]).await?;
             run_with_prerequisites(client, sql, tokens).await?;
-            RESTORE_SESSION_ROLE
+            "SET LOCAL ROLE NONE"
         }
         // A result type such as `aclitem` has no binary format. `prepare` refuses a second statement.
         ["select", ..] => client.prepare(sql).await.map(|_| sql).map_err(convert_error)?,
@@ -97,8 +97,8 @@ async fn try_statement(client: &Client, sql: &str) -> Result<Option<DbError>> {
 async fn run_as_session_user(client: &Client, sql: &str) -> Result<()> {
     let sql = format!(
         "SELECT pg_catalog.set_config('pagefork.role', pg_catalog.current_setting('role'), true);
-        SET ROLE NONE; {sql};
-        SELECT pg_catalog.set_config('role', pg_catalog.current_setting('pagefork.role'), false)"
+        SET LOCAL ROLE NONE; {sql};
+        SELECT pg_catalog.set_config('role', pg_catalog.current_setting('pagefork.role'), true)"
     );
     client.batch_execute(&sql).await.map_err(convert_error)
 }

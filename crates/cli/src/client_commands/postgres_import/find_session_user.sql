@@ -1,5 +1,5 @@
--- Returns the text of the existing definitions that can affect SessionState. OIDs below 16384 are built in.
-SELECT definition FROM (
+-- Returns whether an existing definition mentions SESSION_USER. OIDs below 16384 are built in.
+SELECT count(*) > 0 FROM (
     SELECT coalesce(pg_get_function_sqlbody(oid), prosrc) FROM pg_proc WHERE oid >= 16384
     UNION ALL
     SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adbin::text ~ 'SQLVALUEFUNCTION'
@@ -15,4 +15,4 @@ SELECT definition FROM (
     UNION ALL
     SELECT typdefault FROM pg_type
 ) AS definitions (definition)
-WHERE definition ~* 'session_user|local|set_config|commit|constraint|\mset\M'
+WHERE definition ~* 'session_user'
