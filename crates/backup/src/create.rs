@@ -19,6 +19,7 @@ use crate::{
     cluster::{has_error_code, send_read, submit_record},
     format::{Manifest, ObjectKind, Root, SegmentReference, TenantEntry, TenantKey},
     lock::LockKind,
+    repository::is_damage,
     spawn_task,
     tree::{Tree, find_timeline},
     verify::verify_tenant,
@@ -88,7 +89,8 @@ pub async fn create_backup(
         let mut entries = FxHashMap::default();
         if !is_full {
             let mut previous_entries =
-                (find_previous_entries(repository, &pass.summaries).await)
+                (find_previous_entries(repository, &pass.summaries, &mut previous_backup_errors)
+                    .await)
                     .context("cannot build on the previous backup; --full ignores it")?;
             let mut verifications = stream::iter(&pass.summaries)
                 .map(|summary| {
@@ -119,7 +121,7 @@ pub async fn create_backup(
             let next_pass = job.begin_pass(&selection, false).await?;
             let new_names = (next_pass.summaries.iter())
                 .filter(|summary| !entries.contains_key(&get_key(summary)))
-                .map(|summary| summary.name.clone())
+                .map(|summary| (summary.name.clone(), None))
                 .collect();
             // A tenant may have been restored meanwhile from a backup that this one replaces. A backup that
             // was published meanwhile may have later commits, and must not precede this one.
@@ -177,14 +179,22 @@ fn get_key(summary: &TenantSummary) -> TenantKey {
     TenantKey { id: summary.id, created_at: summary.created_at }
 }
 
-/// Finds each tenant's newest entry, back to the newest backup of the whole cluster.
+/// Finds each tenant's newest entry, back to the newest backup of the whole cluster, or to a damaged
+/// root, which it reports in `errors`.
 async fn find_previous_entries(
     repository: &Repository,
     summaries: &[TenantSummary],
+    errors: &mut Vec<String>,
 ) -> Result<FxHashMap<TenantKey, TenantEntry>> {
     let mut entries = FxHashMap::default();
     for id in repository.list_backup_ids().await? {
-        let root = repository.read_root(&id).await?;
+        let root = match repository.read_root(&id).await {
+            Err(error) if is_damage(&error) => {
+                errors.push(format!("the tenants of backup {id}: {error:#}"));
+                break;
+            }
+            result => result?,
+        };
         for tenant in root.tenants {
             entries.entry(tenant.key).or_insert(tenant);
         }
@@ -289,7 +299,10 @@ impl BackupJob {
             None => None,
         };
         // A tenant whose log has gone back may have reused LSNs.
-        let previous = previous.filter(|previous| previous.lsn <= lsn);
+        let previous = previous.filter(|previous| {
+            description.pin_history.contains_history(&previous.description.pin_history)
+                == Some(true)
+        });
         let tree = Tree::new(&description)?;
         let is_covered = match &previous {
             Some(previous) => {

@@ -13,6 +13,7 @@ use crate::{
     Repository,
     format::{ObjectId, TENANT_DIRECTORY, parse_object_id},
     lock::LockKind,
+    staged_files::remove_staged_files,
 };
 
 const MAX_CONCURRENT_READS: usize = 16;
@@ -57,7 +58,12 @@ pub async fn delete_backups(repository: &Repository, ids: Vec<String>) -> Result
                 .try_collect::<Vec<Path>>()
                 .await?;
         }
-        let freed_bytes = unused_objects.iter().map(|object| object.size).sum();
+        let mut freed_bytes = unused_objects.iter().map(|object| object.size).sum();
+        if let Some(directory) = repository.directory.clone() {
+            lock.check_validity()?;
+            let removal = tokio::task::spawn_blocking(move || remove_staged_files(&directory));
+            freed_bytes += removal.await?.context("cannot remove partially written objects")?;
+        }
         Ok(DeleteReport { deleted_ids, freed_bytes })
     });
     deletion.await

@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Repository,
-    format::{Manifest, Root},
+    format::{Manifest, ROOT_DIRECTORY, Root},
     repository::ignore_damage,
     tree::find_timeline,
     verify_backup,
@@ -23,6 +23,9 @@ const MAX_CONCURRENT_READS: usize = 16;
 const MIN_RECOVERED_MAP_VERSION: u64 = MIN_RECOVERED_LSN.0;
 /// Two forced recoveries are more than this many microseconds apart.
 const MIN_RECOVERY_VERSION_STEP: u64 = 100_000;
+/// How long the last backup of a deleted tenant outlives the first backup without it. A restore in
+/// place begins with such a deletion.
+const DELETED_TENANT_GRACE_HOURS: i64 = 24;
 
 /// The backups that the kept number of newer ones with the same selection of tenants follow.
 #[derive(Default)]
@@ -30,6 +33,8 @@ pub struct ExpiredBackups {
     pub superseded_ids: Vec<String>,
     /// No newer backup continues the history of their tenants, so they must stay.
     pub retained_ids: Vec<String>,
+    /// They stay until the grace period of a deleted tenant ends.
+    pub deferred_ids: Vec<String>,
 }
 
 /// Fails unless each backup that supersedes another is intact, because that may be the only intact copy.
@@ -39,8 +44,19 @@ pub async fn list_expired_backups(
 ) -> Result<ExpiredBackups> {
     let (mut expired, mut verified_ids) = (ExpiredBackups::default(), FxHashSet::default());
     let mut kept_by_selection = BTreeMap::<_, Vec<(String, Root)>>::new();
+    let recent_ids = list_recent_ids(repository).await?;
+    let (mut newer_keys, mut grace_ids) = (FxHashSet::default(), FxHashSet::default());
+    let mut successor_id = None;
     'backups: for id in repository.list_backup_ids().await? {
         let root = repository.read_root(&id).await?;
+        // The first backup without a tenant whose last backup is `root`, if it is recent.
+        let mut omitting_id = None;
+        if root.selection.is_empty() {
+            let newer_count = newer_keys.len();
+            newer_keys.extend(root.tenants.iter().map(|tenant| tenant.key));
+            omitting_id = (successor_id.replace(id.clone()))
+                .filter(|id| newer_keys.len() > newer_count && recent_ids.contains(id));
+        }
         let kept_backups = kept_by_selection.entry(root.selection.clone()).or_default();
         if kept_backups.len() >= kept_count {
             for (kept_id, kept_root) in &*kept_backups {
@@ -56,6 +72,10 @@ pub async fn list_expired_backups(
                             .await
                             .with_context(describe_failure)?;
                     }
+                    if let Some(omitting_id) = omitting_id {
+                        // Both stay, because the newer one dates the deletion.
+                        grace_ids.extend([id.clone(), omitting_id]);
+                    }
                     expired.superseded_ids.push(id);
                     continue 'backups;
                 }
@@ -64,7 +84,19 @@ pub async fn list_expired_backups(
         }
         kept_backups.push((id, root));
     }
+    expired.deferred_ids =
+        expired.superseded_ids.extract_if(.., |id| grace_ids.contains(id)).collect();
     Ok(expired)
+}
+
+/// Returns the backups that were published within the grace period before the latest, by the store's clock.
+async fn list_recent_ids(repository: &Repository) -> Result<FxHashSet<String>> {
+    let roots = repository.list_directory(ROOT_DIRECTORY).await?;
+    let latest_time = roots.iter().map(|root| root.last_modified).max().unwrap_or_default();
+    Ok((roots.iter())
+        .filter(|root| (latest_time - root.last_modified).num_hours() < DELETED_TENANT_GRACE_HOURS)
+        .filter_map(|root| root.location.filename().map(str::to_owned))
+        .collect())
 }
 
 /// Returns whether the two map versions exclude a forced recovery of the controller between them.
@@ -74,14 +106,16 @@ pub(crate) fn is_directory_continued(older_version: u64, newer_version: u64) -> 
     })
 }
 
-/// Returns whether the two manifests exclude a forced recovery of the log between them. A recovery gives
-/// every branch a new timeline, so no timeline is live both before and after it.
+/// Returns whether the two manifests exclude a rollback or forced recovery of the log between them. A
+/// recovery gives every branch a new timeline, so no timeline is live both before and after it.
 fn is_tenant_continued(older: &Manifest, newer: &Manifest) -> bool {
     let has_common_live_timeline = (older.description.timelines.iter())
         .filter(|timeline| timeline.branch.is_some())
         .filter_map(|timeline| find_timeline(&newer.description, timeline.link.id))
         .any(|timeline| timeline.branch.is_some());
-    older.lsn <= newer.lsn && (newer.lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
+    newer.description.pin_history.contains_history(&older.description.pin_history) != Some(false)
+        && older.lsn <= newer.lsn
+        && (newer.lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
 }
 
 /// Returns whether each tenant of `older` is continued in `newer`, or was deleted by a user. A common

@@ -1,4 +1,5 @@
-//! The stored format, version 2. Version 1 lacks [`Root::map_version`].
+//! The stored format, version 3. Version 2 lacks the last two fields of [`TenantDescription`], and
+//! version 1 also [`Root::map_version`].
 //!
 //! | Path | Content |
 //! |---|---|
@@ -24,7 +25,7 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 2;
+const FORMAT_VERSION: u32 = 3;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -242,12 +243,18 @@ mod tests {
                     ttl_seconds: None,
                 }),
             }],
+            branch_parents: None,
+            pin_history: Default::default(),
         };
         let expected_bytes = [
             &[1, 18, 64, 10, 7, 1, 6, 1, 2, 3, 4, 5, 6, 7, 0, 1, 0, 5][..],
             &[1, 3, 0, 2, 9, 8, 5, 9, 8, 1, 1, b'a', 0, 4, 1, 0],
         ];
-        assert_eq!(codec::encode(&description), expected_bytes.concat());
+        let bytes = expected_bytes.concat();
+        for version in [1, 2] {
+            assert_eq!(codec::decode_version(&bytes, version).as_ref(), Ok(&description));
+        }
+        assert_eq!(codec::encode(&description), [&bytes[..], &[0, 0, 0]].concat());
     }
 
     #[test]

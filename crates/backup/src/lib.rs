@@ -2,7 +2,8 @@
 //!
 //! Invariants:
 //! - An object never changes. A backup exists from the moment its root is written, which is last.
-//! - A page version is identified by its tenant, page number and LSN, and is stored once.
+//! - A page version is identified by its tenant, page number and LSN, and is stored once. A rollback of the
+//!   log reuses LSNs, so a backup builds only on one whose pin the log contains.
 //! - Each object is checked when it is read, and each page against its writer's checksum.
 //! - A new backup shares only objects that it has read and found intact.
 //! - A backup expires only if a newer, intact one continues the history of each of its tenants, or shows
@@ -20,6 +21,7 @@ mod repository;
 mod restore;
 mod segment_backup;
 mod segment_plan;
+mod staged_files;
 mod tenant_restore;
 mod tree;
 mod verify;

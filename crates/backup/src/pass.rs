@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use pagefork_protocol::backup::{GetMapVersion, SummarizeTenants, TenantSummary};
+use pagefork_protocol::backup::{GetMapVersion, RestoreSource, SummarizeTenants, TenantSummary};
 use pagefork_types::Timestamp;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 
 use crate::{
@@ -60,7 +60,8 @@ impl BackupJob {
         if selection.is_empty() {
             let incomplete_tenants =
                 summaries.extract_if(.., |summary| summary.fingerprint.is_none());
-            let incomplete_names = incomplete_tenants.map(|summary| summary.name).collect();
+            let incomplete_names =
+                incomplete_tenants.map(|summary| (summary.name, summary.restore_source)).collect();
             for (name, backup_id) in self.find_backups_by_tenant(incomplete_names).await? {
                 summaries.extend(self.wait_for_tenant_change(&name, &backup_id).await?);
             }
@@ -74,10 +75,11 @@ impl BackupJob {
         Ok(Pass { backup_number, start_time, map_version, summaries })
     }
 
-    /// Maps each of `names` that a backup contains to the ID of the newest such backup.
+    /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a
+    /// restore source matches only that copy of the tenant.
     pub async fn find_backups_by_tenant(
         &self,
-        mut names: FxHashSet<String>,
+        names: FxHashMap<String, Option<RestoreSource>>,
     ) -> Result<FxHashMap<String, String>> {
         let mut backup_ids = FxHashMap::default();
         if names.is_empty() {
@@ -85,8 +87,12 @@ impl BackupJob {
         }
         for id in self.repository.list_backup_ids().await? {
             let Some(root) = ignore_damage(self.repository.read_root(&id).await)? else { continue };
-            let found_names = root.tenants.iter().filter_map(|tenant| names.take(&tenant.name));
-            backup_ids.extend(found_names.map(|name| (name, id.clone())));
+            for tenant in root.tenants {
+                let Some(source) = names.get(&tenant.name) else { continue };
+                if source.is_none_or(|source| source == tenant.manifest_id) {
+                    backup_ids.entry(tenant.name).or_insert_with(|| id.clone());
+                }
+            }
         }
         Ok(backup_ids)
     }
@@ -114,8 +120,8 @@ impl BackupJob {
                 !is_last_attempt,
                 "no backup was created, because it would replace backup {backup_id} without tenant {name:?}, \
                  which cannot be read: its restore is incomplete, or its log partition has lost it; \
-                 finish the restore, name the others with --tenant, or suspend `backup delete --keep` \
-                 while you purge the tenant and restore it"
+                 finish the restore, name the others with --tenant, or purge the tenant and restore it \
+                 within a day"
             );
             time::sleep(TENANT_POLL_INTERVAL).await;
         }

@@ -1,6 +1,14 @@
 //! The location that holds backups: its objects, and its list of backups.
 
-use std::{env, fs, sync::Arc, time::Duration};
+use std::{
+    env, fs,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
@@ -13,6 +21,7 @@ use object_store::{
 };
 use pagefork_types::Timestamp;
 use serde::{Serialize, de::DeserializeOwned};
+use tokio::time::{self, Instant};
 
 use crate::{
     Counter,
@@ -28,6 +37,8 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 const READ_TIMEOUT: &str = "30s";
 /// Bounds a transfer that makes progress. A pack takes this long at about 2 kB/s.
 const TRANSFER_TIMEOUT: &str = "1h";
+/// The timeouts of an upload's attempts before the last, which has [`TRANSFER_TIMEOUT`].
+const UPLOAD_TIMEOUT_SECONDS: [u64; 3] = [30, 120, 480];
 
 #[derive(Debug, thiserror::Error)]
 #[error("backup object {0} is damaged")]
@@ -37,10 +48,14 @@ struct DamagedObject(Path);
 #[error("backup object {0} is missing")]
 struct MissingObject(Path);
 
+pub(crate) fn is_damage(error: &anyhow::Error) -> bool {
+    error.is::<DamagedObject>() || error.is::<MissingObject>()
+}
+
 /// Returns `None` for an object that is damaged or missing, and keeps an error that may be transient.
 pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
-        Err(error) if error.is::<DamagedObject>() || error.is::<MissingObject>() => Ok(None),
+        Err(error) if is_damage(&error) => Ok(None),
         result => result.map(Some),
     }
 }
@@ -48,8 +63,12 @@ pub(crate) fn ignore_damage<T>(result: Result<T>) -> Result<Option<T>> {
 pub struct Repository {
     pub(crate) store: Arc<dyn ObjectStore>,
     /// The same location without [`READ_TIMEOUT`], which would include the time to send a request's
-    /// body. A store that stalls fails the renewal of the writer's lock instead.
+    /// body.
     upload_store: Arc<dyn ObjectStore>,
+    /// The duration of the slowest successful upload.
+    max_upload_seconds: AtomicU64,
+    /// `None` for a bucket.
+    pub(crate) directory: Option<PathBuf>,
     pub uploaded_bytes: Counter,
     pub downloaded_bytes: Counter,
 }
@@ -133,13 +152,44 @@ impl Repository {
             }
         };
         let [uploaded_bytes, downloaded_bytes] = Default::default();
-        Ok(Arc::new(Self { store, upload_store, uploaded_bytes, downloaded_bytes }))
+        let directory = (!location.contains("://")).then(|| location.into());
+        Ok(Arc::new(Self {
+            store,
+            upload_store,
+            max_upload_seconds: 0.into(),
+            directory,
+            uploaded_bytes,
+            downloaded_bytes,
+        }))
+    }
+
+    /// Buffers hide an upload's progress, so a silent server looks like a slow link. Each attempt
+    /// therefore has a longer timeout, and those that earlier uploads show to be too short are skipped.
+    async fn upload_bytes(&self, path: &Path, bytes: Bytes) -> object_store::Result<()> {
+        let attempt_upload = || async {
+            let start_time = Instant::now();
+            self.upload_store.put(path, bytes.clone().into()).await?;
+            self.max_upload_seconds.fetch_max(start_time.elapsed().as_secs(), Ordering::Relaxed);
+            Ok(())
+        };
+        for seconds in UPLOAD_TIMEOUT_SECONDS {
+            if seconds > 2 * self.max_upload_seconds.load(Ordering::Relaxed)
+                && let Ok(result) =
+                    time::timeout(Duration::from_secs(seconds), attempt_upload()).await
+            {
+                return result;
+            }
+        }
+        attempt_upload().await
     }
 
     pub(crate) async fn write_bytes(&self, path: &Path, bytes: Vec<u8>) -> Result<()> {
         let length = bytes.len();
-        let store = if bytes.is_empty() { &self.store } else { &self.upload_store };
-        let result = store.put(path, bytes.into()).await;
+        let result = if bytes.is_empty() || self.directory.is_some() {
+            self.store.put(path, bytes.into()).await.map(drop)
+        } else {
+            self.upload_bytes(path, bytes.into()).await
+        };
         result.map_err(|error| anyhow!("cannot write backup object {path}: {error}"))?;
         self.uploaded_bytes.add_value(length);
         Ok(())
@@ -254,7 +304,10 @@ impl Repository {
             ensure!(!ids.is_empty(), "backup {backup_id:?} does not exist");
         }
         for id in ids {
-            let mut root = self.read_root(&id).await?;
+            // Skipping an unreadable root could silently select older data.
+            let mut root = (self.read_root(&id).await).with_context(|| {
+                format!("cannot read backup {id}; `backup list` shows the others")
+            })?;
             if names.is_empty() {
                 if root.selection.is_empty() || backup_id.is_some() {
                     return Ok((id, root));
@@ -305,5 +358,53 @@ impl Repository {
         };
         let (_, root) = self.find_backup(Some(backup_id), &[]).await?;
         Ok(root.tenants.into_iter().map(describe_tenant).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use object_store::{
+        memory::InMemory,
+        throttle::{ThrottleConfig, ThrottledStore},
+    };
+
+    use super::*;
+
+    fn create_repository(upload_seconds: u64) -> (Repository, Arc<ThrottledStore<InMemory>>) {
+        let wait_put_per_call = Duration::from_secs(upload_seconds);
+        let config = ThrottleConfig { wait_put_per_call, ..Default::default() };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let repository = Repository {
+            store: store.clone(),
+            upload_store: store.clone(),
+            max_upload_seconds: 0.into(),
+            directory: None,
+            uploaded_bytes: Counter::default(),
+            downloaded_bytes: Counter::default(),
+        };
+        (repository, store)
+    }
+
+    async fn measure_upload_seconds(repository: &Repository) -> u64 {
+        let start_time = Instant::now();
+        repository.write_bytes(&"pack".into(), vec![1]).await.unwrap();
+        start_time.elapsed().as_secs()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeat_an_unanswered_upload() {
+        let (repository, store) = create_repository(3600);
+        let answer_later_requests = async {
+            time::sleep(Duration::from_secs(1)).await;
+            store.config_mut(|config| config.wait_put_per_call = Duration::ZERO);
+        };
+        assert_eq!(tokio::join!(measure_upload_seconds(&repository), answer_later_requests).0, 30);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn repeat_only_the_first_upload_on_a_slow_link() {
+        let (repository, _) = create_repository(1000);
+        assert_eq!(measure_upload_seconds(&repository).await, 30 + 120 + 480 + 1000);
+        assert_eq!(measure_upload_seconds(&repository).await, 1000);
     }
 }

@@ -8,11 +8,16 @@ use pagefork_sdk::{ApiClient, ApiError};
 use serde::Serialize;
 use tokio::sync::Semaphore;
 
-use crate::{Counter, Repository, format::TenantEntry, spawn_task, tenant_restore::restore_tenant};
+use crate::{
+    Counter, Repository, cluster::has_error_code, format::TenantEntry, spawn_task,
+    tenant_restore::restore_tenant,
+};
 
 const MAX_CONCURRENT_TENANTS: usize = 16;
 pub(crate) const MAX_CONCURRENT_BLOCKS: usize = 24;
 const MAX_REPORTED_FAILURES: usize = 20;
+/// After this many consecutive tenants were `unavailable`, the whole cluster is taken to be.
+const MAX_UNAVAILABLE_TENANTS: usize = 4 * MAX_CONCURRENT_TENANTS;
 
 #[derive(Default)]
 pub struct RestoreOptions {
@@ -67,11 +72,18 @@ pub async fn restore_backup(
     let mut results =
         stream::iter(root.tenants).map(start_restore).buffer_unordered(MAX_CONCURRENT_TENANTS);
     let (mut restored_tenant_count, mut skipped_tenant_count, mut failures) = (0, 0, Vec::new());
+    let mut unavailable_count = 0;
     while let Some((name, result)) = results.next().await {
+        let is_unavailable =
+            result.as_ref().is_err_and(|error| has_error_code(error, "unavailable"));
+        unavailable_count = if is_unavailable { unavailable_count + 1 } else { 0 };
         match result {
             Ok(true) => restored_tenant_count += 1,
             Ok(false) => skipped_tenant_count += 1,
-            Err(error) if error.downcast_ref().is_some_and(concerns_all_tenants) => {
+            Err(error)
+                if error.downcast_ref().is_some_and(concerns_all_tenants)
+                    || unavailable_count == MAX_UNAVAILABLE_TENANTS =>
+            {
                 return Err(error.context(format!("cannot restore tenant {name:?}")));
             }
             Err(error) => failures.push(format!("tenant {name:?}: {error:#}")),
@@ -102,6 +114,6 @@ fn concerns_all_tenants(error: &ApiError) -> bool {
         ApiError::Connect { .. } | ApiError::InvalidResponse(_) | ApiError::Proxy { .. }
     ) || matches!(
         error.get_code(),
-        Some("unauthenticated" | "permission_denied" | "unavailable" | "route_not_found")
+        Some("unauthenticated" | "permission_denied" | "route_not_found")
     )
 }

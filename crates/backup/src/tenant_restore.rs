@@ -1,18 +1,20 @@
 //! Rebuilds one tenant's timeline tree from the root down, so that each page version is written once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex},
+};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream, stream::FuturesUnordered};
 use pagefork_protocol::{
     backup::{BeginRestore, MAX_TIMELINES_PER_RESTORE_STEP, RestoreStep, TenantDescription},
     record::{Commit, Record, RecordOutcome, STAGE_RENEWAL_INTERVAL},
     retention::TimelineLink,
-    storage::ReadPages,
     tenant::TimelineAttributes,
 };
 use pagefork_types::{
-    Lsn, PageBatch, PageBatchBuilder, PageRange, PageWrite, SegmentKey, StageId, TenantId,
+    Lsn, PageBatch, PageBatchBuilder, PageRange, PageWrite, SegmentIndex, StageId, TenantId,
     TenantLayout, TimelineId, compute_page_checksum,
 };
 
@@ -24,6 +26,8 @@ use crate::{
     spawn_task,
     tree::Tree,
 };
+
+mod overwrites;
 
 const MAX_CONCURRENT_TIMELINES: usize = 16;
 const MAX_CONCURRENT_INDEXES: usize = 8;
@@ -46,6 +50,8 @@ struct TenantRestore {
     tenant_id: TenantId,
     layout: TenantLayout,
     attempt: Lsn,
+    /// The LSN of the last acknowledged commit that changed each segment.
+    segment_lsns: Mutex<BTreeMap<SegmentIndex, Lsn>>,
 }
 
 /// A new timeline, the one in the backup that it copies, and its head.
@@ -90,7 +96,16 @@ pub async fn restore_tenant(
         }
     }
     let tree = Tree::new(&description)?;
-    let restore = TenantRestore { job, source_key, tree, intervals, tenant_id, layout, attempt };
+    let restore = TenantRestore {
+        job,
+        source_key,
+        tree,
+        intervals,
+        tenant_id,
+        layout,
+        attempt,
+        segment_lsns: Mutex::default(),
+    };
     Arc::new(restore).restore_timelines(description).await?;
     Ok(true)
 }
@@ -138,7 +153,17 @@ impl TenantRestore {
             let step = RestoreStep::CompleteTimelines { attempt, timelines: timelines.collect() };
             self.submit_record(Record::RestoreBackup(step)).await?;
         }
-        let step = RestoreStep::Finish { attempt, settings: description.settings.into() };
+        let branch_parents = description.branch_parents.as_deref();
+        for pairs in branch_parents.unwrap_or_default().chunks(MAX_TIMELINES_PER_RESTORE_STEP) {
+            let pairs = pairs.iter().map(|(id, parent_id)| (new_ids[id], new_ids[parent_id]));
+            let step = RestoreStep::SetParents { attempt, branch_parents: pairs.collect() };
+            self.submit_record(Record::RestoreBackup(step)).await?;
+        }
+        let settings = description.settings.into();
+        let step = match branch_parents {
+            Some(_) => RestoreStep::FinishWithKnownParents { attempt, settings },
+            None => RestoreStep::Finish { attempt, settings },
+        };
         self.submit_record(Record::RestoreBackup(step)).await.map(drop)
     }
 
@@ -182,7 +207,10 @@ impl TenantRestore {
                     let commit = Commit { discards: discards.to_vec(), ..create_commit(&copy) };
                     self.submit_commit(&mut copy, commit).await?;
                 }
-                for blocks in group_blocks(&interval.blocks) {
+                let (overwrites, new_blocks): (Vec<_>, Vec<_>) = (interval.blocks.iter().cloned())
+                    .partition(|block| block.page_numbers.min() < Some(copy.attributes.page_count));
+                self.commit_overwrites(&mut copy, &overwrites, position.attributes).await?;
+                for blocks in group_blocks(&new_blocks) {
                     self.commit_blocks(&mut copy, blocks, position.attributes).await?;
                 }
             }
@@ -197,11 +225,15 @@ impl TenantRestore {
     }
 
     async fn submit_commit(&self, copy: &mut TimelineCopy, commit: Commit) -> Result<()> {
+        let mut discards = commit.discards.clone();
+        discards.push(commit.attributes.page_count..copy.attributes.page_count);
+        discards.iter_mut().for_each(|range| range.end = range.end.min(copy.attributes.page_count));
         copy.attributes = commit.attributes;
         match self.submit_record(Record::Commit(commit)).await? {
             RecordOutcome::Committed(lsn) => copy.head_lsn = lsn,
             outcome => bail!("a commit returned {outcome:?}"),
         }
+        self.record_discards(&discards, copy.head_lsn);
         Ok(())
     }
 
@@ -210,15 +242,13 @@ impl TenantRestore {
         self: &Arc<Self>,
         copy: &mut TimelineCopy,
         blocks: Vec<BlockPart>,
-        mut attributes: TimelineAttributes,
+        attributes: TimelineAttributes,
     ) -> Result<()> {
-        let last_page_number = blocks.last().and_then(|block| block.page_numbers.max());
-        attributes.page_count = (attributes.page_count.max(copy.attributes.page_count))
-            .max(last_page_number.map_or(0, |number| number.saturating_add(1)));
+        let attributes = extend_attributes(attributes, copy, &blocks);
         let mut commit = Commit { attributes, ..create_commit(copy) };
         let staged_blocks = match &blocks[..] {
             [block] if (block.location.length as usize) < FULL_CHUNK_BYTES => {
-                let (mut chunks, digest) = self.load_block(block).await?;
+                let (mut chunks, digest) = self.load_block(block, &PageBatch::default()).await?;
                 commit.pages = chunks.pop().unwrap_or_default();
                 vec![(block.clone(), digest)]
             }
@@ -249,8 +279,20 @@ impl TenantRestore {
             }
         };
         self.submit_commit(copy, commit).await?;
-        let (restore, copy) = (self.clone(), *copy);
-        stream::iter(staged_blocks)
+        for block in staged_blocks.iter().flat_map(|(block, _)| self.split_by_segment(block)) {
+            self.record_write(self.get_segment_index(&block)?, copy.head_lsn);
+        }
+        self.verify_blocks(*copy, staged_blocks).await
+    }
+
+    /// Each block comes with its expected digest.
+    async fn verify_blocks(
+        self: &Arc<Self>,
+        copy: TimelineCopy,
+        blocks: Vec<(BlockPart, u64)>,
+    ) -> Result<()> {
+        let restore = self.clone();
+        stream::iter(blocks)
             .map(move |(block, digest)| {
                 spawn_task(restore.clone().verify_block(copy, block, digest))
             })
@@ -260,14 +302,26 @@ impl TenantRestore {
     }
 
     /// Returns the block's pages in chunks, with checksums for the new tenant, and the sum of those.
-    async fn load_block(&self, block: &BlockPart) -> Result<(Vec<PageBatch>, u64)> {
+    /// A page with an image in `base_pages` may become a delta against it.
+    async fn load_block(
+        &self,
+        block: &BlockPart,
+        base_pages: &PageBatch,
+    ) -> Result<(Vec<PageBatch>, u64)> {
         let (mut chunks, mut chunk, mut digest) = (Vec::new(), PageBatchBuilder::default(), 0);
+        let mut base_writes = base_pages.iter().peekable();
+        let mut base_page = vec![0; self.layout.page_size as usize];
         let add_page = |write: PageWrite<'_>, page: &[u8]| {
             if chunk.get_size_bytes() >= FULL_CHUNK_BYTES {
                 chunks.push(chunk.take_batch());
             }
             let checksum = compute_page_checksum(self.tenant_id, write.page_number, page);
-            chunk.add_write(PageWrite { checksum, ..write });
+            let base_write = base_writes.next_if(|base| base.page_number == write.page_number);
+            if base_write.is_some_and(|base| base.apply_to(&mut base_page).is_ok()) {
+                chunk.add_page(self.tenant_id, write.page_number, page, Some(&base_page));
+            } else {
+                chunk.add_write(PageWrite { checksum, ..write });
+            }
             digest += u64::from(checksum);
         };
         block.visit_pages(&self.job.repository, self.source_key, self.layout, add_page).await?;
@@ -281,7 +335,7 @@ impl TenantRestore {
         block: BlockPart,
     ) -> Result<(BlockPart, u64)> {
         let _permit = self.job.blocks.acquire().await?;
-        let (chunks, digest) = self.load_block(&block).await?;
+        let (chunks, digest) = self.load_block(&block, &PageBatch::default()).await?;
         for pages in chunks {
             self.submit_record(Record::AddStageChunk { stage_id, pages }).await?;
         }
@@ -295,34 +349,32 @@ impl TenantRestore {
         expected_digest: u64,
     ) -> Result<()> {
         let _permit = self.job.blocks.acquire().await?;
-        let (layout, page_numbers) = (self.layout, Vec::from_iter(&block.page_numbers));
-        let mut segments = BTreeMap::<_, Vec<_>>::new();
-        for &page_number in &page_numbers {
-            segments.entry(layout.get_segment_index(page_number)).or_default().push(page_number);
-        }
         let mut digest = 0;
-        for (index, page_numbers) in segments {
-            let (segment, lsn) = (SegmentKey { tenant_id: self.tenant_id, index }, copy.head_lsn);
-            let request = ReadPages {
-                segment,
-                timeline: copy.link,
-                lsn,
-                wait_lsn: lsn,
-                page_numbers,
-                fork_point_pages: Vec::new(),
-                is_fallback: false,
-            };
+        for part in self.split_by_segment(&block) {
+            let request = self.create_read(copy, &part)?.context("the block has no commit")?;
             let add_checksum = |write: PageWrite<'_>, _: &[u8]| digest += u64::from(write.checksum);
-            visit_cluster_pages(&self.job.client, &request, layout, add_checksum).await?;
+            visit_cluster_pages(&self.job.client, &request, self.layout, add_checksum).await?;
         }
         ensure!(
             digest == expected_digest,
             "the pages from page_number={:?} on differ from the backup after their restore",
-            page_numbers.first()
+            block.page_numbers.min()
         );
-        self.job.verified_pages.add_value(page_numbers.len());
+        self.job.verified_pages.add_value(block.page_numbers.len() as usize);
         Ok(())
     }
+}
+
+/// Raises `page_count` to cover the pages of `copy` and of `blocks`.
+fn extend_attributes(
+    attributes: TimelineAttributes,
+    copy: &TimelineCopy,
+    blocks: &[BlockPart],
+) -> TimelineAttributes {
+    let page_count = (blocks.iter().filter_map(|block| block.page_numbers.max()))
+        .map(|page_number| page_number.saturating_add(1))
+        .fold(attributes.page_count.max(copy.attributes.page_count), u32::max);
+    TimelineAttributes { page_count, ..attributes }
 }
 
 /// Returns a commit that changes nothing.

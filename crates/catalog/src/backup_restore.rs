@@ -45,9 +45,45 @@ impl Tenant {
             }
             RestoreStep::Finish { attempt, settings } => {
                 self.check_restore_step(attempt, 0)?;
+                let outcome = self.finish_restore(*settings, context)?;
+                if context.rules_version >= RulesVersion::V2 {
+                    self.infer_parent_ids();
+                }
+                Ok(outcome)
+            }
+            RestoreStep::SetParents { attempt, branch_parents } => {
+                self.check_restore_step(attempt, branch_parents.len())?;
+                self.set_parents(&branch_parents)
+            }
+            RestoreStep::FinishWithKnownParents { attempt, settings } => {
+                self.check_restore_step(attempt, 0)?;
                 self.finish_restore(*settings, context)
             }
         }
+    }
+
+    /// Returns `None` unless a restore has begun and is incomplete.
+    pub fn get_restore_source(&self) -> Option<RestoreSource> {
+        self.last_restore.filter(|_| self.settings.is_restoring).map(|(source, _)| source)
+    }
+
+    fn set_parents(
+        &mut self,
+        branch_parents: &[(TimelineId, TimelineId)],
+    ) -> Result<RecordOutcome> {
+        for timeline_id in branch_parents.iter().flat_map(|&(id, parent_id)| [id, parent_id]) {
+            ensure!(
+                self.timelines.get(&timeline_id).is_some_and(|timeline| timeline.branch.is_some()),
+                InvalidArgument,
+                "timeline_id={timeline_id} has no branch"
+            );
+        }
+        for &(timeline_id, parent_id) in branch_parents {
+            // A restored branch has the ID of its timeline.
+            let branch = self.get_timeline_mut(timeline_id).branch.as_mut();
+            branch.expect("the timeline has a branch").parent_id = Some(parent_id.0).into();
+        }
+        Ok(RecordOutcome::Done)
     }
 
     fn begin_restore(
@@ -208,9 +244,6 @@ impl Tenant {
             "a timeline of the restore is incomplete"
         );
         self.settings = TenantSettings { is_restoring: false, ..settings };
-        if context.rules_version >= RulesVersion::V2 {
-            self.infer_parent_ids();
-        }
         // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
         // ones too, must not become valid, so a restored tenant accepts only its own generation.
         self.token_generation = (1 << 14) + (mix_bits(context.now.0) >> 49) as u16;

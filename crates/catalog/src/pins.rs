@@ -3,7 +3,7 @@
 //! A pin is an O(1) copy of the timeline tree. It changes no branch's behavior: it only adds its
 //! positions and their ancestry to what storage nodes are told to retain.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use imbl::OrdMap;
 use pagefork_protocol::{
@@ -37,6 +37,21 @@ pub(crate) struct Pin {
 }
 
 impl Pin {
+    /// See `TenantDescription::branch_parents`.
+    fn list_branch_parents(&self) -> Vec<(TimelineId, TimelineId)> {
+        let branches: Vec<_> = (self.timelines.iter())
+            .filter_map(|(&timeline_id, timeline)| Some((timeline_id, timeline.branch.as_ref()?)))
+            .filter(|(_, branch)| branch.state.is_live())
+            .collect();
+        let timeline_ids: HashMap<_, _> =
+            branches.iter().map(|&(timeline_id, branch)| (branch.id.0, timeline_id)).collect();
+        (branches.into_iter())
+            .filter_map(|(id, branch)| {
+                Some((id, *timeline_ids.get(&branch.parent_id.get_value()?)?))
+            })
+            .collect()
+    }
+
     /// Returns the live timelines and their ancestors, sorted by ID.
     fn list_needed_timelines(&self) -> Vec<&Timeline> {
         let mut needed_parent_ids = std::collections::BTreeSet::new();
@@ -87,12 +102,16 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let is_repeated =
             self.pins.contains_key(&pin_id) && context.rules_version >= RulesVersion::V2;
-        let mut pin = if action == PinAction::Create && !is_repeated {
+        let is_creation = matches!(action, PinAction::Create | PinAction::CreateInTerm { .. });
+        let mut pin = if is_creation && !is_repeated {
             ensure!(
                 self.pins.len() < MAX_PIN_COUNT,
                 QuotaExceeded,
                 "{MAX_PIN_COUNT} backups of the tenant are running, or ended within {PIN_DURATION:?}"
             );
+            if let PinAction::CreateInTerm { term_nonce } = action {
+                self.pin_history.add_pin(term_nonce, self.last_lsn);
+            }
             self.create_pin()
         } else {
             self.find_pin(pin_id)?.clone()
@@ -151,6 +170,8 @@ impl Tenant {
             settings: pin.settings.clone(),
             segments: pin.segments.clone(),
             timelines: timelines.map(Timeline::create_description).collect(),
+            branch_parents: Some(pin.list_branch_parents()),
+            pin_history: self.pin_history.clone(),
         }
     }
 

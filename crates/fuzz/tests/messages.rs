@@ -70,6 +70,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<retention::ListReplicas>();
     fuzz_request::<backup::DescribePin>();
     fuzz_request::<backup::GetFingerprint>();
+    fuzz_request::<backup::GetRestoreSource>();
     fuzz_request::<backup::ListVersions>();
     fuzz_request::<backup::SummarizeTenants>();
     fuzz_request::<backup::BeginRestore>();

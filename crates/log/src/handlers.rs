@@ -4,11 +4,11 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
-    backup::{DescribePin, GetFingerprint},
+    backup::{DescribePin, GetFingerprint, GetRestoreSource, PinAction},
     lookup::{GetBranch, GetWrittenPages, IsTimelinePurged, ReleaseLock, RenewLock},
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
-        RecordOutcome,
+        Record, RecordOutcome,
     },
     retention::{GetAncestry, GetRetention, ListReplacedSegments, ListReplicas, Retention},
     tenant::Principal,
@@ -88,6 +88,12 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let tenant = partition.machine.0.read().catalog.get_tenant(request.tenant_id).cloned();
         Ok(node.context.environment.run_blocking(move || tenant?.compute_fingerprint()).await)
     });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetRestoreSource| {
+        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+        partition.group.confirm_leadership().await?;
+        let catalog = &partition.machine.0.read().catalog;
+        Ok(catalog.get_tenant(request.tenant_id).and_then(|tenant| tenant.get_restore_source()))
+    });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;
         let list_ancestry = || {
@@ -131,12 +137,17 @@ pub(crate) async fn append_record(
         principal,
         request_id,
         idempotency_key,
-        record,
+        mut record,
         undelete_lsn,
         release_lock,
         known_lsn,
     } = request;
     let partition = find_led_partition(&node, tenant_id)?;
+    if let Record::ChangePin { action: action @ PinAction::Create, .. } = &mut record {
+        let term_nonce = partition.machine.0.read().leader.as_ref().map(|leader| leader.term_nonce);
+        let generate_nonce = || node.context.environment.random.generate_u64();
+        *action = PinAction::CreateInTerm { term_nonce: term_nonce.unwrap_or_else(generate_nonce) };
+    }
     if let Some(pages) = record.get_pages() {
         let page_bytes = pages.as_bytes().len();
         ensure!(

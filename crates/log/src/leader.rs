@@ -38,6 +38,7 @@ pub(crate) async fn run_leader_terms(
             change_feed: ChangeFeed::default(),
             delivery: delivery.clone(),
             confirmations: confirmations.clone(),
+            term_nonce: context.environment.random.generate_u64(),
         });
         let term = *leadership.borrow_and_update();
         tokio::select! {

@@ -54,6 +54,8 @@ pub(crate) struct LeaderState {
     pub change_feed: ChangeFeed,
     pub delivery: Arc<Delivery>,
     pub confirmations: Arc<Confirmations>,
+    /// See `PinHistory`.
+    pub term_nonce: u64,
 }
 
 impl PartitionState {
@@ -119,7 +121,7 @@ impl StateMachine for PartitionMachine {
             .into_iter()
             .map(|command| catalog.apply_command(command, &mut effects))
             .collect();
-        if let Some(LeaderState { change_feed, delivery, confirmations }) = leader {
+        if let Some(LeaderState { change_feed, delivery, confirmations, .. }) = leader {
             for (tenant_id, lsn, event) in effects.events {
                 change_feed.add_event(tenant_id, lsn, event);
                 confirmations.add_lsn(tenant_id, lsn);

@@ -5,7 +5,7 @@
 
 use pagefork_types::{
     Lsn, PageNumber, PageRange, SegmentIndex, SegmentKey, TenantId, TenantLayout, TimelineId,
-    Timestamp,
+    Timestamp, codec,
 };
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,10 @@ pub enum PinAction {
     /// Like `Release`, it fails with `PositionNotRetained` if the pin has lapsed.
     Renew,
     Release,
+    /// What a leader proposes for `Create`. See [`PinHistory`].
+    CreateInTerm {
+        term_nonce: u64,
+    },
 }
 
 const MAX_PIN_HISTORY_TERMS: usize = 32;
@@ -78,6 +82,13 @@ pub struct TenantDescription {
     pub segments: Vec<(SegmentIndex, Lsn)>,
     /// The live branches' timelines and their ancestors, sorted by ID.
     pub timelines: Vec<TimelineDescription>,
+    /// The timeline of each live branch whose parent is live, with that of the parent. `None` before
+    /// version 3 of the backup format.
+    #[serde(deserialize_with = "codec::deserialize_since::<3, _, _>")]
+    pub branch_parents: Option<Vec<(TimelineId, TimelineId)>>,
+    /// It may end with a later pin than the described one.
+    #[serde(deserialize_with = "codec::deserialize_since::<3, _, _>")]
+    pub pin_history: PinHistory,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,9 +126,16 @@ pub struct GetFingerprint {
 }
 define_request!(251, GetFingerprint => Option<u64>);
 
+/// A linearizable read of the source of a tenant's incomplete restore.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRestoreSource {
+    pub tenant_id: TenantId,
+}
+define_request!(259, GetRestoreSource => Option<RestoreSource>);
+
 impl TenantDescription {
     pub fn compute_fingerprint(&self) -> u64 {
-        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &pagefork_types::codec::encode(self))
+        crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &codec::encode(self))
     }
 }
 
@@ -159,8 +177,12 @@ pub enum RestoreStep {
     CreateTimelines { attempt: Lsn, parent_id: Option<TimelineId>, count: u32 },
     /// Gives each timeline its branch, if any, and removes its history. Outcome: `Done`.
     CompleteTimelines { attempt: Lsn, timelines: Vec<(TimelineId, Option<BranchDescription>)> },
-    /// Opens the tenant to clients. Outcome: `Done`.
+    /// Infers each branch's parent from its name, and opens the tenant to clients. Outcome: `Done`.
     Finish { attempt: Lsn, settings: Box<TenantSettings> },
+    /// See [`TenantDescription::branch_parents`]. The timelines must be complete. Outcome: `Done`.
+    SetParents { attempt: Lsn, branch_parents: Vec<(TimelineId, TimelineId)> },
+    /// Like `Finish`, but infers no parent.
+    FinishWithKnownParents { attempt: Lsn, settings: Box<TenantSettings> },
 }
 
 /// Over HTTP: the tenant called `name`, or the next tenants in the order of their names.
@@ -178,6 +200,8 @@ pub struct TenantSummary {
     pub created_at: Timestamp,
     /// See [`GetFingerprint`].
     pub fingerprint: Option<u64>,
+    /// See [`GetRestoreSource`].
+    pub restore_source: Option<RestoreSource>,
 }
 
 /// Over HTTP, and to the controller: a linearizable read of `ClusterMap::version`. A forced recovery of the
@@ -203,3 +227,26 @@ pub struct SubmitRecord {
     pub record: Record,
 }
 define_request!(452, SubmitRecord => RecordOutcome);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn distinguish_continued_abandoned_and_evicted_pins() {
+        let mut common = PinHistory::default();
+        (0..100).for_each(|nonce| common.add_pin(nonce, Lsn(5)));
+        let (mut abandoned, mut current) = (common.clone(), common.clone());
+        abandoned.add_pin(99, Lsn(6));
+        current.add_pin(100, Lsn(7));
+        assert_eq!(abandoned.contains_history(&common), Some(true));
+        assert_eq!(current.contains_history(&common), Some(true));
+        assert_eq!(current.contains_history(&abandoned), Some(false));
+        abandoned.add_pin(101, Lsn(6));
+        assert_eq!(current.contains_history(&abandoned), Some(false));
+        assert_eq!(common.contains_history(&abandoned), Some(false));
+        assert_eq!(current.contains_history(&PinHistory::default()), None);
+        (200..300).for_each(|nonce| current.add_pin(nonce, Lsn(7)));
+        assert_eq!(current.contains_history(&common), None);
+    }
+}

@@ -157,6 +157,9 @@ impl BackupCommand {
                              of its tenants; delete it by its ID once its data is no longer needed"
                         );
                     }
+                    for id in expired.deferred_ids {
+                        eprintln!("backup {id} is kept for a day after the deletion of a tenant");
+                    }
                     backups = expired.superseded_ids;
                 }
                 let action = format!("Delete {} backups", backups.len());

@@ -203,3 +203,39 @@ pub async fn outlast_node_restarts() {
         expected_rows
     );
 }
+
+pub async fn replace_a_damaged_root() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    let id = get_id(&location.run_command(&cluster, "create").await);
+    fs::write(&location.list_files(&id)[0], "").unwrap();
+    let report = location.run_command(&cluster, "create").await;
+    assert_contains(report["previous_backup_errors"][0].as_str().unwrap(), &id);
+    location.run_command(&cluster, "verify").await;
+}
+
+pub async fn remove_partially_written_objects() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    let id = get_id(&location.run_command(&cluster, "create").await);
+    let paths = [("pack", "#1"), (&id, "#2"), ("pack", ".copy#1")]
+        .map(|(prefix, suffix)| format!("{}{suffix}", location.list_files(prefix)[0].display()));
+    paths.iter().for_each(|path| fs::write(path, "12345").unwrap());
+    assert_eq!(location.run_command(&cluster, "delete --keep 1 --yes").await["freed_bytes"], 10);
+    assert_eq!(paths.map(|path| fs::exists(path).unwrap()), [false, false, true]);
+    location.run_command(&cluster, "verify").await;
+}
+
+pub async fn refuse_a_postgres_tenant_permanently_without_postgres() {
+    use pagefork_protocol::{backup::BeginRestore, tenant::Engine};
+    let cluster = pagefork_test_support::TestCluster::start_with_config(BINARY_PATH, |config| {
+        pagefork_test_support::use_single_nodes(config);
+        config.query.extra_arguments.push("--postgres-bin-dir=/".to_owned());
+    })
+    .await;
+    let engine = Engine::Postgres { major_version: 18 };
+    let request = BeginRestore { name: "acme".into(), source: 0, engine, page_size: 8192 };
+    let error = send_request(&cluster.client, &request).await.unwrap_err();
+    assert_eq!(error.get_code(), Some("invalid_argument"), "{error}");
+    assert_contains(&error.to_string(), "no PostgreSQL server");
+}

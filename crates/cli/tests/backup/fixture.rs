@@ -1,6 +1,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use futures_util::StreamExt;
@@ -77,6 +78,14 @@ impl Location {
             name.starts_with(prefix) && !name.contains('#')
         });
         paths
+    }
+
+    pub fn backdate_roots(&self, hours: u64) {
+        for path in list_files(&self.directory.path().join("backups")) {
+            let file = fs::File::open(path).unwrap();
+            let time = file.metadata().unwrap().modified().unwrap();
+            file.set_modified(time - Duration::from_secs(hours * 3600)).unwrap();
+        }
     }
 
     pub async fn sum_object_bytes(&self) -> u64 {

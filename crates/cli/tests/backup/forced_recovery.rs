@@ -2,6 +2,7 @@
 
 use std::{path::Path, process::Command};
 
+use pagefork_launcher::{list_mark_directories, read_join_secret};
 use pagefork_sdk::Method;
 use pagefork_test_support::{
     NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success, use_single_nodes,
@@ -89,7 +90,64 @@ pub async fn keep_the_last_backup_of_a_tenant_that_the_directory_lost() {
     expected_ids.insert(0, get_id(&location.run_command(&cluster, "create").await));
     let response = cluster.client.send_raw(Method::DELETE, "/v1/tenants/deleted", &[], "").await;
     response.unwrap().check_status().unwrap();
+    expected_ids.insert(0, get_id(&location.run_command(&cluster, "create").await));
+    location.backdate_roots(25);
     assert_eq!(run_backup_job(&cluster, &location).await.1, json!(expected_ids));
+}
+
+/// A single log node accepts its old disk without a recovery, and so reuses LSNs.
+pub async fn separate_the_histories_of_a_rolled_back_log() {
+    // With one commit, the tenant has the same LSNs as in the abandoned backup.
+    for conditions in [&["id = 1"][..], &["id = 1", "id = 2"]] {
+        let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+        let client = &cluster.client;
+        load_tenant(client, "older", 2).await;
+        location.run_command(&cluster, "create").await;
+        let node_ids = [NodeRole::Query, NodeRole::Log, NodeRole::Storage]
+            .map(|role| cluster.list_node_ids(role)[0]);
+        let copies = node_ids.map(|node_id| (node_id, tempfile::tempdir().unwrap()));
+        let restart_nodes = async |is_rollback: bool| {
+            for (node_id, copy) in &copies {
+                let data_directory = cluster.get_node(*node_id).data_dir;
+                if is_rollback {
+                    cluster.erase_node(*node_id).await.unwrap();
+                    copy_directory(copy.path(), &data_directory);
+                } else {
+                    cluster.kill_node(*node_id).await;
+                    copy_directory(&data_directory, copy.path());
+                }
+            }
+            if is_rollback {
+                // A reboot removes the marks that would reveal the old disk.
+                let command = cluster.get_node(node_ids[1]).command;
+                let secret_path =
+                    command.iter().find(|argument| argument.ends_with("join-secret")).unwrap();
+                let join_secret =
+                    read_join_secret(secret_path.trim_start_matches("--secret-file=").as_ref());
+                for directory in list_mark_directories(&join_secret.unwrap()).unwrap() {
+                    std::fs::remove_dir_all(directory).unwrap();
+                }
+            }
+            for node_id in node_ids {
+                cluster.start_node(node_id).await.unwrap();
+            }
+            wait_until_readable(&cluster).await;
+        };
+        restart_nodes(false).await;
+        update_rows(client, "older", "main", "id = 1").await;
+        let abandoned_id = get_id(&location.run_command(&cluster, "create").await);
+        restart_nodes(true).await;
+        for condition in conditions {
+            update_rows(client, "older", "main", condition).await;
+        }
+        run_backup_job(&cluster, &location).await;
+        location.run_command(&cluster, "restore --tenant older --as copy").await;
+        assert_eq!(
+            read_rows(client, "copy", "main").await,
+            read_rows(client, "older", "main").await
+        );
+        location.run_command(&cluster, &format!("verify {abandoned_id}")).await;
+    }
 }
 
 pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {

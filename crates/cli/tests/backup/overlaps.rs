@@ -3,13 +3,15 @@
 use std::cell::Cell;
 
 use pagefork_protocol::{
-    backup::{BeginRestore, ListVersions, PinAction, SubmitRecord, SummarizeTenants},
+    backup::{ListVersions, PinAction, SubmitRecord, SummarizeTenants},
     record::{Record, STAGE_TIMEOUT},
-    tenant::Engine,
 };
 use pagefork_sdk::Method;
 use pagefork_test_support::{TestCluster, assert_contains};
-use tokio::{sync::watch, time};
+use tokio::{
+    sync::{Notify, watch},
+    time,
+};
 
 use crate::{fixture::*, proxy::ProxiedRequest};
 
@@ -17,10 +19,45 @@ async fn call_api(cluster: &TestCluster, method: Method, path: &str) {
     cluster.client.send_raw(method, path, &[], "").await.unwrap().check_status().unwrap();
 }
 
-async fn begin_restore(cluster: &TestCluster, name: &str) {
-    let request =
-        BeginRestore { name: name.into(), source: 0, engine: Engine::Sqlite, page_size: 4096 };
-    send_request(&cluster.client, &request).await.unwrap();
+/// Kills `restore --tenant ARGUMENTS` after it has created the incomplete tenant.
+async fn begin_restore(cluster: &TestCluster, location: &Location, arguments: &str) {
+    let (arguments, restore_begun) = (format!("restore --tenant {arguments}"), Notify::new());
+    let block_records = async |request: &ProxiedRequest| {
+        if request.decode_body::<SubmitRecord>().is_some() {
+            restore_begun.notify_one();
+            std::future::pending().await
+        }
+    };
+    tokio::select! {
+        output = location.run_through_proxy(cluster, &arguments, block_records) => panic!("{output:?}"),
+        () = restore_begun.notified() => {}
+    }
+}
+
+pub async fn back_up_during_a_restore_under_a_reused_name() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "copy", 2).await;
+    location.run_command(&cluster, "create").await;
+    call_api(&cluster, Method::DELETE, "/v1/tenants/copy?purge=true").await;
+    begin_restore(&cluster, &location, "acme --as copy").await;
+    assert_eq!(location.run_command(&cluster, "create").await["tenant_count"], 1);
+}
+
+pub async fn keep_the_last_backup_of_a_purged_tenant_for_a_day() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    location.run_command(&cluster, "create").await;
+    call_api(&cluster, Method::DELETE, "/v1/tenants/acme?purge=true").await;
+    for (elapsed_hours, expected_count) in [(100, 2), (10, 3), (10, 3), (10, 1)] {
+        location.run_command(&cluster, "verify --tenant acme").await;
+        location.backdate_roots(elapsed_hours);
+        location.run_command(&cluster, "create").await;
+        location.run_command(&cluster, "delete --keep 1 --yes").await;
+        let backups = location.run_command(&cluster, "list").await;
+        assert_eq!(backups.as_array().unwrap().len(), expected_count);
+    }
 }
 
 pub async fn keep_later_commits_of_overlapping_backups() {
@@ -84,8 +121,11 @@ pub async fn omit_only_unnamed_tenants_that_stay_deleted() {
             undelete_tenant().await;
         }
     }
+    location.backdate_roots(25);
+    call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+    location.run_command(&cluster, "create").await;
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
-    assert_eq!(report["deleted_ids"].as_array().unwrap().len(), 1);
+    assert_eq!(report["deleted_ids"].as_array().unwrap().len(), 2);
 }
 
 pub async fn keep_the_source_of_an_incomplete_restore() {
@@ -102,7 +142,7 @@ pub async fn keep_the_source_of_an_incomplete_restore() {
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
     assert_eq!(report["deleted_ids"], serde_json::json!([older_id]));
 
-    begin_restore(&cluster, "second").await;
+    begin_restore(&cluster, &location, "second").await;
     assert_contains(&location.capture_error(&cluster, "create").await, "restore is incomplete");
     location.run_command(&cluster, "create --tenant first").await;
     location.run_command(&cluster, &format!("restore {source_id}")).await;
@@ -122,7 +162,7 @@ pub async fn detect_a_restore_that_begins_during_the_copy() {
             if request.decode_body::<ListVersions>().is_some() && is_first_copy.take() {
                 match is_restore_complete {
                     true => drop(location.run_command(&cluster, "restore --tenant acme").await),
-                    false => begin_restore(&cluster, "acme").await,
+                    false => begin_restore(&cluster, &location, "acme").await,
                 }
             }
         };
@@ -141,7 +181,7 @@ pub async fn omit_a_tenant_that_is_deleted_after_its_listing() {
     location.run_command(&cluster, "create").await;
     // An incomplete tenant is listed without a fingerprint, like one that is deleted during the listing.
     call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
-    begin_restore(&cluster, "acme").await;
+    begin_restore(&cluster, &location, "acme").await;
     let is_live = Cell::new(true);
     let delete_after_listing = async |request: &ProxiedRequest| {
         if matches!(request.decode_body(), Some(SummarizeTenants::After(Some(_)))) && is_live.take()

@@ -183,3 +183,45 @@ pub async fn separate_tenants_with_one_name() {
     location.run_command(&clusters[1], "create --tenant t0").await;
     assert_eq!(location.run_command(&clusters[1], "restore").await["id"], backups[2].0);
 }
+
+pub async fn restore_parent_ids() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 2).await;
+    fork_branch(client, "acme", "child", "main").await;
+    fork_branch(client, "acme", "staging", "main").await;
+    // The parent is newer than `child`, and has lost the timeline that `child` forked.
+    for (name, source) in [("child", "staging"), ("staging", "main")] {
+        let path = format!("/v1/tenants/acme/branches/{name}/reset");
+        let body = json!({ "source": source }).to_string();
+        let headers = [("content-type", "application/json")];
+        let response = client.send_raw(pagefork_sdk::Method::POST, &path, &headers, body).await;
+        response.unwrap().check_status().unwrap();
+    }
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "restore --tenant acme --as copy").await;
+    for (name, parent_name) in [("child", "staging"), ("staging", "main")] {
+        let parent_id = client.get_branch("copy", parent_name).await.unwrap().id;
+        assert_eq!(client.get_branch("copy", name).await.unwrap().parent_id, Some(parent_id));
+    }
+}
+
+pub async fn restore_small_changes_as_deltas() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    let client = &cluster.client;
+    load_tenant(client, "acme", 300).await;
+    let sql = "CREATE TABLE files AS SELECT 2 AS status, data FROM t";
+    client.execute_script("acme", "main", sql).await.unwrap();
+    for name in ["first", "second", "third"] {
+        fork_branch(client, "acme", name, "main").await;
+        client.execute_script("acme", name, "UPDATE files SET status = 3").await.unwrap();
+    }
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "restore --tenant acme --as copy").await;
+    let usage = client.get_usage("copy").await.unwrap();
+    assert!((600 * ROW_BYTES..700 * ROW_BYTES).contains(&usage.written_bytes), "{usage:?}");
+    let read_files = async |tenant| {
+        client.execute_sql(tenant, "third", "SELECT * FROM files").await.unwrap().rows
+    };
+    assert!(read_files("acme").await == read_files("copy").await);
+}

@@ -17,8 +17,8 @@ use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request as Message,
     backup::{
-        BeginRestore, DescribePin, GetFingerprint, GetMapVersion, HTTP_PATH_PREFIX, ListVersions,
-        RestoreStep, SubmitRecord, SummarizeTenants, TenantSummary,
+        BeginRestore, DescribePin, GetFingerprint, GetMapVersion, GetRestoreSource,
+        HTTP_PATH_PREFIX, ListVersions, RestoreStep, SubmitRecord, SummarizeTenants, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -117,7 +117,12 @@ async fn summarize_tenants(
     let summarize_tenant = |DirectoryEntry { id, name, created_at, .. }| async move {
         let request = GetFingerprint { tenant_id: id };
         let fingerprint = cluster.query_partition(id.get_partition_id(), &request).await?;
-        Ok(TenantSummary { name, id, created_at, fingerprint })
+        let request = GetRestoreSource { tenant_id: id };
+        let restore_source = match fingerprint {
+            Some(_) => None,
+            None => cluster.query_partition(id.get_partition_id(), &request).await?,
+        };
+        Ok(TenantSummary { name, id, created_at, fingerprint, restore_source })
     };
     let summaries = stream::iter(entries).map(summarize_tenant);
     summaries.buffered(MAX_CONCURRENT_FINGERPRINTS).try_collect().await
@@ -133,7 +138,9 @@ async fn begin_restore(
     validate_tenant_name(&name)?;
     let RestState { cluster, client, postgres, .. } = &*context.state;
     if let Engine::Postgres { major_version } = engine {
-        postgres.select_engine(Some(major_version)).await?;
+        // The client would retry `Unavailable`, but only an operator can make PostgreSQL usable.
+        (postgres.select_engine(Some(major_version)).await)
+            .map_err(|cause| error!(InvalidArgument, "{}", cause.message))?;
     }
     let settings = TenantSettings {
         retention_seconds: 0,
@@ -158,7 +165,10 @@ async fn submit_record(
     _: Cluster,
     SubmitRecord { tenant_id, record }: SubmitRecord,
 ) -> Result<RecordOutcome> {
-    if let Record::RestoreBackup(RestoreStep::Finish { .. }) = record {
+    if let Record::RestoreBackup(
+        RestoreStep::Finish { .. } | RestoreStep::FinishWithKnownParents { .. },
+    ) = record
+    {
         context.set_audit_detail(&format!("finish the restore of tenant_id={tenant_id}"));
     } else {
         ensure!(
