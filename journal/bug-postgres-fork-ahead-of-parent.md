@@ -31,3 +31,11 @@ transactions no longer take a table lock. A read that reports its position still
 
 Beside writers, a request can wait for one round trip to the log before it runs, where that overlapped its execution. A backend that stalls
 between its flush and its visibility delays the branch's other sessions, which end after 120 s.
+
+pgbench at scale 16 measured this fix together with the calls for [tokens](bug-paused-owner-commits-after-revocation.md) and for the
+[quota](bug-postgres-hangs-at-storage-quota.md): version 15, a development build, 32 cores, alternating runs of 8 s.
+
+| Clients | Transactions per second before | After |
+|---|---|---|
+| 1 | 173, 172, 186 | 151, 148, 173 |
+| 16 | 1,176, 1,048, 1,225 | 817, 823, 894 |

@@ -19,3 +19,5 @@ while the server reported progress. Crash recovery has no restart points, so the
 
 A start now fails only after 600 s without a file operation. `time_out_only_a_start_without_progress` tests that in virtual time. Without any
 timeout, a stopped server would block its branch for as long as its node runs.
+
+With the fix, the same connection was still waiting when the quota was raised after 630 s, and then returned every row.
