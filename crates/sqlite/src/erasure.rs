@@ -2,8 +2,10 @@
 //! the file's page size is not known, because `VACUUM` can change it.
 //!
 //! `secure_delete` is not enough: it misses the copies that moving a row between pages leaves behind,
-//! and the free pages that a rolled-back statement has filled. Also, the SQLite of an extension's host
+//! and the free pages that a rolled-back statement has filled, which can become overflow pages. Also, the SQLite of an extension's host
 //! may run without it.
+
+use std::cell::Cell;
 
 use pagefork_types::{
     PageNumber,
@@ -12,7 +14,10 @@ use pagefork_types::{
 };
 use roaring::RoaringBitmap;
 
-use crate::{SqlResult, coroutine, database_file::Transaction};
+use crate::{
+    OverflowScan, SqlResult, coroutine, database_file::Transaction,
+    overflow_scan::may_be_last_overflow_page,
+};
 
 /// The type of a free page's pointer map entry.
 const PTRMAP_FREEPAGE: u8 = 2;
@@ -49,6 +54,7 @@ pub(crate) fn erase_free_space(
     }
     let candidate_indexes = (free_indexes & &written_indexes) - &other_indexes;
     let retained_indexes = find_possibly_live_pages(transaction, &free_space, candidate_indexes)?;
+    let has_overflow_page = Cell::new(false);
     if page_size <= stored_page_size {
         let erase = |number, stored_page: &mut [u8]| {
             let offsets = (get_offset(number)..).step_by(page_size as usize);
@@ -56,12 +62,13 @@ pub(crate) fn erase_free_space(
             for (offset, page) in offsets.zip(stored_page.chunks_exact_mut(page_size as usize)) {
                 is_changed |= !retained_indexes.contains(get_index(offset))
                     && free_space.erase_pages(offset, page);
+                has_overflow_page.update(|flag| flag || may_be_last_overflow_page(page));
             }
             is_changed
         };
         transaction.dirty_pages.modify_pages(erase)?;
     } else {
-        other_indexes |= written_indexes - retained_indexes;
+        other_indexes |= &written_indexes - retained_indexes;
     }
     let (mut page, page_count) = (Vec::new(), transaction.get_size_bytes() / page_size);
     for index in other_indexes.into_iter().map(u64::from).filter(|&index| index < page_count) {
@@ -71,8 +78,75 @@ pub(crate) fn erase_free_space(
         if free_space.erase_pages(index * page_size, &mut page) {
             transaction.write_at(&page, index * page_size)?;
         }
+        has_overflow_page.update(|flag| flag || may_be_last_overflow_page(&page));
+    }
+    if has_overflow_page.get() {
+        erase_overflow_tails(transaction, &mut free_space, &written_indexes)?;
     }
     Ok(())
+}
+
+/// Zeros the unused end of each written last overflow page.
+fn erase_overflow_tails(
+    transaction: &mut Transaction,
+    free_space: &mut FreeSpace,
+    written_indexes: &RoaringBitmap,
+) -> SqlResult<()> {
+    if find_written_tails(transaction, free_space, written_indexes)?
+        .is_some_and(|tails| tails.is_empty())
+    {
+        return Ok(());
+    }
+    // A free page can keep cells whose overflow pages now belong to another row.
+    read_trunks(transaction, free_space, |_, _| true)?;
+    if free_space.has_whole_freelist() {
+        let tails = find_written_tails(transaction, free_space, written_indexes)?;
+        for (offset, length) in tails.unwrap_or_default() {
+            coroutine::yield_if_due()?;
+            transaction.write_at(&vec![0; length], offset)?;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the offsets and lengths of the nonzero tails of the rows whose pages were all written, or `None`
+/// if two rows share a page.
+fn find_written_tails(
+    transaction: &mut Transaction,
+    free_space: &FreeSpace,
+    written_indexes: &RoaringBitmap,
+) -> SqlResult<Option<Vec<(u64, usize)>>> {
+    let Some(header) = read_header(transaction)? else { return Ok(None) };
+    let page_size = header.get_page_size();
+    let mut scan = OverflowScan::new(&header, transaction.get_size_bytes());
+    let free_indexes = free_space.list_free_offsets().map(|offset| (offset / page_size) as u32);
+    let live_indexes = written_indexes - RoaringBitmap::from_iter(free_indexes);
+    let mut read_page = |index: u32| -> SqlResult<_> {
+        coroutine::yield_if_due()?;
+        let mut page = vec![0; page_size as usize];
+        transaction.read_at(&mut page, u64::from(index) * page_size)?;
+        Ok(page)
+    };
+    let (mut tails, mut visited_indexes, mut has_shared_page) =
+        (Vec::new(), RoaringBitmap::new(), false);
+    for index in &live_indexes {
+        for row in scan.list_long_rows(index + 1, &read_page(index)?) {
+            let read_overflow_page = |page_number: u32| {
+                let index =
+                    page_number.checked_sub(1).filter(|&index| live_indexes.contains(index));
+                has_shared_page |= index.is_some_and(|index| !visited_indexes.insert(index));
+                index.filter(|_| !has_shared_page).map(&mut read_page).transpose()
+            };
+            tails.extend(scan.read_stale_tail(&row, read_overflow_page)?);
+        }
+    }
+    Ok((!has_shared_page).then_some(tails))
+}
+
+fn read_header(transaction: &mut Transaction) -> SqlResult<Option<SqliteHeader>> {
+    let mut header = [0; HEADER_BYTES];
+    transaction.read_at(&mut header, 0)?;
+    Ok(SqliteHeader::parse(&header).ok())
 }
 
 fn is_written(transaction: &Transaction, offset: u64) -> bool {
@@ -139,9 +213,7 @@ pub(crate) fn read_free_space(
     transaction: &mut Transaction,
     should_read_trunk: impl FnMut(&Transaction, u64) -> bool,
 ) -> SqlResult<Option<FreeSpace>> {
-    let mut header = [0; HEADER_BYTES];
-    transaction.read_at(&mut header, 0)?;
-    let Ok(header) = SqliteHeader::parse(&header) else { return Ok(None) };
+    let Some(header) = read_header(transaction)? else { return Ok(None) };
     let mut free_space = FreeSpace::new(&header, transaction.get_size_bytes());
     read_trunks(transaction, &mut free_space, should_read_trunk)?;
     Ok(Some(free_space))

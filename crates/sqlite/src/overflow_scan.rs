@@ -7,10 +7,12 @@
 use std::collections::BTreeMap;
 
 use pagefork_types::{
-    sqlite_free_space::FreeSpace,
+    sqlite_free_space::{FreeSpace, has_content},
     sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader},
 };
 use roaring::RoaringBitmap;
+
+use crate::SqlResult;
 
 const RESERVED_BYTES_OFFSET: usize = 20;
 const INDEX_INTERIOR_PAGE: u8 = 2;
@@ -138,7 +140,7 @@ impl OverflowScan {
     /// Returns `None` unless the row's list of pages has the right length and avoids `visited_pages`.
     fn find_last_page(&self, row: &LongRow, visited_pages: &mut RoaringBitmap) -> Option<u32> {
         let mut number = row.first_overflow_page;
-        for _ in 1..row.overflow_bytes.div_ceil((self.usable_bytes - LINK_BYTES) as u32) {
+        for _ in 1..self.count_overflow_pages(row) {
             visited_pages.insert(number).then_some(())?;
             number = match self.sequential_pages.contains(number) {
                 true => number + 1,
@@ -165,9 +167,7 @@ impl OverflowScan {
             let Some(number) = self.find_last_page(row, &mut visited_pages) else {
                 return BTreeMap::new();
             };
-            let start = LINK_BYTES
-                + (row.overflow_bytes as usize - 1) % (self.usable_bytes - LINK_BYTES)
-                + 1;
+            let start = self.get_tail_start(row);
             if self.last_nonzero_offsets.get(&number).is_some_and(|&it| usize::from(it) >= start) {
                 let page_offset = u64::from(number - 1) * self.page_size as u64;
                 tails.insert(page_offset + start as u64, self.usable_bytes - start);
@@ -176,11 +176,51 @@ impl OverflowScan {
         tails
     }
 
+    fn count_overflow_pages(&self, row: &LongRow) -> u32 {
+        row.overflow_bytes.div_ceil((self.usable_bytes - LINK_BYTES) as u32)
+    }
+
+    /// Returns the offset at which the row ends in its last overflow page.
+    fn get_tail_start(&self, row: &LongRow) -> usize {
+        LINK_BYTES + (row.overflow_bytes as usize - 1) % (self.usable_bytes - LINK_BYTES) + 1
+    }
+
+    /// Returns the long rows of one page, for a caller that reads pages on demand and adds none.
+    pub(crate) fn list_long_rows(&mut self, number: u32, page: &[u8]) -> Vec<LongRow> {
+        if number == 1 || u64::from(read_u32(page, 0).unwrap_or_default()) > self.page_count {
+            self.add_pages(u64::from(number - 1) * self.page_size as u64, page);
+        }
+        std::mem::take(&mut self.rows)
+    }
+
+    /// Like [`Self::find_stale_tails`], for one row. Returns `None` if `read_page` does.
+    pub(crate) fn read_stale_tail(
+        &self,
+        row: &LongRow,
+        mut read_page: impl FnMut(u32) -> SqlResult<Option<Vec<u8>>>,
+    ) -> SqlResult<Option<(u64, usize)>> {
+        let mut number = row.first_overflow_page;
+        for _ in 1..self.count_overflow_pages(row) {
+            let Some(page) = read_page(number)? else { return Ok(None) };
+            number = read_u32(&page, 0).unwrap_or_default();
+        }
+        let tail = self.get_tail_start(row)..self.usable_bytes;
+        let is_stale = read_page(number)?
+            .is_some_and(|page| read_u32(&page, 0) == Some(0) && has_content(&page[tail.clone()]));
+        Ok(is_stale.then(|| {
+            (u64::from(number - 1) * self.page_size as u64 + tail.start as u64, tail.len())
+        }))
+    }
+
     fn list_live_rows(&self, free_space: &FreeSpace) -> impl Iterator<Item = &LongRow> {
         let get_number = |offset| (offset / self.page_size as u64 + 1) as u32;
         let free_pages = RoaringBitmap::from_iter(free_space.list_free_offsets().map(get_number));
         self.rows.iter().filter(move |row| !free_pages.contains(row.page_number))
     }
+}
+
+pub(crate) fn may_be_last_overflow_page(page: &[u8]) -> bool {
+    read_u32(page, 0) == Some(0) && has_content(page)
 }
 
 /// Zeros those of `tails` that are in `pages`, which start at `offset`. Returns whether there was one.

@@ -110,6 +110,11 @@ impl FreeSpace {
         self.can_be_free(self.next_trunk).then(|| self.get_offset(self.next_trunk))
     }
 
+    /// Returns whether the whole freelist is known, and consistent.
+    pub fn has_whole_freelist(&self) -> bool {
+        self.trunks.len() + self.leaves.len() == self.free_page_count
+    }
+
     pub fn add_trunk(&mut self, page: &[u8]) {
         self.trunks.insert(std::mem::replace(&mut self.next_trunk, read_u32(page, 0)));
         let leaf_count = read_u32(page, 4) as usize;

@@ -174,3 +174,38 @@ async fn erase_a_rolled_back_root_page_with_auto_vacuum() {
     let bytes = std::fs::read(fixture.get_path("export.db")).unwrap();
     assert!(!bytes.windows(8).any(|window| window == b"@private"));
 }
+
+/// A page that the transaction has freed keeps its rolled-back content when it becomes an overflow page.
+#[tokio::test(flavor = "multi_thread")]
+async fn erase_rolled_back_rows_after_the_end_of_a_long_row() {
+    let format_insert = |table: &str, word: &str, word_count: usize, row_count: usize| {
+        format!(
+            "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT {row_count})
+             INSERT INTO {table} SELECT replace(hex(zeroblob({word_count})), '00', '{word}') FROM n;"
+        )
+    };
+    let fixture = Fixture::start().await;
+    for page_size in [1024, 4096, 16_384] {
+        let tenant = &format!("pages-{page_size}");
+        fixture.create_tenant(tenant).await;
+        let script = [
+            &format!(
+                "PRAGMA page_size = {page_size}; CREATE TABLE secrets(a); CREATE TABLE notes(a);"
+            ),
+            &format_insert("secrets", "SECRET", page_size / 2, 20),
+            &format_insert("notes", "filler", page_size / 2, 100),
+            "DELETE FROM notes; BEGIN; SAVEPOINT attempt;",
+            &format_insert("notes", "filler", page_size / 2, 20),
+            "DELETE FROM notes; INSERT INTO notes SELECT a FROM secrets; ROLLBACK TO attempt;",
+            &format_insert("notes", "public", page_size / 6 + 10, 100),
+            "COMMIT; DELETE FROM secrets",
+        ];
+        fixture.cluster.client.execute_script(tenant, "main", &script.concat()).await.unwrap();
+        fixture.run_pagefork(&["export", tenant, "main", "out.db", "--force"]).await.unwrap();
+        let bytes = fs::read(fixture.get_path("out.db")).unwrap();
+        assert_eq!(bytes.windows(6).filter(|text| text == b"SECRET").count(), 0, "{tenant}");
+        let sql = "SELECT count(*) || (SELECT * FROM pragma_integrity_check) FROM notes
+            WHERE replace(a, 'public', '') = ''";
+        assert_eq!(fixture.query_text(tenant, "main", sql).await, "100ok", "{tenant}");
+    }
+}
