@@ -11,7 +11,7 @@ the transaction is aborted. The CPU quota only slows an open transaction's HTTP 
 Executing a `SAVEPOINT` or a pragma in a transaction keeps its lookup, because the manual says that it fails after a reset.
 
 **Not covered.** A request that a proxy loses, or that is refused for its memory or for stale keys before its baton is read, aborts nothing.
-The quota still refuses a transaction that began with temporary objects or has long stored SQL.
+A transaction with temporary objects or long stored SQL needed [a later fix](bug-refused-savepoint-rollback-commits.md).
 
 **Tests.** `set_flags_and_describe_control_statements_without_the_log`, `abort_a_transaction_whose_savepoint_cannot_be_described` and
 `slow_and_then_refuse_a_tenant_over_its_cpu_quota` in the Hrana tests.

@@ -8,15 +8,6 @@ roll back after a failed commit.
 
 **Fix.** `close` succeeds after a failed `COMMIT`. The transaction is rolled back first, and `get_autocommit` says so.
 
-**Still open.** The client then sends no request for a repeated `commit()`, which returns as if it had committed. The last release had this after
-`unavailable` and after a deferred foreign key with a further statement. Where it reported "no transaction is active", the silence is new.
-The client's only state is that one flag, and each other answer is worse:
+That made a repeated `commit()` in Python return, so that client now [stays in an aborted transaction](bug-repeated-commit-reports-success.md).
 
-| Answer | Result |
-|---|---|
-| In a transaction, stream closed | The next transaction's first write runs in autocommit |
-| In a transaction, stream aborted | Statements fail until a `rollback()` that the released manual does not require |
-| In a transaction, which the next write begins anew | A connection with `isolation_level=None` never commits that write |
-
-**Tests.** `control_statements::end_the_transaction_of_a_failed_commit_before_a_close` in the Hrana tests.
-`tests/known_issues/repeated_commit_reports_success.py` shows the open bug.
+**Test.** `control_statements::end_the_transaction_of_a_failed_commit_before_a_close` in the Hrana tests.

@@ -4,9 +4,9 @@
 
 **Cause.** The client never drops its baton, and the stream's tombstone refused it because its request could commit.
 
-**Fix.** Once the stream has ended, such a baton is accepted for a request whose only statement is `ROLLBACK`. Accepting every request
+**Fix.** Once the stream has ended, such a baton is accepted for a request of the Rust or Python client whose only statement is `ROLLBACK`. Accepting every request
 would have answered statements of a committed transaction with `TRANSACTION_ABORTED`.
 
-**Test.** `batons::continue_transaction_through_either_node` in the Hrana tests.
+**Test.** `test_rollback_after_lost_commit_response` in `tests/clients/python_transactions.py`.
 
 **Cost.** That `ROLLBACK` succeeds whether or not the transaction has committed.

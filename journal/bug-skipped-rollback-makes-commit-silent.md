@@ -1,12 +1,13 @@
-# `commit()` returns after a failed script has discarded the transaction
+# `commit()` returned after a failed script had discarded the transaction
 
-**Found by** a model tester of [the fix for a skipped `COMMIT`](bug-failed-script-makes-commit-silent.md). A Python script failed before
-its `ROLLBACK`. The program handled the error and committed, and its earlier row was missing. At 35b8736, `commit()` raised an error.
+**Found by** a model tester of [the fix for a skipped `COMMIT`](bug-failed-script-makes-commit-silent.md). A Python script failed before its
+`ROLLBACK`. The program handled the error and committed, and its earlier row was missing. At 35b8736, `commit()` raised an error.
 
-**Cause.** The client also sends `close` with a script that ends in `ROLLBACK`. The stream keeps its transaction only for a skipped commit.
+**Cause.** The client also sends `close` with a script that ends in `ROLLBACK`, and the reply reported autocommit.
 
-**Attempt, undone.** Keeping the transaction open, as SQLite does, was worse. A second tester showed that a connection's `executescript()`
-hides the error, so a later `commit()` stored a `DELETE` that the script meant to roll back. Aborting the transaction and failing `close`
-has not been tried.
+**Fix.** [The rule for closing pipelines](hrana-closing-pipelines.md): the transaction is aborted, and `close` fails. Keeping it open, as
+SQLite does, was tried first and undone. A second tester showed that a connection's `executescript()` hides the error, so a later `commit()`
+stored a `DELETE` that the script meant to roll back.
 
-**Test.** `tests/known_issues/skipped_rollback_makes_commit_silent.py`, an expected failure.
+**Test.** `control_statements::abort_the_transaction_of_a_batch_that_skipped_its_end` in the Hrana tests, and
+`test_script_that_skips_end_of_transaction` in `tests/clients/python_transactions.py`.

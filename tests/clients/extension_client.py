@@ -11,6 +11,7 @@ import sqlite3
 import subprocess
 import sys
 import tempfile
+import time
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,9 @@ from extension_loader import load_extension
 API_URL = os.environ["PAGEFORK_URL"]
 BRANCHES_PATH = "/v1/tenants/acme/branches"
 SERIES = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < {})"
+COUNT_ROWS = "SELECT count(*) FROM t"
+# An open transaction repeats its lookup after this time.
+VALIDATION_INTERVAL_SECONDS = 1
 
 
 def connect(branch: str = "main", parameters: str = "", timeout: float = 100) -> sqlite3.Connection:
@@ -449,6 +453,36 @@ def recreate_tenant() -> None:
     query_hrana("CREATE TABLE t AS SELECT 'new' AS b")
     connection.execute("INSERT INTO t(b) VALUES ('added')")
     assert query_hrana("SELECT b FROM t") == [["new"], ["added"]]
+
+
+def begin_read_of_large_branch(branch: str, parameters: str = "") -> sqlite3.Connection:
+    """Returns a transaction that has not read the pages of the table `t`."""
+    fork_branch(branch)
+    query_hrana(f"CREATE TABLE t AS {SERIES.format(5000)} SELECT randomblob(1000) FROM n", branch)
+    connection = connect(branch, parameters)
+    connection.executescript("BEGIN; SELECT * FROM sqlite_schema")
+    return connection
+
+
+def read_replaced_branches() -> None:
+    connections = [begin_read_of_large_branch(branch) for branch in ("reset", "deleted")]
+    unchanged_connection = begin_read_of_large_branch("unchanged")
+    call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
+    call_api("DELETE", f"{BRANCHES_PATH}/deleted")
+    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    for connection in connections:
+        assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_IOERR_READ"
+        assert "timeline_replaced" in get_error_text(connection)
+    assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
+
+
+def read_with_revoked_token() -> None:
+    token = call_api("POST", "/v1/tenants/acme/tokens", {"access": "read"})
+    connection = begin_read_of_large_branch("work", f"&token={token['token']}")
+    call_api("DELETE", f"/v1/tenants/acme/tokens/{token['id']}")
+    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    for _ in range(2):
+        assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_AUTH"
 
 
 def survive_restart() -> None:

@@ -48,12 +48,12 @@ checks.assertEqual(query_balances(first), [100, 100])
 with checks.assertRaisesRegex(ValueError, "would have no effect"):
     first.execute("PRAGMA foreign_keys = OFF")
 
-# Connection.executescript() discards that error, so the DROP must not cascade.
+# The pragma ends with its script, so the DROP must not cascade.
 first.cursor().executescript("""
     CREATE TABLE cards (account_id REFERENCES accounts ON DELETE CASCADE);
     INSERT INTO cards VALUES (1);
 """)
-first.executescript("PRAGMA foreign_keys = OFF")
+first.executescript("PRAGMA foreign_keys = OFF; SELECT 1")
 with checks.assertRaisesRegex(ValueError, "would delete or change rows"):
     first.execute("DROP TABLE accounts")
 first.rollback()

@@ -29,6 +29,8 @@ const MIN_COMMIT_BYTES_PER_SECOND: u64 = 1 << 20;
 pub struct BranchFile {
     endpoint: Endpoint,
     connection: Option<Connection>,
+    /// The error with which the node has closed the connection because of its token.
+    token_error: Option<FileError>,
     cache: BlockCache,
     cookie: SchemaCookie,
     /// Of the last snapshot or commit.
@@ -95,6 +97,7 @@ impl BranchFile {
         let mut file = Self {
             endpoint,
             connection: None,
+            token_error: None,
             cache: BlockCache::new(),
             cookie: SchemaCookie::default(),
             lsn: 0,
@@ -118,6 +121,7 @@ impl BranchFile {
             Ok(response) => response,
             Err(_) => {
                 self.connection = Some(self.endpoint.connect()?);
+                self.token_error = None;
                 // The URL may now name another database that has reached the same LSN.
                 self.is_pager_stale = true;
                 self.send_request(FileOperation::Begin)?
@@ -311,6 +315,7 @@ impl BranchFile {
     }
 
     fn send_request(&mut self, operation: FileOperation) -> Result<Option<FileResponse>> {
+        self.token_error.clone().map_or(Ok(()), Err)?;
         let connection = self.connection.as_mut().ok_or_else(|| {
             FileError::new("unavailable", "the transaction has lost its connection; roll it back")
         })?;
@@ -323,7 +328,13 @@ impl BranchFile {
             }
         }
         match connection.send_request(&FileRequest { writes, operation }, timeout) {
-            Ok(Some(FileResponse::Error { code, message })) => Err(FileError { code, message }),
+            Ok(Some(FileResponse::Error { code, message })) => {
+                let error = FileError { code, message };
+                if error.code == "unauthenticated" {
+                    (self.connection, self.token_error) = (None, Some(error.clone()));
+                }
+                Err(error)
+            }
             Ok(response) => Ok(response),
             Err(mut error) => {
                 self.connection = None;

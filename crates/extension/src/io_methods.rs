@@ -143,7 +143,12 @@ unsafe extern "C" fn read_file(
         Ok(if read_bytes == buffer.len() { ffi::SQLITE_OK } else { ffi::SQLITE_IOERR_SHORT_READ })
     };
     // SAFETY: SQLite passes an open file.
-    unsafe { run_method(file, |error| error.get_write_result_code(ffi::SQLITE_IOERR_READ), read) }
+    let get_result_code = match unsafe { &(*file.cast::<OpenFile>()).content } {
+        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_result_code,
+        _ => FileError::get_write_result_code,
+    };
+    // SAFETY: SQLite passes an open file.
+    unsafe { run_method(file, |error| get_result_code(error, ffi::SQLITE_IOERR_READ), read) }
 }
 
 unsafe extern "C" fn write_file(

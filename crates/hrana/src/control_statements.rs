@@ -49,6 +49,13 @@ mod tests {
     use super::{ControlStatement::*, *};
 
     #[test]
+    fn report_no_abort_after_a_release_with_an_unknown_outcome() {
+        let error = pagefork_types::error!(OutcomeUnknown, "the leader did not respond").into();
+        assert!(is_expected_end("RELEASE a", &error));
+        assert!(!is_expected_end("DELETE FROM t", &error));
+    }
+
+    #[test]
     fn recognize_single_control_statements() {
         for (sql, expected) in [
             (" rollback /* a */ ;\n", Some(Rollback)),

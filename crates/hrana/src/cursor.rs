@@ -4,7 +4,10 @@
 //! - A reader can tell a cursor that ended from one that was cut off.
 //! - A reader gets the rows of a write only after the write has succeeded, its commit included.
 
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::{
+    pin::pin,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use bytes::Bytes;
 use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult, is_query, is_write, yield_after_slice};
@@ -22,11 +25,12 @@ use crate::{
     request::{Batch, BatchStep, StepOutcome},
     sql_store::SqlStore,
     stream::{Checkpoint, Stream},
+    supervision::interrupt_task,
 };
 
 const CHUNK_BYTES: usize = 64 * 1024;
 /// After the reader has left, a statement has this long to reach the end of a chunk, where it can
-/// stop without ending its session and transaction. An autocommit write stops at once, before it commits.
+/// stop without ending its transaction. An autocommit write stops at once, before it commits.
 const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
 
 /// Whole lines.
@@ -65,10 +69,7 @@ impl Cursor {
         (Self { output, sender, last_chunk_permit }, ChunkReader(receiver))
     }
 
-    /// Returns `false` if a statement was interrupted, which ends the session.
-    ///
-    /// With `keeps_stream`, the stream outlives an interrupt. An autocommit write then also gets
-    /// `INTERRUPT_DELAY` if its session cannot be restored.
+    /// Returns `false` if a statement was interrupted, which without `keeps_stream` ends the session.
     pub async fn run_batch(
         &mut self,
         stream: &mut Stream,
@@ -83,7 +84,6 @@ impl Cursor {
             output: &mut self.output,
             sender: &self.sender,
             begin_streaming,
-            keeps_stream,
             stop_waiting: None,
             checkpoint: Checkpoint::default(),
             step_index: 0,
@@ -98,11 +98,17 @@ impl Cursor {
                 time::sleep(INTERRUPT_DELAY).await;
             }
         };
+        let interrupt = keeps_stream.then(|| stream.session.get_interrupt());
+        let mut steps = pin!(writer.run_steps(stream, store, batch));
         tokio::select! {
             biased;
-            () = wait_for_interrupt => false,
-            () = writer.run_steps(stream, store, batch) => true,
+            () = wait_for_interrupt => {}
+            () = &mut steps => return true,
         }
+        if let Some(interrupt) = interrupt {
+            interrupt_task(&interrupt, steps).await;
+        }
+        false
     }
 
     pub fn send_last_chunk(mut self) {
@@ -114,7 +120,6 @@ struct EntryWriter<'a, 'b> {
     output: &'a mut Output,
     sender: &'a mpsc::Sender<Chunk>,
     begin_streaming: StreamingCallback<'b>,
-    keeps_stream: bool,
     stop_waiting: Option<CancellationToken>,
     checkpoint: Checkpoint,
     step_index: usize,
@@ -161,10 +166,7 @@ impl EntryWriter<'_, '_> {
             self.step_start_length = self.output.get_length();
             let is_autocommit_write =
                 stream.is_autocommit() && store.resolve_sql(&statement.source).is_ok_and(is_write);
-            let interrupt_ends_stream =
-                self.keeps_stream && stream.session.export_state().is_none();
-            self.stops_immediately
-                .store(is_autocommit_write && !interrupt_ends_stream, Ordering::Relaxed);
+            self.stops_immediately.store(is_autocommit_write, Ordering::Relaxed);
             let mut result = match self.output.reserve_bytes(0) {
                 Ok(()) => stream.execute_statement(statement, store, self).await,
                 Err(error) => Err(stream.refuse_statement(statement, store, error).await),

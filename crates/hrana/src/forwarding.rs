@@ -26,6 +26,7 @@ use tokio_util::{sync::CancellationToken, task::AbortOnDropHandle};
 
 use crate::{
     Service,
+    client_kind::ClientKind,
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{REQUEST_OVERHEAD_BYTES, TRANSACTION_IDLE_TIMEOUT},
     path::Endpoint,
@@ -47,6 +48,7 @@ struct StartRequest {
     /// Verified by the forwarding node. The request stops when it becomes invalid.
     token: String,
     endpoint: Endpoint,
+    client_kind: ClientKind,
     body: Bytes,
 }
 define_request!(400, StartRequest => Part);
@@ -167,14 +169,24 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
 }
 
 async fn serve_forwarded_request(service: Arc<Service>, request: StartRequest) -> Parts {
-    let StartRequest { tenant_id, principal, branch_name, position, token, endpoint, body, .. } =
-        request;
+    let StartRequest {
+        tenant_id,
+        principal,
+        branch_name,
+        position,
+        token,
+        endpoint,
+        client_kind,
+        body,
+        ..
+    } = request;
     let branch = BranchAddress { tenant_id, principal, name: branch_name };
     let reply = async {
         let size_bytes = REQUEST_OVERHEAD_BYTES + body.len();
         let permit = service.memory_limiter.acquire_permit(tenant_id, size_bytes)?;
         let target = service.create_target(branch, position, &token);
-        serve_request(&service, HttpRequest { target, endpoint, body, _permit: permit }).await
+        let request = HttpRequest { target, endpoint, client_kind, body, _permit: permit };
+        serve_request(&service, request).await
     };
     let Reply { status, lsn, body, remainder } = reply.await.unwrap_or_else(Reply::from);
     let head = Part::Head { status, lsn, body, is_complete: remainder.is_none() };
@@ -203,6 +215,7 @@ pub async fn forward_request(
         position: request.target.position,
         token: request.target.token.get_token().to_owned(),
         endpoint: request.endpoint,
+        client_kind: request.client_kind,
         body: request.body.clone(),
     };
     let rpc_client = service.cluster.get_rpc_client();

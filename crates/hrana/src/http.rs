@@ -5,11 +5,14 @@ use std::sync::Arc;
 use axum::{
     body::{Body, BodyDataStream, HttpBody},
     extract::Request,
-    http::{HeaderName, HeaderValue, Method, StatusCode, header, request::Parts},
+    http::{HeaderName, HeaderValue, Method, StatusCode, Version, header, request::Parts},
     response::{IntoResponse, Response},
 };
 use bytes::{Bytes, BytesMut};
-use futures_util::{StreamExt, stream};
+use futures_util::{
+    StreamExt, TryStreamExt,
+    stream::{self, BoxStream},
+};
 use pagefork_auth::{Access, parse_bearer_token};
 use pagefork_client::BranchAddress;
 use pagefork_sqlite::SqlResult;
@@ -18,6 +21,7 @@ use tokio::time::{self, Duration};
 
 use crate::{
     Service,
+    client_kind::ClientKind,
     http_stream::{HttpRequest, Reply, serve_request},
     limits::{MAX_REQUEST_BYTES, Permit, REQUEST_OVERHEAD_BYTES},
     path::{
@@ -88,8 +92,35 @@ async fn serve_endpoint(
         body = read_body(body, &mut permit) => body?,
         error = target.token.renew_until_invalid() => return Err(error.into()),
     };
-    let request = HttpRequest { target, endpoint, body, _permit: permit };
-    Ok(serve_request(service, request).await?.into_response())
+    let client_kind = ClientKind::from_headers(&parts.headers);
+    let request = HttpRequest { target, endpoint, client_kind, body, _permit: permit };
+    let mut reply = serve_request(service, request).await?;
+    if parts.version == Version::HTTP_10
+        && let Some(chunks) = reply.remainder.take()
+    {
+        reply.remainder = Some(delay_line_ends(split_line_end(&mut reply.body), chunks));
+    }
+    Ok(reply.into_response())
+}
+
+fn split_line_end(lines: &mut Bytes) -> Bytes {
+    lines.split_off(lines.len().saturating_sub("}\n".len()))
+}
+
+/// Sends the end of each chunk's last line with the next chunk, so that a cursor that is cut off ends in
+/// invalid JSON. An HTTP/1.0 body has no end marker, and a TCP relay can hide the connection's reset.
+fn delay_line_ends(
+    line_end: Bytes,
+    chunks: BoxStream<'static, Result<Bytes>>,
+) -> BoxStream<'static, Result<Bytes>> {
+    stream::try_unfold(Some((line_end, chunks)), |state| async {
+        let Some((line_end, mut chunks)) = state else { return Ok(None) };
+        let Some(chunk) = chunks.try_next().await? else { return Ok(Some((line_end, None))) };
+        let mut lines = Bytes::from([line_end, chunk].concat());
+        let line_end = split_line_end(&mut lines);
+        Ok(Some((lines, Some((line_end, chunks)))))
+    })
+    .boxed()
 }
 
 fn refuse_method(method: &Method, allowed_methods: &'static str) -> Response {

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 use crate::{
     Service, Target,
     baton::{Baton, StreamState},
+    client_kind::{ClientKind, assumes_transaction, is_closing_pipeline, is_script},
     control_statements::classify_single_statement,
     cursor::{ChunkReader, Cursor},
     forwarding,
@@ -56,6 +57,7 @@ impl HttpStream {
 pub struct HttpRequest {
     pub target: Arc<Target>,
     pub endpoint: Endpoint,
+    pub client_kind: ClientKind,
     pub body: Bytes,
     /// Covers `body`.
     pub _permit: Permit,
@@ -108,7 +110,7 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     let request_bytes = request.body.len();
     // An open transaction is only slowed, because it could commit after a refused `ROLLBACK TO`.
     if let Err(error) = target.admit_request().await
-        && !continues_transaction(service, &request)
+        && !may_continue_transaction(service, &request)
     {
         return Err(error.into());
     }
@@ -123,20 +125,26 @@ pub async fn serve_request(service: &Arc<Service>, request: HttpRequest) -> SqlR
     service.supervise_task(&target, request_bytes, task).await?
 }
 
-/// Returns `false` for a body that is too long to parse outside its tenant's share of the CPU.
-fn continues_transaction(service: &Service, request: &HttpRequest) -> bool {
-    const MAX_BODY_BYTES: usize = 128 * 1024;
+/// Of a body that is too long to parse outside its tenant's share of the CPU, reads only the first field,
+/// which is the baton in the requests of the stock clients.
+fn may_continue_transaction(service: &Service, request: &HttpRequest) -> bool {
+    const MAX_PARSED_BYTES: usize = 128 * 1024;
 
     #[derive(Deserialize)]
     struct BatonField {
         baton: String,
     }
 
-    request.body.len() <= MAX_BODY_BYTES
-        && parse_json(&request.body).is_ok_and(|BatonField { baton }| {
-            let baton = service.baton_cipher.decode_baton(&request.target, &baton);
-            matches!(baton, Ok(Baton::Pinned { recovery_state: Some(_), .. }))
-        })
+    let baton = match request.body.get(..MAX_PARSED_BYTES) {
+        None => parse_json(&request.body).ok().map(|BatonField { baton }| baton),
+        Some(prefix) => (prefix.strip_prefix(br#"{"baton":"#)).and_then(|json| {
+            String::deserialize(&mut serde_json::Deserializer::from_slice(json)).ok()
+        }),
+    };
+    baton.is_some_and(|baton| {
+        let baton = service.baton_cipher.decode_baton(&request.target, &baton);
+        matches!(baton, Ok(Baton::Pinned { .. }))
+    })
 }
 
 async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<Reply> {
@@ -144,13 +152,22 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
-    let is_rollback = || is_rollback_pipeline(&requests);
+    let is_closing = is_closing_pipeline(&requests);
+    let is_libsql_client = request.client_kind != ClientKind::Other;
+    let is_rollback = || (is_libsql_client || is_closing) && is_rollback_pipeline(&requests);
     let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
         Err(forwarded_reply) => return Ok(forwarded_reply),
     };
     let mut output = create_output(service, target);
     let mut is_closed = false;
+    if request.client_kind == ClientKind::Python
+        && active.stream.is_autocommit()
+        && assumes_transaction(&requests, &active.store, active.stream.session.has_changed_rows())
+    {
+        active.stream.abort_missing_transaction();
+    }
+    active.stream.expects_autocommit = is_closing && is_libsql_client;
     let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
     output.json.write_raw(r#"{"results":["#);
     for (index, Request { operation, .. }) in requests.iter().enumerate() {
@@ -188,9 +205,10 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
             output.json.write_error(&error);
         }
         output.json.write_raw("}");
-        if index == 0 && reads_state_and_closes(&requests[1..]) {
-            let expects_commit = !was_autocommit && requests[0].may_commit(&active.store);
-            close_result = active.stream.prepare_close(expects_commit).await;
+        if index == 0 && is_closing {
+            close_result = (active.stream)
+                .prepare_close(request.client_kind, was_autocommit, is_script(&requests))
+                .await;
         }
     }
     active.stream.check_admission()?;
@@ -212,16 +230,6 @@ fn is_rollback_pipeline(requests: &[Request<'_>]) -> bool {
         SqlSource::Stored(_) => None,
     });
     statements.eq([Some(ControlStatement::Rollback)])
-}
-
-fn reads_state_and_closes(requests: &[Request<'_>]) -> bool {
-    matches!(
-        requests,
-        [
-            Request { operation: Operation::Sql(SqlOperation::GetAutocommit), .. },
-            Request { operation: Operation::Close, .. }
-        ]
-    )
 }
 
 fn closes_before_statement(requests: &[Request<'_>]) -> bool {

@@ -8,6 +8,7 @@
 //!   failure of this system.
 
 mod baton;
+mod client_kind;
 mod connection_table;
 mod control_statements;
 mod cursor;

@@ -139,6 +139,16 @@ pub fn get_primary_code(code: &str) -> &str {
     }
 }
 
+/// Returns the length of `text` as a JSON string, without the quotes.
+fn count_escaped_bytes(text: &str) -> usize {
+    let get_length = |byte| match byte {
+        b'"' | b'\\' | 0x08 | b'\t' | b'\n' | 0x0c | b'\r' => 2,
+        ..0x20 => 6,
+        _ => 1,
+    };
+    text.bytes().map(get_length).sum()
+}
+
 /// A response buffer that is bounded and charged to its tenant.
 pub struct Output {
     pub json: JsonBuffer,
@@ -184,8 +194,8 @@ impl Output {
         self.json.write_raw("[");
         for value in row.iter_values() {
             match &value {
-                Value::Text(text) => self.reserve_bytes(text.len())?,
-                Value::Blob(blob) => self.reserve_bytes(blob.len())?,
+                Value::Text(text) => self.reserve_bytes(count_escaped_bytes(text))?,
+                Value::Blob(blob) => self.reserve_bytes(blob.len().div_ceil(3) * 4)?,
                 _ => {}
             }
             self.json.write_separator();
@@ -208,6 +218,13 @@ mod tests {
 
     use super::*;
     use crate::request::{Argument, parse_json};
+
+    #[test]
+    fn count_the_escaped_bytes_of_each_character() {
+        for text in ('\0'..='é').map(String::from) {
+            assert_eq!(count_escaped_bytes(&text) + 2, serde_json::to_vec(&text).unwrap().len());
+        }
+    }
 
     fn generate_value() -> impl Strategy<Value = Value<'static>> {
         use proptest::num::f64::{INFINITE, NEGATIVE, NORMAL, POSITIVE, SUBNORMAL, ZERO};

@@ -83,13 +83,19 @@ impl<'a> SqlOperation<'a> {
 }
 
 impl<'a> Batch<'a> {
-    /// Returns whether every later step is skipped if the step after `outcomes` succeeds. Restores `outcomes`.
-    pub fn ends_after_success(&self, outcomes: &mut Vec<StepOutcome>, is_autocommit: bool) -> bool {
+    /// Returns whether every later step is skipped or `is_ignored` if the step after `outcomes` succeeds.
+    /// Restores `outcomes`.
+    pub fn ends_after_success(
+        &self,
+        outcomes: &mut Vec<StepOutcome>,
+        is_autocommit: bool,
+        is_ignored: impl Fn(&SqlSource<'a>) -> bool,
+    ) -> bool {
         let step_index = outcomes.len();
         outcomes.push(StepOutcome::Succeeded);
-        let is_last_step = self.steps[step_index + 1..]
-            .iter()
-            .all(|step| !step.is_enabled(outcomes, is_autocommit));
+        let is_last_step = self.steps[step_index + 1..].iter().all(|step| {
+            !step.is_enabled(outcomes, is_autocommit) || is_ignored(&step.statement.source)
+        });
         outcomes.pop();
         is_last_step
     }

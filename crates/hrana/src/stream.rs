@@ -6,12 +6,14 @@
 //! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
 //!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
 //!   client has already sent.
+//! - If `close` discards a transaction that its client has not ended, the client stays in that transaction,
+//!   which is aborted.
 
 use std::sync::Arc;
 
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
+    SqlError, SqlResult, classify_control_statement, is_query, may_commit, split_first_statement,
     yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
@@ -20,25 +22,35 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     Service, Target,
+    client_kind::ClientKind,
     control_statements::{
         classify_single_statement, is_expected_end, is_prerequisite, is_system_error,
     },
     limits::{LOCK_IDLE_TIMEOUT, Permit},
     output::{JsonBuffer, Output},
-    request::{Batch, SqlOperation, Statement, StepOutcome},
+    request::{Batch, SqlOperation, SqlSource, Statement, StepOutcome},
     sql_store::SqlStore,
     supervision::AuthorizedVisitor,
 };
+
+/// Identifies an abort that admits queries, that `BEGIN` ends, and that `COMMIT` does not end.
+const FAILED_COMMIT_REASON: &str = "its commit failed";
 
 pub struct Stream {
     pub session: Session,
     target: Arc<Target>,
     state_before_transaction: Option<SessionState>,
+    /// Applies if `state_before_transaction` is `None`.
+    settings_before_transaction: SessionState,
     abort_reason: Option<String>,
     /// Set from the loss of a transaction that may have committed until the client ends it.
     pub is_outcome_unknown: bool,
     /// Set for a request that may repeat one which committed the transaction before it was lost.
     pub may_repeat_commit: bool,
+    /// Set for an operation that must fail if it leaves a transaction open.
+    pub expects_autocommit: bool,
+    /// Whether the transaction had changed anything before the last statement.
+    had_changes: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
@@ -56,6 +68,8 @@ pub struct Stream {
 struct StatementFailure {
     error: SqlError,
     is_commit: bool,
+    /// Whether the stream has rolled back an open transaction because it is closing.
+    is_transaction_discarded: bool,
 }
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
@@ -86,12 +100,15 @@ impl Stream {
     ) -> Result<Self> {
         Ok(Self {
             _permit: service.stream_limiter.acquire_permit(target.branch.tenant_id, 1)?,
+            settings_before_transaction: state.clone(),
             session: service.engine.restore_session(target.branch.clone(), target.position, state),
             target: target.clone(),
             state_before_transaction: None,
             abort_reason,
             is_outcome_unknown: false,
             may_repeat_commit: false,
+            expects_autocommit: false,
+            had_changes: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
             last_failure: None,
@@ -183,17 +200,19 @@ impl Stream {
 
     /// Returns the session to its state before the transaction or autocommit statement that has ended.
     fn restore_session(&mut self) {
-        if let Some(state) = self.state_before_transaction.clone()
-            && self.session.is_autocommit()
-        {
-            self.session.restore_state(state);
+        if self.session.is_autocommit() {
+            match self.state_before_transaction.clone() {
+                Some(state) => self.session.restore_state(state),
+                None => self.session.restore_settings(self.settings_before_transaction.clone()),
+            }
         }
         self.end_work();
     }
 
-    /// Called after the future of a request was dropped, which may have left a part of its work in the
+    /// Called after a request was interrupted or dropped, which may have left a part of its work in the
     /// transaction. `may_commit` describes that request.
     pub async fn abort_stopped_request(&mut self, reason: String, may_commit: bool) {
+        self.session.clear_interrupt();
         let was_in_transaction = std::mem::take(&mut self.is_call_in_transaction);
         if !self.session.is_autocommit() {
             self.abort_transaction(reason).await;
@@ -216,7 +235,11 @@ impl Stream {
 
     async fn record_failure(&mut self, sql: &str, error: &SqlError) {
         let is_commit = classify_control_statement(sql) == Some(ControlStatement::Commit);
-        self.last_failure = Some(StatementFailure { error: error.clone(), is_commit });
+        self.last_failure = Some(StatementFailure {
+            error: error.clone(),
+            is_commit,
+            is_transaction_discarded: false,
+        });
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
         }
@@ -234,23 +257,66 @@ impl Stream {
         error
     }
 
-    /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should end
-    /// their transaction, and then continue on a new stream as if it had the old one's state. If that
-    /// operation has failed, this rolls back before `get_autocommit`, as `close` would after it.
+    /// Called outside a transaction, for a request whose client assumes that it is in one.
+    pub fn abort_missing_transaction(&mut self) {
+        self.abort_reason = Some("an earlier script or statement failed".into());
+        self.skip_admission();
+    }
+
+    fn has_failed_commit(&self) -> bool {
+        self.abort_reason.as_deref() == Some(FAILED_COMMIT_REASON)
+    }
+
+    /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should leave no
+    /// transaction, and apply that answer to their next stream. If the operation has failed, this rolls back,
+    /// as `close` would, and decides the answer.
     ///
-    /// `expects_commit` is whether the operation contained a commit for a transaction that preceded it. If it
-    /// skipped that commit, the transaction stays open, and `close` must fail with the returned error.
-    pub async fn prepare_close(&mut self, expects_commit: bool) -> SqlResult<()> {
-        if let Some(StatementFailure { error, is_commit }) = self.last_failure.take() {
-            if expects_commit && !is_commit && !self.is_autocommit() {
-                return Err(error);
-            }
-            if !self.session.is_autocommit() {
-                Box::pin(self.abort_transaction(String::new())).await;
-            }
-            self.abort_reason = None;
+    /// `was_autocommit` describes the stream before the operation. If this fails, `close` must fail too, so
+    /// that the client keeps its baton and its previous answer.
+    pub async fn prepare_close(
+        &mut self,
+        client_kind: ClientKind,
+        was_autocommit: bool,
+        is_script: bool,
+    ) -> SqlResult<()> {
+        self.expects_autocommit = false;
+        let Some(StatementFailure { error, is_commit, is_transaction_discarded }) =
+            self.last_failure.take()
+        else {
+            return Ok(());
+        };
+        let is_python = client_kind == ClientKind::Python;
+        // The program may not see the refusal, and its next `DELETE` would cascade.
+        if is_python && is_script && self.session.has_unused_foreign_keys_pragma() {
+            let message =
+                format!("{error}; foreign_keys stays off only for the next call or transaction");
+            return Err(SqlError::Sql { code: "SQLITE_MISUSE", message });
         }
-        Ok(())
+        // In autocommit, Python's next `commit()` would return without a request.
+        let must_fail_commit = is_python && self.had_changes || self.has_failed_commit();
+        let stays_aborted = match is_commit {
+            true => must_fail_commit,
+            false => {
+                (is_transaction_discarded || !self.is_autocommit())
+                    && (must_fail_commit || !was_autocommit)
+            }
+        };
+        let reason = match is_commit {
+            true => FAILED_COMMIT_REASON.to_owned(),
+            false => format!("an earlier statement failed: {error}"),
+        };
+        if !self.session.is_autocommit() {
+            Box::pin(self.abort_transaction(reason.clone())).await;
+        }
+        if !stays_aborted {
+            self.abort_reason = None;
+            return Ok(());
+        }
+        self.abort_reason.get_or_insert(reason);
+        self.is_outcome_unknown |=
+            matches!(&error, SqlError::Store(error) if error.code == ErrorCode::OutcomeUnknown);
+        // Only a successful `close` changes the client's answer.
+        if was_autocommit { Ok(()) } else { Err(error) }
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -269,11 +335,18 @@ impl Stream {
             if operation.list_sources().iter().any(|source| source.is_prerequisite(store)) {
                 self.fail_prerequisite(&error).await;
             }
+            self.last_failure = Some(StatementFailure {
+                error: error.clone(),
+                is_commit: false,
+                is_transaction_discarded: false,
+            });
             return Err(error);
         }
+        let is_closing = &mut Some(is_closing);
         match operation {
             SqlOperation::Execute(statement) => {
                 output.json.write_raw(r#"{"type":"execute","result":"#);
+                self.refuse_final_commit(store.resolve_sql(&statement.source)?, is_closing).await?;
                 self.write_statement_result(statement, store, output).await?;
                 self.refuse_unused_state(is_closing).await?;
             }
@@ -282,7 +355,7 @@ impl Stream {
                 self.write_batch_result(batch, store, output, is_closing).await;
             }
             SqlOperation::Sequence(source) => {
-                self.execute_sequence(store.resolve_sql(source)?).await?;
+                self.execute_sequence(store.resolve_sql(source)?, is_closing).await?;
                 self.refuse_unused_state(is_closing).await?;
                 output.json.write_raw(r#"{"type":"sequence""#);
             }
@@ -345,8 +418,12 @@ impl Stream {
         result
     }
 
-    async fn execute_sequence(&mut self, mut sql: &str) -> SqlResult<()> {
-        let result = self.run_sequence(&mut sql).await;
+    async fn execute_sequence(
+        &mut self,
+        mut sql: &str,
+        is_closing: &mut Option<impl Future<Output = bool>>,
+    ) -> SqlResult<()> {
+        let result = self.run_sequence(&mut sql, is_closing).await;
         if let Err(error) = &result {
             self.record_failure(sql, error).await;
         }
@@ -354,7 +431,11 @@ impl Stream {
     }
 
     /// After an error, `remaining_sql` starts with the statement that failed.
-    async fn run_sequence(&mut self, remaining_sql: &mut &str) -> SqlResult<()> {
+    async fn run_sequence(
+        &mut self,
+        remaining_sql: &mut &str,
+        is_closing: &mut Option<impl Future<Output = bool>>,
+    ) -> SqlResult<()> {
         let sql = *remaining_sql;
         if !self.begin_statement(sql).await? {
             return Ok(());
@@ -362,6 +443,11 @@ impl Stream {
         // Earlier statements of a sequence that fails may have committed.
         self.skip_admission();
         while let Some((statement, remainder)) = split_first_statement(remaining_sql) {
+            if self.session.may_commit_unused_object(statement)
+                && split_first_statement(remainder).is_none()
+            {
+                self.refuse_final_commit(statement, is_closing).await?;
+            }
             self.begin_call();
             let result = self.session.execute(statement, Arguments::default(), &mut ()).await;
             self.finish_call(sql, result.as_ref().err());
@@ -375,26 +461,69 @@ impl Stream {
     /// a pragma or a `BEGIN` would silently run without it.
     async fn refuse_unused_state(
         &mut self,
-        is_closing: impl Future<Output = bool>,
+        is_closing: &mut Option<impl Future<Output = bool>>,
     ) -> SqlResult<()> {
-        match self.session.find_unused_state().await? {
-            Some(error) if is_closing.await => {
-                if !self.session.is_autocommit() {
-                    Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
-                    self.end_work();
-                }
-                Err(error)
-            }
-            _ => Ok(()),
+        let error = self.session.find_unused_state(self.expects_autocommit).await?;
+        self.fail_if_closing(error, false, is_closing).await
+    }
+
+    /// Does the work of [`Self::refuse_unused_state`] before `sql`, because no error may follow a commit.
+    async fn refuse_final_commit(
+        &mut self,
+        sql: &str,
+        is_closing: &mut Option<impl Future<Output = bool>>,
+    ) -> SqlResult<()> {
+        if !self.session.may_commit_unused_object(sql) {
+            return Ok(());
         }
+        self.begin_call();
+        let result = Box::pin(self.session.find_overriding_object()).await;
+        self.finish_call("", result.as_ref().err());
+        self.fail_if_closing(result.unwrap_or_else(Some), true, is_closing).await
+    }
+
+    /// Rolls back and returns `error` if the client closes the stream. `is_closing` is `None` once it has
+    /// resolved.
+    async fn fail_if_closing(
+        &mut self,
+        error: Option<SqlError>,
+        is_commit: bool,
+        is_closing: &mut Option<impl Future<Output = bool>>,
+    ) -> SqlResult<()> {
+        if let Some(error) = error
+            && let Some(is_closing) = is_closing.take()
+            && is_closing.await
+        {
+            self.had_changes = self.session.has_uncommitted_changes();
+            let is_transaction_discarded = !self.session.is_autocommit();
+            self.last_failure = Some(StatementFailure {
+                error: error.clone(),
+                is_commit,
+                is_transaction_discarded,
+            });
+            if is_transaction_discarded {
+                Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
+                self.end_work();
+            }
+            return Err(error);
+        }
+        Ok(())
     }
 
     /// Precedes each call of the session that can begin or end a transaction.
     fn begin_call(&mut self) {
         self.work_token.get_or_insert_with(|| self.work_tracker.token());
+        self.had_changes = self.session.has_uncommitted_changes();
         self.is_call_in_transaction = !self.session.is_autocommit();
-        if !self.is_call_in_transaction {
+        self.save_session();
+    }
+
+    fn save_session(&mut self) {
+        if self.session.is_autocommit() {
             self.state_before_transaction = self.session.export_state();
+            if self.state_before_transaction.is_none() {
+                self.settings_before_transaction = self.session.copy_settings();
+            }
         }
     }
 
@@ -417,8 +546,10 @@ impl Stream {
 
     /// Returns whether the session must run `sql`.
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
+        self.had_changes = self.session.has_uncommitted_changes();
         self.check_admission()?;
         yield_after_slice().await;
+        self.session.check_interrupt()?;
         self.prerequisite_error.clone().map_or(Ok(()), Err)?;
         let control_statement = classify_single_statement(sql);
         // As in SQLite, a rollback needs no lock. It needs no token either, because it only discards.
@@ -431,7 +562,13 @@ impl Stream {
             }
             self.target.token.check_key_and_expiry().await?;
         }
-        if let Some(reason) = &self.abort_reason {
+        let has_failed_commit = self.has_failed_commit();
+        if has_failed_commit && control_statement == Some(ControlStatement::Begin) {
+            (self.abort_reason, self.is_outcome_unknown) = (None, false);
+        }
+        if let Some(reason) = &self.abort_reason
+            && !(has_failed_commit && is_query(sql))
+        {
             let mut message =
                 format!("the transaction was aborted and must be rolled back: {reason}");
             if self.is_outcome_unknown {
@@ -444,7 +581,10 @@ impl Stream {
                 (self.abort_reason, self.is_outcome_unknown) = (None, false);
                 return Ok(!is_rolled_back);
             }
-            if control_statement == Some(ControlStatement::Commit) && is_rolled_back {
+            if control_statement == Some(ControlStatement::Commit)
+                && is_rolled_back
+                && !has_failed_commit
+            {
                 (self.abort_reason, self.is_outcome_unknown) = (None, false);
             }
             return Err(match may_repeat_commit {
@@ -452,9 +592,7 @@ impl Stream {
                 false => SqlError::Sql { code: "TRANSACTION_ABORTED", message },
             });
         }
-        if self.session.is_autocommit() {
-            self.state_before_transaction = self.session.export_state();
-        }
+        self.save_session();
         Ok(true)
     }
 
@@ -508,9 +646,12 @@ impl Stream {
         batch: &Batch<'_>,
         store: &SqlStore,
         output: &mut Output,
-        is_closing: impl Future<Output = bool>,
+        is_closing: &mut Option<impl Future<Output = bool>>,
     ) {
-        let mut is_closing = Some(is_closing);
+        let is_setting = |source: &SqlSource<'_>| {
+            let sql = store.resolve_sql(source).unwrap_or_default();
+            classify_control_statement(sql) == Some(ControlStatement::Setting)
+        };
         let mut outcomes = Vec::with_capacity(batch.steps.len());
         let mut errors = JsonBuffer::default();
         errors.write_raw(r#"],"step_errors":["#);
@@ -525,13 +666,23 @@ impl Stream {
                 continue;
             }
             let start_length = output.get_length();
-            let mut result = match output.reserve_bytes(errors.0.len()) {
-                Ok(()) => self.write_statement_result(&step.statement, store, output).await,
-                Err(error) => Err(self.refuse_statement(&step.statement, store, error).await),
-            };
-            let is_last_step =
-                result.is_ok() && batch.ends_after_success(&mut outcomes, self.is_autocommit());
-            if let Some(is_closing) = is_closing.take_if(|_| is_last_step) {
+            let sql = store.resolve_sql(&step.statement.source).unwrap_or_default();
+            let mut result = Ok(());
+            // `migrate()` restores `foreign_keys` after its commit.
+            if self.session.may_commit_unused_object(sql)
+                && batch.ends_after_success(&mut outcomes, true, is_setting)
+            {
+                result = self.refuse_final_commit(sql, is_closing).await;
+            }
+            if result.is_ok() {
+                result = match output.reserve_bytes(errors.0.len()) {
+                    Ok(()) => self.write_statement_result(&step.statement, store, output).await,
+                    Err(error) => Err(self.refuse_statement(&step.statement, store, error).await),
+                };
+            }
+            if result.is_ok()
+                && batch.ends_after_success(&mut outcomes, self.is_autocommit(), |_| false)
+            {
                 result = self.refuse_unused_state(is_closing).await;
             }
             if let Err(error) = result {

@@ -3,13 +3,22 @@
 use pagefork_auth::TokenLease;
 use pagefork_protocol::quota::Rate;
 use pagefork_scheduler::Priority;
-use pagefork_sqlite::{Column, Row, RowVisitor, SqlResult};
+use pagefork_sqlite::{Column, Interrupt, Row, RowVisitor, SqlResult};
 use pagefork_types::{Result, error};
-use tokio::time::{Duration, Instant};
+use tokio::time::{self, Duration, Instant};
 
 use crate::{Service, Target};
 
 const ROW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the work that reaches no check of its interrupt, such as a compilation or a wait for pages.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Stops `task`, which uses the session of `interrupt`, and keeps that session's temporary objects.
+pub async fn interrupt_task(interrupt: &Interrupt, task: impl Future + Unpin) {
+    interrupt.request_stop();
+    // After the timeout the caller drops the task, which ends the session.
+    let _ = time::timeout(INTERRUPT_TIMEOUT, task).await;
+}
 
 impl Target {
     /// Waits for the tenant's CPU quota, or fails with its name.

@@ -2,7 +2,7 @@
 //! handler does not.
 
 use std::{
-    convert::Infallible,
+    os::fd::{AsRawFd, BorrowedFd},
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -12,8 +12,8 @@ use std::{
 
 use axum::{
     Router,
-    body::Body,
-    http::{HeaderMap, HeaderValue, Request, StatusCode, header},
+    body::{Body, HttpBody},
+    http::{HeaderMap, HeaderValue, Request, StatusCode, Version, header},
     serve::Listener,
 };
 use hyper::{body::Incoming, server::conn::http1, service::service_fn};
@@ -185,6 +185,14 @@ async fn serve_connection(
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
+    // The end of the connection delimits an HTTP/1.0 body of unknown length. Until that body is complete, a
+    // linger time of zero makes the kernel reset the connection instead, also if the process is killed.
+    let (descriptor, has_undelimited_body) = (stream.as_raw_fd(), &AtomicBool::new(false));
+    let set_linger = move |duration| {
+        // SAFETY: this is called only while `stream`, which owns the descriptor, is open.
+        let socket = unsafe { BorrowedFd::borrow_raw(descriptor) };
+        rustix::net::sockopt::set_socket_linger(socket, duration)
+    };
     let allowance = &HeaderAllowance::new();
     let service = service_fn(|mut request: Request<Incoming>| {
         allowance.end_header();
@@ -197,10 +205,17 @@ async fn serve_connection(
             if !slot.is_authenticated() {
                 Box::pin(server.identify_owner(slot, request.headers())).await;
             }
+            let is_http_10 = request.version() == Version::HTTP_10;
             let mut response = match HranaService::serves_path(request.uri().path()) {
                 true => server.hrana.handle_request(request).await,
-                false => router.clone().oneshot(request).await?,
+                false => {
+                    router.clone().oneshot(request).await.unwrap_or_else(|never| match never {})
+                }
             };
+            if is_http_10 && response.body().size_hint().exact().is_none() {
+                has_undelimited_body.store(true, Relaxed);
+                set_linger(Some(Duration::ZERO))?;
+            }
             if server.is_closing.load(Relaxed) {
                 let headers = response.headers_mut();
                 headers.entry(header::CONNECTION).or_insert(HeaderValue::from_static("close"));
@@ -209,7 +224,7 @@ async fn serve_connection(
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
                 allowance.begin_header();
             }
-            Ok::<_, Infallible>(response)
+            std::io::Result::Ok(response)
         }
     });
     let mut stream = match accept_stream(stream, tls_acceptor).await? {
@@ -242,12 +257,16 @@ async fn serve_connection(
         }
     };
     drop(work_token);
+    if result.is_err() && has_undelimited_body.load(Relaxed) {
+        return Ok(result?);
+    }
 
     // Closing a socket with unread input sends a reset, which destroys the error response before a
     // client that is still sending an oversized request can read it.
     if let Some(parts) = connection.into_parts() {
         let mut stream = parts.io.into_inner();
         stream.shutdown().await?;
+        set_linger(None)?;
         let mut sink = tokio::io::sink();
         tokio::time::timeout(LINGER_TIMEOUT, tokio::io::copy(&mut stream, &mut sink)).await??;
     }

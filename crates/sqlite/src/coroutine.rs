@@ -24,7 +24,7 @@ use pagefork_types::{Result, ensure};
 use parking_lot::Mutex;
 
 use crate::{
-    SqlError, SqlResult,
+    Interrupt, SqlError, SqlResult,
     context::{Context, ContextPointer},
     scheduler,
 };
@@ -59,7 +59,8 @@ impl StackPool {
             "this node already runs {MAX_STACKS_IN_USE} statements"
         );
         state.in_use_count += 1;
-        let mut runner = Runner { pool: self, stack: state.idle_stacks.pop() };
+        let mut runner =
+            Runner { pool: self, stack: state.idle_stacks.pop(), interrupt: Interrupt::default() };
         drop(state);
         if runner.stack.is_none() {
             runner.stack = Some(allocate_stack()?);
@@ -85,6 +86,7 @@ fn allocate_stack() -> std::io::Result<DefaultStack> {
 pub(crate) struct Runner<'a> {
     pool: &'a StackPool,
     stack: Option<DefaultStack>,
+    pub interrupt: Interrupt,
 }
 
 impl Drop for Runner<'_> {
@@ -115,6 +117,7 @@ impl Future for AwaitedFuture {
 /// What callbacks know about the call that invoked them.
 struct Frame {
     context: *const Context,
+    interrupt: *const Interrupt,
     stack_base: usize,
     yielder: Cell<*const Yielder<(), AwaitedFuture>>,
     is_cancelled: Cell<bool>,
@@ -182,6 +185,7 @@ impl Runner<'_> {
         let stack = self.stack.as_mut().expect("a runner has a stack until it is dropped");
         let frame = &Frame {
             context: context.as_ptr(),
+            interrupt: &self.interrupt,
             stack_base: stack.base().get(),
             yielder: Cell::new(ptr::null()),
             is_cancelled: Cell::new(false),
@@ -225,6 +229,24 @@ pub(crate) fn block_on<T: Send>(future: impl Future<Output = T> + Send) -> SqlRe
         }
     }
     output.ok_or_else(SqlError::create_cancellation)
+}
+
+fn get_active_interrupt<'a>() -> SqlResult<&'a Interrupt> {
+    let frame = get_active_frame().ok_or_else(SqlError::create_cancellation)?;
+    // SAFETY: the runner, which owns the interrupt, is borrowed for as long as the frame exists.
+    Ok(unsafe { &*frame.interrupt })
+}
+
+/// Fails if the [`Interrupt`] of the running call was requested.
+pub(crate) fn check_interrupt() -> SqlResult<()> {
+    get_active_interrupt()?.check_request()
+}
+
+/// Like [`block_on`], but also fails when the [`Interrupt`] of the running call is requested.
+pub(crate) fn block_until_interrupted<T: Send>(
+    future: impl Future<Output = T> + Send,
+) -> SqlResult<T> {
+    block_on(get_active_interrupt()?.run_until_requested(future))?
 }
 
 /// Fails like [`block_on`].

@@ -235,7 +235,8 @@ impl Transaction {
         };
         if access.lock.is_none() {
             let request = access.client.lock_same_branch(&access.branch, &info, self.busy_timeout);
-            let (head, lock) = coroutine::block_on(request)?.map_err(convert_lock_error)?;
+            let (head, lock) =
+                coroutine::block_until_interrupted(request)?.map_err(convert_lock_error)?;
             if head.get_info().lsn != info.lsn {
                 return Err(self.record_conflict());
             }

@@ -3,7 +3,10 @@
 //! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
 //! so no connection of a query node keeps a schema across it.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
@@ -29,6 +32,7 @@ use crate::{
     engine_tag::IMPORT_COUNTER,
     erasure::{erase_free_space, read_free_space},
     scheduler::set_task_priority,
+    session::VALIDATION_INTERVAL,
     transfer::check_engine,
 };
 
@@ -49,6 +53,8 @@ pub struct FileSession {
     position: Position,
     context: ContextPointer,
     transaction: Option<Transaction>,
+    /// When the last lookup that found the transaction's branch began.
+    validated_at: Instant,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
     /// The position whose bytes the client may have cached.
@@ -75,6 +81,7 @@ impl SqliteEngine {
             branch: Arc::new(branch),
             position,
             transaction: None,
+            validated_at: Instant::now(),
             lock_request: None,
             client_position: None,
             write_error: None,
@@ -145,6 +152,7 @@ impl FileSession {
 
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
         (self.transaction, self.write_error) = (None, None);
+        self.validated_at = Instant::now();
         let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
         check_engine(&snapshot)?;
         let info = *snapshot.get_info();
@@ -173,6 +181,12 @@ impl FileSession {
     async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
         if length > MAX_READ_BYTES {
             return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
+        }
+        let now = Instant::now();
+        if now - self.validated_at >= VALIDATION_INTERVAL {
+            let info = *self.get_transaction()?.get_info();
+            self.engine.0.client.open_same_branch(&self.branch, &info).await?;
+            self.validated_at = now;
         }
         self.run_call(move |transaction| {
             let mut bytes = vec![0; length as usize];

@@ -84,6 +84,26 @@ pub(crate) fn changes_behavior(name: &str, value: &str) -> bool {
     }
 }
 
+/// Returns the value that a `Flag` or `Setting` has in a new connection to an empty database.
+pub(crate) fn get_default_value(name: &str) -> &'static str {
+    match name {
+        "automatic_index" | "foreign_keys" | "short_column_names" | "trusted_schema" => "1",
+        "encoding" => "utf-8",
+        "max_page_count" => "4294967294",
+        _ => "0",
+    }
+}
+
+/// Like SQLite, ignores what follows the digits, and returns 0 for a negative number, an overflow or no digits.
+pub(crate) fn parse_timeout_millis(value: &str) -> u32 {
+    let (digits, radix) = match value.strip_prefix("0x") {
+        Some(digits) => (digits, 16),
+        None => (value.strip_prefix('+').unwrap_or(value), 10),
+    };
+    let digits = digits.split(|character: char| !character.is_digit(radix)).next();
+    i32::from_str_radix(digits.unwrap_or_default(), radix).map_or(0, i32::unsigned_abs)
+}
+
 /// A pragma that SQLite parsed and did not run.
 pub(crate) struct InterceptedPragma {
     pub name: String,
@@ -120,7 +140,6 @@ impl InterceptedPragma {
     }
 }
 
-/// The value last assigned to each `Flag` and `Setting` pragma. Connections are pooled by these, so
-/// none is ever undone.
+/// The value last assigned to each `Flag` and `Setting` pragma. Connections are pooled by these.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct PragmaSettings(pub BTreeMap<String, String>);

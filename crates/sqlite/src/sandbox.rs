@@ -16,6 +16,7 @@ use crate::{
     database_file::Transaction,
     functions::replace_functions,
     pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
+    pragma_tables::replace_pragma_tables,
 };
 
 pub(crate) const MAX_SQL_BYTES: usize = 16 << 20;
@@ -67,6 +68,7 @@ pub(crate) unsafe fn install_sandbox(database: *mut ffi::sqlite3, context: Conte
         // VACUUM needs one.
         ffi::sqlite3_limit(database, ffi::SQLITE_LIMIT_ATTACHED, 1);
         replace_functions(database);
+        replace_pragma_tables(database);
         ffi::sqlite3_set_authorizer(database, Some(authorize_action), context.as_ptr().cast());
         ffi::sqlite3_progress_handler(
             database,
@@ -93,7 +95,9 @@ extern "C" fn handle_progress(_data: *mut c_void) -> c_int {
     let is_guess_expired = coroutine::get_active_context().is_some_and(|(context, _)| {
         context.file.borrow().transaction.as_ref().is_some_and(Transaction::is_guess_expired)
     });
-    (is_guess_expired || coroutine::yield_if_due().is_err()).into()
+    (is_guess_expired
+        || coroutine::yield_if_due().and_then(|()| coroutine::check_interrupt()).is_err())
+    .into()
 }
 
 unsafe extern "C" fn authorize_action(

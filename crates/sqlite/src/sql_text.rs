@@ -232,8 +232,8 @@ pub(crate) fn parse_flag_assignment(sql: &str) -> Option<(String, String)> {
 /// A statement whose purpose is to change what the statements around it do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ControlStatement {
-    /// BEGIN or SAVEPOINT.
     Begin,
+    Savepoint,
     Commit,
     Rollback,
     RollbackToSavepoint,
@@ -245,8 +245,10 @@ pub enum ControlStatement {
 pub fn classify_control_statement(sql: &str) -> Option<ControlStatement> {
     let mut tokens = Tokens(sql);
     let keyword = tokens.find(|token| *token != ";")?;
-    if is_any(keyword, &["BEGIN", "SAVEPOINT"]) {
+    if is_any(keyword, &["BEGIN"]) {
         Some(ControlStatement::Begin)
+    } else if is_any(keyword, &["SAVEPOINT"]) {
+        Some(ControlStatement::Savepoint)
     } else if is_any(keyword, &["COMMIT", "END", "ROLLBACK"]) {
         match classify_statement(split_first_statement(sql)?.0) {
             StatementKind::RollbackToSavepoint => Some(ControlStatement::RollbackToSavepoint),

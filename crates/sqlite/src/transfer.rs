@@ -3,6 +3,7 @@
 //! Invariants:
 //! - An import's data is one commit, which is sent only after the whole file has arrived. A second one
 //!   follows if the file's free space is not zeros, because a page can precede its freelist entry or its row.
+//!   Another follows if the file has a stale index.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
 use std::time::Duration;
@@ -25,7 +26,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
     Arguments, LongRow, OverflowScan, Permit, SqlError, SqliteEngine,
-    engine_tag::generate_import_tag, import_writer::ImportWriter, yield_after_slice,
+    engine_tag::generate_import_tag, import_writer::ImportWriter,
+    index_repair::rebuild_stale_indexes, yield_after_slice,
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
@@ -222,6 +224,7 @@ impl DatabaseImport {
         writer.builder.set_idempotency_key(create_key());
         let Self { engine, branch, lock, .. } = self;
         let (task_engine, tenant_id) = (engine.clone(), branch.tenant_id);
+        let session = engine.open_session(branch.clone(), Position::Head);
         let commit = async move {
             let _memory_permit = memory_permit;
             let needs_erasure = !is_inspected
@@ -243,7 +246,18 @@ impl DatabaseImport {
                 error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
             })
         };
-        // A detached task, so that a disconnect does not cancel the second commit.
+        let commit = async move {
+            let lsn = commit.await?;
+            if is_inspected {
+                return Ok(lsn);
+            }
+            let result = rebuild_stale_indexes(session).await;
+            result.map(|repair_lsn| repair_lsn.unwrap_or(lsn)).map_err(|cause| {
+                let message = "its expression indexes may miss rows; run REINDEX";
+                error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
+            })
+        };
+        // A detached task, so that a disconnect does not cancel the later commits.
         let task = tokio::spawn(async move {
             let quota = task_engine.get_tenant_quota(tenant_id);
             task_engine.run_task(tenant_id, &quota, commit).await

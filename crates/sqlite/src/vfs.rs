@@ -320,6 +320,7 @@ unsafe extern "C" fn control_file(
         context.error.borrow().clone().map_or(Ok(()), Err::<(), SqlError>)?;
         let mut database = context.file.borrow_mut();
         erase_free_space(database.get_transaction()?, None)?;
+        coroutine::check_interrupt()?;
         database.get_transaction()?.commit(context.authorizer.may_change_schema.get())?;
         database.update_pager_position()?;
         Ok(ffi::SQLITE_OK)

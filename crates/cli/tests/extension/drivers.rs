@@ -94,6 +94,16 @@ async fn refuse_to_write_a_branch_and_another_persistent_database() {
 }
 
 #[tokio::test]
+async fn fail_reads_after_a_reset_or_deletion() {
+    run_python_scenario("read_replaced_branches").await;
+}
+
+#[tokio::test]
+async fn report_a_revocation_during_a_read_transaction() {
+    run_python_scenario("read_with_revoked_token").await;
+}
+
+#[tokio::test]
 async fn refuse_a_retry_on_an_empty_branch_again() {
     run_python_scenario("retry_refused_commit_of_empty_branch").await;
 }

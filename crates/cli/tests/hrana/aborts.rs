@@ -142,16 +142,25 @@ async fn stop_a_forwarded_request_when_its_client_disconnects() {
 #[tokio::test]
 async fn restore_the_pragmas_that_preceded_an_aborted_transaction() {
     let fixture = Fixture::start().await;
-    let statements = [
-        "PRAGMA max_page_count = 10",
-        "PRAGMA foreign_keys = OFF",
-        "BEGIN",
-        "PRAGMA ignore_check_constraints = ON",
-        "INSERT INTO items VALUES (50, zeroblob(100000))",
-        "ROLLBACK",
-        "SELECT * FROM pragma_foreign_keys, pragma_ignore_check_constraints",
-    ];
-    let mut stream = HttpStream::new(MAIN_PATH);
-    let results = stream.run_pipeline(&fixture.clients[0], &statements.map(create_execute)).await;
-    assert_eq!(extract_rows(&results[6]), json!([["0", "0"]]));
+    for setup in ["CREATE TABLE kept AS SELECT 7", "CREATE TEMP TABLE kept AS SELECT 8"] {
+        let statements = [
+            setup,
+            "PRAGMA max_page_count = 10",
+            "PRAGMA foreign_keys = OFF",
+            "BEGIN",
+            "PRAGMA ignore_check_constraints = ON",
+            "PRAGMA case_sensitive_like = ON",
+            "PRAGMA max_page_count = 12",
+            "INSERT INTO items VALUES (50, zeroblob(100000))",
+            "ROLLBACK",
+            "SELECT *, 'a' LIKE 'A' FROM pragma_foreign_keys, pragma_ignore_check_constraints, pragma_max_page_count, kept",
+        ];
+        let mut stream = HttpStream::new(MAIN_PATH);
+        let results =
+            stream.run_pipeline(&fixture.clients[0], &statements.map(create_execute)).await;
+        assert_eq!(
+            extract_rows(&results[9]),
+            json!([["0", "0", "10", setup[setup.len() - 1..], "1"]])
+        );
+    }
 }

@@ -25,14 +25,12 @@ async fn continue_transaction_through_either_node() {
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
     let response = stream.post_pipeline(second, &[create_execute("COMMIT")]).await;
     assert!(response.get_lsn().is_some());
-    for statements in [&[INSERT_ITEM][..], &["COMMIT"], &["ROLLBACK", INSERT_ITEM]] {
+    for statements in [&[INSERT_ITEM][..], &["COMMIT"], &["ROLLBACK"], &["ROLLBACK", INSERT_ITEM]] {
         let requests: Vec<_> = statements.iter().copied().map(create_execute).collect();
         let response = stream.post_pipeline(first, &requests).await;
         assert_error(&response, 400, "BATON_REUSED", "already used");
     }
-    // A client that has lost the response to its commit has no other baton.
-    stream.query_rows(first, "ROLLBACK").await;
-    assert_eq!(stream.query_rows(first, COUNT_ITEMS).await, json!([["3"]]));
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["3"]]));
 }
 
 #[tokio::test]

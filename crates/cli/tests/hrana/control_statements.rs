@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
+use pagefork_test_support::NodeRole;
 use serde_json::{Value, json};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{fixture::*, socket::Socket};
 
@@ -12,8 +12,6 @@ const INSERT_ITEM: &str = "INSERT INTO items DEFAULT VALUES";
 const COUNT_ITEMS: &str = "SELECT count(*) FROM items";
 /// An open transaction repeats its lookup after this time.
 const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
-/// A statement is interrupted this long after its cursor was closed.
-const INTERRUPT_DELAY: Duration = Duration::from_secs(1);
 
 /// Returns the pipeline with which the Rust and Python clients end a transaction.
 fn create_final_requests(statements: &[&str]) -> [Value; 3] {
@@ -41,8 +39,7 @@ async fn roll_back_to_a_savepoint_without_the_lock() {
     let [mut stream, mut writer] = create_displaced_transaction(&fixture).await;
     stream.query_rows(client, "ROLLBACK TO s").await;
     writer.query_rows(client, "ROLLBACK").await;
-    wait_until(async || stream.execute_sql(client, "COMMIT").await["type"] == "ok", TEST_TIMEOUT)
-        .await;
+    stream.query_rows(client, "COMMIT").await;
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["1"]]));
 }
 
@@ -170,7 +167,8 @@ async fn abort_a_transaction_with_a_part_of_a_cursor_batch() {
     socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
     socket.call_stream(1, json!({"type": "fetch_cursor", "cursor_id": 1, "max_count": 1})).await;
     socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
-    assert_eq!(socket.call_stream(1, create_execute("COMMIT")).await["type"], "response_error");
+    let response = socket.call_stream(1, create_execute("COMMIT")).await;
+    assert_eq!(response["error"]["code"], "TRANSACTION_ABORTED", "{response}");
     assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
 }
 
@@ -206,26 +204,32 @@ async fn report_no_error_for_a_statement_that_committed() {
 }
 
 #[tokio::test]
-async fn refuse_a_batch_whose_only_effect_is_to_hide_a_table() {
+async fn refuse_a_final_commit_after_a_temporary_table_that_hides_a_table() {
+    const CREATE_TABLE: &str = "CREATE TABLE temp.items (id)";
     let fixture = Fixture::start().await;
-    for (first_sql, expected_code) in
-        [("SELECT 1", json!("SQLITE_MISUSE")), (INSERT_ITEM, Value::Null)]
-    {
-        let mut batch = create_batch(&[
-            "BEGIN",
-            first_sql,
-            "CREATE TABLE temp.items (id)",
-            "COMMIT",
-            "ROLLBACK",
-        ]);
-        batch["steps"][4]["condition"] = json!({"type": "not", "cond": {"type": "ok", "step": 3}});
-        let requests = [json!({"type": "batch", "batch": batch}), json!({"type": "close"})];
-        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[0], &requests).await;
-        assert_eq!(
-            results[0]["response"]["result"]["step_errors"][3]["code"], expected_code,
-            "{results:?}"
-        );
+    for first_sql in ["SELECT 1", INSERT_ITEM] {
+        let statements =
+            ["BEGIN", first_sql, CREATE_TABLE, "COMMIT", "ROLLBACK", "PRAGMA foreign_keys=on"];
+        let create_batch_request = |step_count: usize| {
+            let mut batch = create_batch(&statements[..step_count]);
+            batch["steps"][4]["condition"] =
+                json!({"type": "not", "cond": {"type": "ok", "step": 3}});
+            json!({"type": "batch", "batch": batch})
+        };
+        let step_error_path = "/0/response/result/step_errors/3/code";
+        for (mut requests, error_path) in [
+            (vec![create_batch_request(5)], step_error_path),
+            (vec![create_batch_request(6)], step_error_path),
+            (vec![json!({"type": "sequence", "sql": statements[..4].join(";")})], "/0/error/code"),
+            (statements[..4].iter().copied().map(create_execute).collect(), "/3/error/code"),
+        ] {
+            requests.push(json!({"type": "close"}));
+            let mut stream = HttpStream::new(MAIN_PATH);
+            let results = json!(stream.run_pipeline(&fixture.clients[0], &requests).await);
+            assert_eq!(results.pointer(error_path), Some(&json!("SQLITE_MISUSE")), "{results}");
+        }
     }
+    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
 }
 
 #[tokio::test]
@@ -256,37 +260,52 @@ async fn keep_the_stream_of_an_interrupted_cursor() {
 }
 
 #[tokio::test]
-async fn keep_the_transaction_of_a_batch_that_skipped_its_commit() {
+async fn abort_the_transaction_of_a_batch_that_skipped_its_end() {
     let fixture = Fixture::start().await;
     let client = &fixture.clients[0];
-    let mut stream = HttpStream::new(MAIN_PATH);
-    stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
-    let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", "COMMIT"]);
-    requests[0]["batch"]["steps"][1]["condition"] = json!({"type": "ok", "step": 0});
-    let results = stream.run_pipeline(client, &requests).await;
-    assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
-    stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-    assert_eq!(stream.baton, Value::Null);
-    assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["1"]]));
+    for end_sql in ["COMMIT", "ROLLBACK"] {
+        let mut stream = HttpStream::new(MAIN_PATH);
+        stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
+        let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", end_sql]);
+        requests[0]["batch"]["steps"][1]["condition"] = json!({"type": "ok", "step": 0});
+        let results = stream.run_pipeline(client, &requests).await;
+        assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
+        let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
+        assert_eq!(
+            results[0]["response"]["result"]["step_errors"][0]["code"],
+            "TRANSACTION_ABORTED"
+        );
+        assert_eq!(stream.baton, Value::Null);
+        assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
+    }
 }
 
 #[tokio::test]
-async fn keep_temporary_tables_when_the_cursor_of_a_short_write_is_closed() {
+async fn keep_temporary_tables_when_a_statement_is_interrupted() {
     let fixture = Fixture::start().await;
     let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    let create_request =
+        |sql: &str| json!({"type": "open_cursor", "cursor_id": 1, "batch": create_batch(&[sql])});
+    let close_request = json!({"type": "close_cursor", "cursor_id": 1});
     socket.call_stream(2, json!({"type": "open_stream"})).await;
-    socket.query_rows(1, "CREATE TEMP TABLE staged (id)").await;
+    socket.query_rows(1, "PRAGMA busy_timeout = 600000").await;
+    socket.query_rows(1, "CREATE TEMP TABLE staged AS SELECT 1 AS id").await;
     socket.query_rows(2, "BEGIN IMMEDIATE").await;
-    let batch = create_batch(&[INSERT_ITEM]);
-    socket.call_stream(1, json!({"type": "open_cursor", "cursor_id": 1, "batch": batch})).await;
+    socket.call_stream(1, create_request(INSERT_ITEM)).await;
+    // Lets the write begin its wait for the lock.
     sleep(Duration::from_millis(100)).await;
-    let close_time = Instant::now();
-    socket.call_stream(1, json!({"type": "close_cursor", "cursor_id": 1})).await;
+    socket.call_stream(1, close_request.clone()).await;
+    assert_eq!(socket.query_rows(1, "SELECT * FROM staged").await, json!([["1"]]));
     socket.query_rows(2, "ROLLBACK").await;
-    let response = socket.call_stream(1, create_execute("SELECT * FROM staged")).await;
-    // On a loaded machine, the write can outlast the delay.
-    if response["type"] != "response_ok" {
-        assert_eq!(response["error"]["code"], "SQLITE_INTERRUPT", "{response}");
-        assert!(close_time.elapsed() >= INTERRUPT_DELAY, "{response}");
+    assert_eq!(socket.query_rows(1, COUNT_ITEMS).await, json!([["0"]]));
+
+    let endless_write =
+        format!("INSERT INTO staged SELECT zeroblob(9000000) UNION ALL SELECT ({ENDLESS_QUERY})");
+    for sql in [ENDLESS_QUERY, &endless_write] {
+        socket.call_stream(1, create_request(sql)).await;
+        fixture.wait_for_cpu_use(0, true).await;
+        socket.call_stream(1, close_request.clone()).await;
+        let rows = socket.query_rows(1, "SELECT * FROM staged, pragma_integrity_check").await;
+        assert_eq!(rows, json!([["1", "ok"]]));
     }
 }

@@ -3,7 +3,7 @@
 use pagefork_sdk::ApiClient;
 use serde_json::{Value, json};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines},
+    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Lines},
     net::TcpStream,
 };
 
@@ -219,4 +219,21 @@ async fn report_no_lsn_of_an_earlier_cursor() {
     let commit = HttpStream::new(MAIN_PATH).post_pipeline(client, &requests).await;
     let read = stream.post_pipeline(client, &[create_execute("SELECT * FROM items")]).await;
     assert_eq!(read.get_lsn().unwrap(), commit.get_lsn().unwrap());
+}
+
+#[tokio::test]
+async fn signal_a_cut_cursor_over_http_1_0() {
+    let fixture = Fixture::start().await;
+    let mut stream = HttpStream::new(MAIN_PATH);
+    let statements = [&create_series_query(70), ENDLESS_QUERY];
+    let reader = CursorReader::open(&fixture, &fixture.clients[0], &mut stream, &statements).await;
+    let (mut socket, mut body) = (reader.0.into_inner(), Vec::new());
+    let kill_node = async {
+        fixture.wait_for_cpu_use(0, true).await;
+        fixture.cluster.kill_node(fixture.get_query_node_id(0)).await;
+    };
+    let (result, ()) = tokio::join!(socket.read_to_end(&mut body), kill_node);
+    assert_eq!(result.map_err(|error| error.kind()), Err(std::io::ErrorKind::ConnectionReset));
+    let last_line = body.rsplit(|&byte| byte == b'\n').next().unwrap();
+    assert!(!last_line.is_empty() && serde_json::from_slice::<Value>(last_line).is_err());
 }

@@ -30,6 +30,10 @@ async fn slow_and_then_refuse_a_tenant_over_its_cpu_quota() {
     let [client, _] = create_other_tenant(&fixture, json!({"sql_cpu_millis_per_second": 50})).await;
     let mut transaction = HttpStream::new(OTHER_PATH);
     transaction.query_rows(&client, "SAVEPOINT s").await;
+    let mut pinned_transaction = HttpStream::new(OTHER_PATH);
+    for sql in ["CREATE TEMP TABLE scratch (id)", "SAVEPOINT s"] {
+        pinned_transaction.query_rows(&client, sql).await;
+    }
     let mut queries = JoinSet::new();
     for client in vec![client.clone(); 50] {
         queries.spawn(async move {
@@ -50,7 +54,11 @@ async fn slow_and_then_refuse_a_tenant_over_its_cpu_quota() {
     };
     wait_until(is_refused, TEST_TIMEOUT).await;
     // An open transaction is only slowed.
-    transaction.run_pipeline(&client, &[create_execute("ROLLBACK TO s")]).await;
+    let long_sql = format!("ROLLBACK TO s{}", " ".repeat(200_000));
+    tokio::join!(
+        transaction.query_rows(&client, &long_sql),
+        pinned_transaction.query_rows(&client, "ROLLBACK TO s")
+    );
     assert_eq!(fixture.query_rows("SELECT 1").await, json!([["1"]]));
     queries.shutdown().await;
     wait_until(async || post_query().await.status == 200, TEST_TIMEOUT).await;

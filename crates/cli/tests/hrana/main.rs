@@ -12,6 +12,7 @@ mod equivalence;
 mod fixture;
 mod isolation;
 mod pipelines;
+mod pooled_connections;
 mod socket;
 #[path = "../shared/sql_generator.rs"]
 mod sql_generator;

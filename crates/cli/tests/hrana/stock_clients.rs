@@ -80,6 +80,16 @@ async fn run_python_libsql() {
 }
 
 #[tokio::test]
+async fn report_discarded_transactions_to_python_libsql() {
+    run_command(&mut create_command(&["./install.sh"])).await;
+    let fixture = Fixture::start().await;
+    let mut command = create_command(&[".venv/bin/python", "python_transactions.py"]);
+    command.env("DATABASE_TOKEN", &fixture.token);
+    command.env("DATABASE_URL", format!("{}{MAIN_PATH}", fixture.clients[0].get_url()));
+    time::timeout(TEST_TIMEOUT, run_command(&mut command)).await.unwrap();
+}
+
+#[tokio::test]
 async fn run_branch_jobs_with_libsql_client() {
     run_command(&mut create_command(&["./install.sh"])).await;
     let fixture = Fixture::start().await;

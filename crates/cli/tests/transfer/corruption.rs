@@ -73,6 +73,25 @@ async fn refuse_a_stale_expression_index() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebuild_the_stale_indexes_of_an_upload() {
+    let fixture = Fixture::start().await;
+    let sql = "CREATE TABLE \"it's\"(a); CREATE INDEX by_expression ON \"it's\"(round(a));
+        CREATE TABLE generated(a, b AS (round(a)) UNIQUE);
+        INSERT INTO \"it's\" VALUES (-1); INSERT INTO generated VALUES (-1);
+        CREATE TABLE filtered AS SELECT -1 AS a; CREATE INDEX by_filter ON filtered(a) WHERE round(a) = 1;
+        PRAGMA writable_schema = on; UPDATE sqlite_schema SET sql = replace(sql, 'round', 'abs')";
+    fixture.create_database("app.db", "", 10).execute_batch(sql).unwrap();
+    fixture.create_tenant("acme").await;
+    let (path, body) =
+        ("/v1/tenants/acme/branches/main/database", fs::read(fixture.get_path("app.db")).unwrap());
+    let response = fixture.cluster.client.send_raw(Method::PUT, path, &[], body).await;
+    response.unwrap().check_status().unwrap();
+    let sql =
+        "SELECT count(*) || (SELECT * FROM pragma_integrity_check) FROM \"it's\" WHERE abs(a) = 1";
+    assert_eq!(fixture.query_text("acme", "main", sql).await, "1ok");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
     let fixture = Fixture::start().await;
     create_corrupt_freelist(&fixture, "app.db", "CREATE TABLE sessions AS SELECT zeroblob(5000)");

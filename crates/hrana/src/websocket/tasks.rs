@@ -3,6 +3,7 @@
 use std::{pin::pin, sync::Arc};
 
 use bytes::{Buf, Bytes};
+use pagefork_sqlite::Interrupt;
 use pagefork_types::{Error, Result, error};
 use tokio::{sync::mpsc, time};
 use tokio_util::sync::CancellationToken;
@@ -16,6 +17,7 @@ use crate::{
     request::{Operation, Request, parse_json},
     sql_store::SqlStore,
     stream::Stream,
+    supervision::interrupt_task,
 };
 
 pub struct StreamJob {
@@ -118,13 +120,14 @@ async fn run_job(
     let StreamJob { action, request, target, token_replacement, store, mut responder, .. } = job;
     stream.set_target(&target).await;
     let request: Request<'_> = parse_json(&request).expect("the request was parsed before");
+    let interrupt = stream.session.get_interrupt();
     match (action, &request.operation) {
         (StreamAction::RunOperation, Operation::Sql(operation)) => {
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
             let mut output = Output::new(permit);
             responder.write_response_prefix(&mut output.json);
             let task = stream.run_operation(operation, &store, &mut output, queue.is_closing());
-            let result = supervise_job(&target, &token_replacement, pin!(task)).await;
+            let result = supervise_job(&target, &token_replacement, &interrupt, pin!(task)).await;
             if let Err(error) = &result {
                 Box::pin(abort_stopped_job(&mut stream, &request, &store, error)).await;
             }
@@ -142,7 +145,7 @@ async fn run_job(
             responder.send_acknowledgement("open_cursor");
             let mut begin_streaming = |_| CancellationToken::new();
             let task = cursor.run_batch(&mut stream, &store, batch, true, &mut begin_streaming);
-            let result = supervise_job(&target, &token_replacement, pin!(task)).await;
+            let result = supervise_job(&target, &token_replacement, &interrupt, pin!(task)).await;
             let result = result.and_then(|is_complete| match is_complete {
                 true => Ok(()),
                 false => Err(error!(Unavailable, "a cursor was closed during its statement")),
@@ -164,13 +167,18 @@ async fn run_job(
 async fn supervise_job<T>(
     target: &Target,
     token_replacement: &CancellationToken,
+    interrupt: &Interrupt,
     mut task: impl Future<Output = T> + Unpin,
 ) -> Result<T> {
-    tokio::select! {
+    let result = tokio::select! {
         biased;
         output = &mut task => Ok(output),
-        () = token_replacement.cancelled() => target.run_while_authorized(task).await,
+        () = token_replacement.cancelled() => target.run_while_authorized(&mut task).await,
+    };
+    if result.is_err() {
+        interrupt_task(interrupt, task).await;
     }
+    result
 }
 
 async fn abort_stopped_job(

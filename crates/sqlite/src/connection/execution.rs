@@ -43,6 +43,7 @@ impl Connection {
             let message = format!("the SQL has a NUL character at offset {}", cause.nul_position());
             SqlError::from_result_code(ffi::SQLITE_ERROR, message)
         })?;
+        self.has_compiled_sql = true;
         let authorizer = &self.get_context().authorizer;
         authorizer.source.set(source);
         authorizer.intercepted_pragma.set(None);
@@ -110,7 +111,10 @@ impl Connection {
             let error = self.get_context().error.borrow().clone();
             let result = match error {
                 Some(error) => Err(error),
-                None => visitor.visit_row(Row(statement, self.context)).await,
+                None => {
+                    let visit = visitor.visit_row(Row(statement, self.context));
+                    runner.interrupt.run_until_requested(visit).await.and_then(|result| result)
+                }
             };
             if let Err(error) = result {
                 self.abandon_statement(runner, statement).await;
@@ -152,7 +156,9 @@ impl Connection {
         unsafe {
             runner.run_call(self.context, move || {
                 let code = ffi::sqlite3_step(handle.as_ptr());
-                if code != ffi::SQLITE_ROW {
+                if code == ffi::SQLITE_ROW {
+                    materialize_values(handle);
+                } else {
                     ffi::sqlite3_reset(handle.as_ptr());
                 }
                 code
@@ -186,6 +192,22 @@ impl Connection {
             self.get_context().file.borrow_mut().pager_position = None;
         }
         Some(error)
+    }
+}
+
+/// Performs the allocations that reading a row needs, as for a `zeroblob` or UTF-16 text. Inside a call
+/// they are charged, and a failure is recorded before a visitor could read an empty value.
+unsafe fn materialize_values(statement: StatementHandle) {
+    // SAFETY: the caller passes a statement that is on a row. Each value is read in its own type.
+    unsafe {
+        for index in 0..ffi::sqlite3_data_count(statement.as_ptr()) {
+            let value = ffi::sqlite3_column_value(statement.as_ptr(), index);
+            match ffi::sqlite3_value_type(value) {
+                ffi::SQLITE_TEXT => _ = ffi::sqlite3_value_text(value),
+                ffi::SQLITE_BLOB => _ = ffi::sqlite3_value_blob(value),
+                _ => {}
+            }
+        }
     }
 }
 

@@ -2,7 +2,7 @@
 //! gives it a snapshot.
 //!
 //! Invariant: the parsed schema and the prepared statements outlive a transaction only if it has
-//! neither changed the schema nor run a pragma. Only such a connection is pooled.
+//! neither changed the schema, run a pragma, nor connected a virtual table that has statements. Only such a connection is pooled.
 
 mod cascading_drop;
 mod execution;
@@ -21,7 +21,7 @@ use crate::{
     counters::{SessionCounters, load_counters, read_counters},
     database_file::Transaction,
     engine::EngineState,
-    pragma::PragmaSettings,
+    pragma::{PragmaSettings, get_default_value},
     sandbox::{SqlSource, configure_option, install_sandbox},
     vfs::{DATABASE_NAME, VFS_NAME},
 };
@@ -48,6 +48,8 @@ pub(crate) struct Connection {
     /// The tag of the parsed schema, or `None` if that schema must not be used again.
     pub engine_tag: Option<u64>,
     pub has_run_schema_change: bool,
+    /// Since the last check for virtual tables, which only a compilation connects.
+    has_compiled_sql: bool,
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
@@ -85,6 +87,7 @@ impl Connection {
             engine_tag: get_shareable_tag(&transaction),
             settings: PragmaSettings::default(),
             has_run_schema_change: false,
+            has_compiled_sql: false,
             has_called_visitor: false,
             reuse_count: 0,
             timeline_id: transaction.get_info().timeline.id,
@@ -153,6 +156,36 @@ impl Connection {
     ) -> SqlResult<()> {
         self.apply_pragma(runner, name, value, is_executed || name == "max_page_count").await?;
         self.settings.0.insert(name.to_owned(), value.to_owned());
+        Ok(())
+    }
+
+    /// Undoes the assignments that have followed `settings`. Requires a snapshot.
+    pub async fn restore_settings(
+        &mut self,
+        runner: &mut Runner<'_>,
+        settings: &PragmaSettings,
+    ) -> SqlResult<()> {
+        for (name, current_value) in self.settings.0.clone() {
+            let value = match settings.0.get(&name) {
+                Some(value) if *value == current_value => continue,
+                Some(value) => value.clone(),
+                // These describe the next `VACUUM`, which by default keeps the file's values.
+                None if matches!(name.as_str(), "auto_vacuum" | "page_size") => {
+                    let sql = format!("PRAGMA {name}");
+                    self.query_integer(runner, &sql).await?.unwrap_or_default().to_string()
+                }
+                None => get_default_value(&name).to_owned(),
+            };
+            // A database that has a schema has its own encoding.
+            if name != "encoding"
+                || self.query_integer(runner, "PRAGMA schema_version").await? == Some(0)
+            {
+                self.apply_setting(runner, &name, &value, false).await?;
+            }
+        }
+        self.get_context().authorizer.has_run_pragma.set(true);
+        self.statements.clear();
+        self.settings = settings.clone();
         Ok(())
     }
 
@@ -244,7 +277,9 @@ impl Connection {
 
     /// Drops the snapshot, and keeps the parsed schema only if it is certainly that of a tag.
     pub fn end_transaction(&mut self) {
-        if std::mem::take(&mut self.has_run_schema_change) {
+        if std::mem::take(&mut self.has_run_schema_change)
+            || std::mem::take(&mut self.has_compiled_sql) && self.has_virtual_table_statements()
+        {
             self.engine_tag = None;
         }
         let context = self.get_context();
@@ -262,6 +297,25 @@ impl Connection {
             true => ESTABLISHED_TRANSACTION_COUNT,
             false => self.reuse_count.saturating_add(1),
         };
+    }
+
+    /// A virtual table that caches anything of its branch reads it with statements of its own.
+    fn has_virtual_table_statements(&self) -> bool {
+        let get_next_statement = |statement: &*mut ffi::sqlite3_stmt| {
+            // SAFETY: the connection is open, and `statement` is null or one of its statements.
+            let next = unsafe { ffi::sqlite3_next_stmt(self.database.as_ptr(), *statement) };
+            (!next.is_null()).then_some(next)
+        };
+        std::iter::successors(get_next_statement(&ptr::null_mut()), get_next_statement).count()
+            > self.statements.get_count()
+    }
+
+    /// Returns the tag under which the connection may be pooled.
+    pub fn get_pool_tag(&self) -> Option<u64> {
+        // SQLite raises `max_page_count` to the size of the branch on which it is set.
+        self.engine_tag.filter(|_| {
+            !self.has_temporary_database() && !self.settings.0.contains_key("max_page_count")
+        })
     }
 
     /// Returns whether the parsed schema is likely to be used again.

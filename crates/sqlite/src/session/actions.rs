@@ -1,17 +1,21 @@
 //! Takes one statement through scheduling, retries, compilation and execution.
 
+use std::pin::pin;
+
 use pagefork_scheduler::Priority;
 use pagefork_types::error;
 use rusqlite::ffi;
 
 use super::{Session, TransactionState};
 use crate::{
-    Arguments, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
+    Arguments, Interrupt, RowVisitor, SqlError, SqlResult, SqliteEngine, StatementDescription,
     coroutine::Runner,
-    pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy},
+    pragma::{InterceptedPragma, PragmaPolicy, get_pragma_policy, parse_timeout_millis},
     sandbox::{MAX_SQL_BYTES, SqlSource},
     scheduler::{set_task_priority, yield_after_slice},
-    sql_text::{StatementKind, classify_control_statement, may_add_data, may_create_name},
+    sql_text::{
+        ControlStatement, StatementKind, classify_control_statement, may_add_data, may_create_name,
+    },
     statement::Statement,
 };
 
@@ -84,8 +88,14 @@ impl Session {
             }
         };
         let mut retry_count = 0;
+        let is_rollback = kind == StatementKind::EndTransaction
+            && classify_control_statement(sql) == Some(ControlStatement::Rollback);
         loop {
-            let transaction = self.look_up_branch(needs_validation, takes_lock).await?;
+            let interrupt = if is_rollback { Interrupt::default() } else { self.interrupt.clone() };
+            let transaction = {
+                let lookup = pin!(self.look_up_branch(needs_validation, takes_lock));
+                interrupt.run_until_requested(lookup).await??
+            };
             let runner = &mut engine.0.stacks.create_runner().await?;
             let mut result =
                 self.attach_connection(runner, transaction, kind, is_description).await;
@@ -93,7 +103,9 @@ impl Session {
                 result = result.and(Box::pin(connection.restore_key_deferral(runner)).await);
             }
             if result.is_ok() {
+                runner.interrupt = interrupt;
                 result = self.perform_action(runner, sql, kind, &mut action).await;
+                runner.interrupt = Interrupt::default();
             }
             // Compilation can read, as for a virtual table.
             if let Some(connection) =
@@ -165,7 +177,14 @@ impl Session {
         let has_conflict =
             connection.get_transaction().is_some_and(|transaction| transaction.has_conflict);
         if !has_conflict && !matches!(result, Err(SqlError::Sql { code: "ARGS_INVALID", .. })) {
-            self.state.counters = connection.read_counters();
+            let counters = connection.read_counters();
+            self.transaction.has_changes |= match kind {
+                StatementKind::SchemaChange { .. } | StatementKind::Other { is_write: true } => {
+                    result.is_ok() && connection.get_transaction_state() == ffi::SQLITE_TXN_WRITE
+                }
+                _ => counters.total_change_count != self.state.counters.total_change_count,
+            };
+            self.state.counters = counters;
         }
         match cached_sql {
             Some(cached_sql) => connection.statements.add_statement(cached_sql, statement),
@@ -214,9 +233,9 @@ impl Session {
                 connection.apply_setting(runner, name, value, true).await?
             }
             _ => {
-                if let ("busy_timeout", Ok(millis)) = (name.as_str(), value.parse::<i64>()) {
+                if name == "busy_timeout" {
                     self.state.busy_timeout_millis =
-                        Some(millis.clamp(0, MAX_BUSY_TIMEOUT_MILLIS.into()) as u32);
+                        Some(parse_timeout_millis(value).min(MAX_BUSY_TIMEOUT_MILLIS));
                 }
                 return Ok(());
             }

@@ -28,7 +28,8 @@ impl Session {
         };
         let request =
             self.engine.0.client.lock_same_branch(&self.branch, &info, self.get_busy_timeout());
-        let (head, lock) = request.await.map_err(convert_lock_error)?;
+        let (head, lock) =
+            self.interrupt.run_until_requested(request).await?.map_err(convert_lock_error)?;
         let is_head = head.get_info().lsn == info.lsn;
         if let Some(connection) = self.connection.as_ref().filter(|_| is_head)
             && let Some(mut transaction) = connection.get_transaction()

@@ -18,9 +18,11 @@ use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::transactions::VALIDATION_INTERVAL;
 use self::{actions::Action, unused_state::UnusedState};
 use crate::{
-    Arguments, ExecutionSummary, RowVisitor, SqlResult, SqliteEngine, StatementDescription,
+    Arguments, ExecutionSummary, Interrupt, RowVisitor, SqlResult, SqliteEngine,
+    StatementDescription,
     connection::Connection,
     counters::SessionCounters,
     pragma::PragmaSettings,
@@ -61,6 +63,7 @@ pub struct Session {
     commit_lsn: Option<Lsn>,
     read_lsn: Option<Lsn>,
     is_cancelled: bool,
+    interrupt: Interrupt,
     unused_state: UnusedState,
 }
 
@@ -69,6 +72,7 @@ struct TransactionState {
     /// A deferred BEGIN reaches SQLite with the next statement, which decides the kind of lookup.
     has_pending_begin: bool,
     is_read_only: bool,
+    has_changes: bool,
     validated_at: Option<Instant>,
 }
 
@@ -91,6 +95,7 @@ impl Session {
             commit_lsn: None,
             read_lsn: None,
             is_cancelled: false,
+            interrupt: Interrupt::default(),
             unused_state: UnusedState::default(),
         }
     }
@@ -171,14 +176,49 @@ impl Session {
             && self.connection.as_ref().is_none_or(|connection| connection.is_autocommit())
     }
 
+    /// Returns whether a statement of the open transaction may have changed a row, the schema or the header.
+    pub fn has_uncommitted_changes(&self) -> bool {
+        self.transaction.has_changes
+    }
+
+    pub fn has_changed_rows(&self) -> bool {
+        self.state.counters.total_change_count > 0
+    }
+
     pub fn is_cancelled(&self) -> bool {
         self.is_cancelled
     }
 
-    /// Discards everything but the LSNs, and continues from a result of [`Self::export_state`].
+    /// Discards everything but the LSNs and the interrupt, and continues from a result of [`Self::export_state`].
     pub fn restore_state(&mut self, state: SessionState) {
         let session = Self::new(self.engine.clone(), (*self.branch).clone(), self.position, state);
-        *self = Self { commit_lsn: self.commit_lsn, read_lsn: self.read_lsn, ..session };
+        let interrupt = self.interrupt.clone();
+        *self = Self { commit_lsn: self.commit_lsn, read_lsn: self.read_lsn, interrupt, ..session };
+    }
+
+    /// Returns the argument for [`Self::restore_settings`]. Unlike [`Self::export_state`], it may not
+    /// describe the whole session.
+    pub fn copy_settings(&self) -> SessionState {
+        self.state.clone()
+    }
+
+    /// Undoes the pragmas since [`Self::copy_settings`], and keeps temporary objects.
+    pub fn restore_settings(&mut self, state: SessionState) {
+        self.state = SessionState { counters: self.state.counters, ..state };
+    }
+
+    /// Returns a handle that fails the running statement and later ones without ending the session.
+    pub fn get_interrupt(&mut self) -> Interrupt {
+        self.interrupt.create_handle()
+    }
+
+    /// Fails between a request of the [`Interrupt`] and [`Self::clear_interrupt`].
+    pub fn check_interrupt(&self) -> SqlResult<()> {
+        self.interrupt.check_request()
+    }
+
+    pub fn clear_interrupt(&mut self) {
+        self.interrupt = Interrupt::default();
     }
 
     /// Returns the LSN of the last commit since the previous call, else of the last snapshot read.

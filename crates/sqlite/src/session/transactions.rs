@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// An open transaction checks this often that its branch and its token are still valid.
-const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+pub(crate) const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_GUESS_DURATION: Duration = Duration::from_millis(10);
 
 impl Session {
@@ -131,6 +131,9 @@ impl Session {
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.busy_timeout = busy_timeout;
         }
+        if connection.settings != self.state.settings {
+            Box::pin(connection.restore_settings(runner, &self.state.settings)).await?;
+        }
         // Compilation can read, as for a virtual table, which would fix the snapshot before the lock.
         if self.transaction.has_pending_begin && !is_description {
             connection.query_integer(runner, "BEGIN").await?;
@@ -185,9 +188,7 @@ impl Session {
         connection.end_transaction();
         if keeps_connection {
             self.connection = Some(connection);
-        } else if let Some(engine_tag) =
-            connection.engine_tag.filter(|_| !connection.has_temporary_database())
-        {
+        } else if let Some(engine_tag) = connection.get_pool_tag() {
             connection.release_pager_memory();
             let (tenant_id, settings) = (self.branch.tenant_id, connection.settings.clone());
             self.engine

@@ -42,34 +42,56 @@ impl Session {
         }
     }
 
-    /// Returns the error with which the last statement must fail if the session ends after it.
-    pub async fn find_unused_state(&mut self) -> SqlResult<Option<SqlError>> {
-        let effect = if self.unused_state.was_autocommit && !self.is_autocommit() {
+    /// Returns the error with which the last statement must fail if the session ends after it. With
+    /// `expects_autocommit`, any open transaction causes one.
+    pub async fn find_unused_state(
+        &mut self,
+        expects_autocommit: bool,
+    ) -> SqlResult<Option<SqlError>> {
+        if (expects_autocommit || self.unused_state.was_autocommit) && !self.is_autocommit() {
             let message = "this transaction would end at once, because the client closes the stream \
                            after this statement; use the client's transaction or batch API";
             return Ok(Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message)));
-        } else if let Some((name, value)) = (self.unused_state.setting_names.iter())
-            .filter_map(|name| self.state.settings.0.get_key_value(name))
-            .find(|(name, value)| changes_behavior(name, value))
-        {
-            format!("PRAGMA {name} = {value}")
-        } else if self.unused_state.has_new_temporary_object && self.is_autocommit() {
-            let mut rows = Vec::new();
-            Box::pin(self.execute(OVERRIDING_OBJECT_QUERY, Arguments::default(), &mut rows))
-                .await?;
-            if rows.is_empty() {
-                return Ok(None);
-            }
-            "a temporary trigger, or a temporary object with the name of a permanent one,"
-                .to_owned()
-        } else {
-            return Ok(None);
-        };
-        let message = format!(
-            "{effect} would have no effect, because the client closes the stream before another \
-             statement; send it in one script with the statements that need it, as executeMultiple(), \
-             migrate(), Cursor.executescript() and execute_batch() do"
-        );
-        Ok(Some(SqlError::from_result_code(ffi::SQLITE_MISUSE, message)))
+        }
+        if let Some((name, value)) = self.list_unused_settings().next() {
+            return Ok(Some(create_unused_state_error(&format!("PRAGMA {name} = {value}"))));
+        }
+        match self.unused_state.has_new_temporary_object && self.is_autocommit() {
+            true => Box::pin(self.find_overriding_object()).await,
+            false => Ok(None),
+        }
     }
+
+    fn list_unused_settings(&self) -> impl Iterator<Item = (&String, &String)> {
+        (self.unused_state.setting_names.iter())
+            .filter_map(|name| self.state.settings.0.get_key_value(name))
+            .filter(|(name, value)| changes_behavior(name, value))
+    }
+
+    /// Returns whether only settings have followed a pragma that disabled `foreign_keys`.
+    pub fn has_unused_foreign_keys_pragma(&self) -> bool {
+        self.list_unused_settings().any(|(name, _)| name == "foreign_keys")
+    }
+
+    /// Returns whether `sql` can commit a transaction whose last statement created a temporary object.
+    pub fn may_commit_unused_object(&self, sql: &str) -> bool {
+        self.unused_state.has_new_temporary_object && !self.is_autocommit() && may_commit(sql)
+    }
+
+    /// Returns an error if statements on permanent objects depend on a temporary one.
+    pub async fn find_overriding_object(&mut self) -> SqlResult<Option<SqlError>> {
+        let mut rows = Vec::new();
+        self.execute(OVERRIDING_OBJECT_QUERY, Arguments::default(), &mut rows).await?;
+        let effect = "a temporary trigger, or a temporary object with the name of a permanent one,";
+        Ok((!rows.is_empty()).then(|| create_unused_state_error(effect)))
+    }
+}
+
+fn create_unused_state_error(effect: &str) -> SqlError {
+    let message = format!(
+        "{effect} would have no effect, because the client closes the stream before another \
+         statement; send it in one script with the statements that need it, as executeMultiple(), \
+         migrate(), Cursor.executescript() and execute_batch() do"
+    );
+    SqlError::from_result_code(ffi::SQLITE_MISUSE, message)
 }

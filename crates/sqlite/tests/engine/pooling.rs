@@ -241,3 +241,16 @@ async fn check_a_full_text_index_after_a_sibling_changed_it() {
         assert_eq!(query(&mut store.open_session("main"), sql).await, "ok");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pool_no_connection_that_has_used_a_stored_virtual_table() {
+    for module in ["rtree(id, low, high)", "fts3(a)", "fts4(a)", "fts5(a)"] {
+        let store = TestStore::start().await;
+        let schema = format!("CREATE TABLE t(a); CREATE VIRTUAL TABLE v USING {module}");
+        run_script(&mut store.open_session("main"), &schema).await;
+        query(&mut store.open_session("main"), "SELECT * FROM t, json_each(a)").await;
+        assert!(store.engine.get_pool_bytes() > 0, "{module}");
+        query(&mut store.open_session("main"), "SELECT * FROM v").await;
+        assert_eq!(store.engine.get_pool_bytes(), 0, "{module}");
+    }
+}

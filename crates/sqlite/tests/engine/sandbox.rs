@@ -226,3 +226,19 @@ async fn release_the_small_blocks_of_a_large_statement() {
     let pool_bytes = store.engine.get_pool_bytes();
     assert!((1..3 << 20).contains(&pool_bytes), "pool_bytes={pool_bytes}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn visit_no_row_whose_value_cannot_be_allocated() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.max_connection_bytes = 8 << 20);
+    let mut session = engine.open_session(create_address("main"), Position::Head);
+    let mut rows = Vec::new();
+    let result = session
+        .execute("SELECT zeroblob(9000000 + changes())", Default::default(), &mut rows)
+        .await;
+    assert!(
+        matches!(result, Err(pagefork_sqlite::SqlError::Sql { code: "SQLITE_NOMEM", .. })),
+        "{result:?}"
+    );
+    assert!(rows.is_empty());
+}

@@ -1,0 +1,37 @@
+//! Stops a statement with an error that SQLite recovers from. Dropping the statement's future instead
+//! fails every later callback, including those that roll back a temporary database.
+
+use tokio_util::sync::CancellationToken;
+
+use crate::{SqlError, SqlResult};
+
+/// Once it is requested, a statement fails at its next progress callback or commit, or while it waits
+/// for a lookup, the lock or its visitor. The default is never requested.
+#[derive(Clone, Default)]
+pub struct Interrupt(Option<CancellationToken>);
+
+impl Interrupt {
+    pub(crate) fn create_handle(&mut self) -> Self {
+        Self(Some(self.0.get_or_insert_default().clone()))
+    }
+
+    pub fn request_stop(&self) {
+        self.0.iter().for_each(CancellationToken::cancel);
+    }
+
+    pub(crate) fn check_request(&self) -> SqlResult<()> {
+        match self.0.as_ref().is_some_and(CancellationToken::is_cancelled) {
+            true => Err(SqlError::create_cancellation()),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) async fn run_until_requested<F: Future>(&self, future: F) -> SqlResult<F::Output> {
+        match &self.0 {
+            Some(token) => {
+                token.run_until_cancelled(future).await.ok_or_else(SqlError::create_cancellation)
+            }
+            None => Ok(future.await),
+        }
+    }
+}

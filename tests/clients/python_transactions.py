@@ -1,0 +1,147 @@
+"""If commit() of Python's libsql returns, its transaction is stored.
+
+crates/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
+"""
+
+import os
+import unittest
+from http.client import HTTPConnection
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from multiprocessing import get_context
+from urllib.parse import urlsplit
+
+import libsql
+
+DATABASE_URL = urlsplit(os.environ["DATABASE_URL"])
+SCHEMA = """
+    DROP TABLE IF EXISTS children;
+    DROP TABLE IF EXISTS parents;
+    CREATE TABLE parents (id INTEGER PRIMARY KEY);
+    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE DEFERRABLE INITIALLY DEFERRED);
+    INSERT INTO parents VALUES (1);
+    INSERT INTO children VALUES (1);
+"""
+INSERT_DUPLICATE = "INSERT INTO parents VALUES (1)"
+INSERT_PARENT = "INSERT INTO parents VALUES (2)"
+
+
+def open_connection(url: str = DATABASE_URL.geturl()) -> libsql.Connection:
+    return libsql.connect(url, auth_token=os.environ["DATABASE_TOKEN"])
+
+
+def query_ids(table: str) -> list[int]:
+    rows = open_connection().execute(f"SELECT id FROM {table} ORDER BY id").fetchall()
+    return [row_id for (row_id,) in rows]
+
+
+class CommitTimeoutHandler(BaseHTTPRequestHandler):
+    """Forwards each request, and replaces the status of a COMMIT with 504."""
+
+    def do_POST(self) -> None:
+        request_body = self.rfile.read(int(self.headers["Content-Length"]))
+        upstream = HTTPConnection(DATABASE_URL.netloc)
+        upstream.request("POST", self.path, request_body, dict(self.headers))
+        response = upstream.getresponse()
+        response_body = response.read()
+        upstream.close()
+        self.send_response_only(504 if b"COMMIT" in request_body else response.status)
+        self.send_header("Content-Length", str(len(response_body)))
+        self.end_headers()
+        self.wfile.write(response_body)
+
+
+class TransactionTest(unittest.TestCase):
+    def setUp(self) -> None:
+        self.connection = open_connection()
+        self.addCleanup(self.connection.close)
+        self.connection.cursor().executescript(SCHEMA)
+
+    def check_aborted_commit(self) -> None:
+        self.assertRaisesRegex(ValueError, "TRANSACTION_ABORTED", self.connection.commit)
+        self.assertEqual(query_ids("parents"), [1])
+
+    def check_aborted_write(self) -> None:
+        with self.assertRaisesRegex(ValueError, "TRANSACTION_ABORTED"):
+            self.connection.execute(INSERT_PARENT)
+
+    def check_next_transaction(self) -> None:
+        self.connection.execute(INSERT_PARENT)
+        self.assertEqual(query_ids("parents"), [1])
+        self.connection.commit()
+        self.assertEqual(query_ids("parents"), [1, 2])
+
+    def fail_commit(self) -> None:
+        self.connection.execute("INSERT INTO children VALUES (2)")
+        self.assertRaisesRegex(ValueError, "FOREIGN KEY", self.connection.commit)
+
+    def test_script_with_open_savepoint(self) -> None:
+        with self.assertRaisesRegex(ValueError, "would end at once"):
+            self.connection.cursor().executescript(f"SAVEPOINT s; {INSERT_PARENT}")
+        self.connection.rollback()
+        self.connection.executescript(f"SAVEPOINT s; {INSERT_PARENT}")
+        self.check_aborted_write()
+        self.check_aborted_commit()
+        self.check_next_transaction()
+
+    def test_failed_script_with_own_transaction(self) -> None:
+        for failing_sql in (INSERT_DUPLICATE, "INSERT INTO children VALUES (3)"):
+            script = f"BEGIN; {INSERT_PARENT}; {failing_sql}; COMMIT"
+            self.connection.executescript(script)
+            self.check_aborted_commit()
+            self.connection.executescript(script)
+            self.check_aborted_write()
+            self.connection.rollback()
+            self.connection.executescript(script)
+            self.assertEqual(self.connection.execute("SELECT id FROM parents").fetchall(), [(1,)])
+            self.connection.rollback()
+        self.check_next_transaction()
+
+    def test_failed_script_without_changes(self) -> None:
+        self.connection.executescript(
+            f"BEGIN; CREATE TABLE IF NOT EXISTS parents (id); {INSERT_DUPLICATE}; COMMIT"
+        )
+        self.check_next_transaction()
+
+    def test_script_that_skips_end_of_transaction(self) -> None:
+        for end_sql in ("ROLLBACK", "COMMIT"):
+            self.connection.execute(INSERT_PARENT)
+            self.connection.executescript(f"DELETE FROM children; {INSERT_DUPLICATE}; {end_sql}")
+            self.check_aborted_write()
+            self.check_aborted_commit()
+        self.check_next_transaction()
+        self.assertEqual(query_ids("children"), [1])
+
+    def test_repeated_commit(self) -> None:
+        self.fail_commit()
+        for _ in range(3):
+            self.check_aborted_commit()
+            self.check_aborted_write()
+            self.assertEqual(self.connection.execute("SELECT id FROM children").fetchall(), [(1,)])
+        self.connection.rollback()
+        self.check_next_transaction()
+
+    def test_begin_after_failed_commit(self) -> None:
+        self.fail_commit()
+        self.connection.execute("BEGIN")
+        self.check_next_transaction()
+
+    def test_rollback_after_lost_commit_response(self) -> None:
+        with HTTPServer(("127.0.0.1", 0), CommitTimeoutHandler) as proxy:
+            # The client holds the global interpreter lock during a request.
+            get_context("fork").Process(target=proxy.serve_forever, daemon=True).start()
+            connection = open_connection(f"http://127.0.0.1:{proxy.server_port}{DATABASE_URL.path}")
+            connection.execute(INSERT_PARENT)
+            self.assertRaisesRegex(ValueError, "504", connection.commit)
+            self.assertRaisesRegex(ValueError, "BATON_REUSED", connection.execute, "SELECT 1")
+            connection.rollback()
+            self.assertEqual(connection.execute("SELECT count(*) FROM parents").fetchall(), [(2,)])
+
+    def test_script_that_only_disables_foreign_keys(self) -> None:
+        self.connection.executescript("PRAGMA foreign_keys = OFF")
+        self.connection.execute("DELETE FROM parents")
+        self.connection.execute(INSERT_DUPLICATE)
+        self.connection.commit()
+        self.assertEqual(query_ids("children"), [1])
+
+
+unittest.main()
