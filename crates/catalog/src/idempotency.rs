@@ -186,8 +186,9 @@ impl Catalog {
     /// quarter may add one. A tenant's branch operations cannot prevent the revocation of their token.
     fn check_outcome_memory(&self, command: &RecordCommand) -> Result<()> {
         let store = &self.outcomes;
+        // The backlogs get a quarter of `--memory-budget`, so the outcomes get 3/8.
         let mut max_bytes =
-            (self.get_settings().max_backlog_bytes / 4 * 3).max(MIN_MEMORY_LIMIT_BYTES);
+            (self.get_settings().max_backlog_bytes / 2 * 3).max(MIN_MEMORY_LIMIT_BYTES);
         let share_bytes = max_bytes / 4 / store.tenants.len().max(1) as u64;
         if !command.record.is_branch_operation() {
             if command.principal == Principal::Admin {

@@ -66,10 +66,8 @@ fn refuse_only_new_keys_of_the_tenant_that_exhausts_their_memory() {
 #[test]
 fn keep_the_keys_of_500_branch_jobs_a_second_with_a_budget_of_256_mib() {
     let mut fixture = Fixture::new();
-    let settings = PartitionSettings {
-        max_backlog_bytes: 128 << 20,
-        ..fixture.catalog.get_settings().clone()
-    };
+    let settings =
+        PartitionSettings { max_backlog_bytes: 64 << 20, ..fixture.catalog.get_settings().clone() };
     fixture.catalog.apply_command(Command::Configure(settings), &mut fixture.effects).unwrap();
     // Current timestamps have longer encodings.
     fixture.advance_time(Duration::from_secs(1_800_000_000));
