@@ -100,3 +100,18 @@ async fn copy_back_blobs_and_forward_references_without_a_rowid() {
         async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
     assert_eq!(read_rows("main").await, read_rows("rescued").await);
 }
+
+#[tokio::test]
+async fn copy_back_exact_reals() {
+    let fixture = Fixture::start().await;
+    let script = "DROP TABLE users; CREATE TABLE users (name);
+        INSERT INTO users VALUES (0.5387304026201301), (9e999), (-9e999), (1.0), (0.0), (5e-324),
+            (1.7976931348623157e308)";
+    execute_statements(&fixture, script).await;
+    fixture.run_script("pagefork branch create acme rescued").await.unwrap();
+    run_tutorial_block(&fixture, "pagefork export acme rescued").await;
+    let sql = "SELECT quote(name) FROM users";
+    let read_rows =
+        async |branch| fixture.admin.execute_sql("acme", branch, sql).await.unwrap().rows;
+    assert_eq!(read_rows("main").await, read_rows("rescued").await);
+}
