@@ -3,6 +3,7 @@
 use std::{
     io::{BufRead, BufReader, Read},
     path::Path,
+    sync::{Arc, OnceLock},
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +13,10 @@ use rusqlite::{
     hooks::{AuthAction, AuthContext, Authorization},
 };
 
-use crate::sql_splitter::{StatementSplitter, UNTERMINATED_STATEMENT_MESSAGE};
+use crate::{
+    integrity::rebuild_full_text_indexes,
+    sql_splitter::{StatementSplitter, UNTERMINATED_STATEMENT_MESSAGE},
+};
 
 const CHUNK_BYTES: usize = 256 * 1024;
 /// The `sqlite3` shell, for which dumps are written, does not enforce foreign keys.
@@ -21,6 +25,8 @@ const SETTINGS: &str = "PRAGMA foreign_keys = off; PRAGMA synchronous = off;
 /// Follows the `ROLLBACK;` of a failed `.dump`.
 const FAILED_DUMP_COMMENT: &[u8] = b" -- due to errors";
 const FOREIGN_DUMP_MARKERS: [&str; 3] = ["PostgreSQL database dump", "MySQL dump", "MariaDB dump"];
+
+const FILE_IMPORT_HINT: &str = "if the application defines it, import the database file instead";
 
 pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
     let mut connection = Connection::open(path)?;
@@ -37,7 +43,7 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
     let mut script = BufReader::with_capacity(CHUNK_BYTES, decoder);
     let (mut splitter, mut has_crlf) = (StatementSplitter::default(), None);
     let (mut chunk, mut is_first_chunk) = (Vec::new(), true);
-    let mut statement_count = 0_u64;
+    let (mut statement_count, called_collation) = (0_u64, Arc::default());
     loop {
         chunk.clear();
         script.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
@@ -62,7 +68,7 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
                 Some(true) => statement.sql.replace("\r\n", "\n"),
                 _ => statement.sql,
             };
-            run_statement(&connection, &sql).with_context(|| {
+            run_statement(&connection, &sql, &called_collation).with_context(|| {
                 let is_truncated = chunk.is_empty() && !connection.is_autocommit();
                 let prefix = if is_truncated { "the dump is truncated at " } else { "" };
                 format!("{prefix}line {}", statement.line_number)
@@ -86,6 +92,11 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
         connection.query_row(count_objects, [], |row| row.get::<_, i64>(0))? > 0,
         "the script creates no table or view, or ends with ROLLBACK, as a failed .dump does"
     );
+    connection.close().map_err(|(_, error)| error)?;
+    // A dump inserts its virtual tables into `sqlite_schema`, where only a new connection finds them.
+    let connection = Connection::open(path)?;
+    connection.execute_batch(SETTINGS)?;
+    rebuild_full_text_indexes(&connection)?;
     Ok(connection.close().map_err(|(_, error)| error)?)
 }
 
@@ -97,13 +108,34 @@ fn check_dialect(first_chunk: &[u8]) -> Result<()> {
     }
 }
 
-fn run_statement(connection: &Connection, sql: &str) -> Result<()> {
-    let mut statement = connection.prepare(sql).map_err(|error| match error {
-        // Its message would repeat the whole statement.
-        rusqlite::Error::SqlInputError { msg, .. } => anyhow::anyhow!("{msg:.200}"),
-        error => anyhow::anyhow!("{error}"),
-    })?;
+/// A collation of the application gets a placeholder, which records its name in `called_collation`. The
+/// database is correct as long as none is called.
+fn run_statement(
+    connection: &Connection,
+    sql: &str,
+    called_collation: &Arc<OnceLock<String>>,
+) -> Result<()> {
+    let mut statement = loop {
+        let message = match connection.prepare(sql) {
+            Ok(statement) => break statement,
+            // Its message would repeat the whole statement.
+            Err(rusqlite::Error::SqlInputError { msg, .. }) => msg,
+            Err(error) => error.to_string(),
+        };
+        ensure!(!message.starts_with("no such function"), "{message:.200}; {FILE_IMPORT_HINT}");
+        let Some(name) = message.strip_prefix("no such collation sequence: ") else {
+            bail!("{message:.200}");
+        };
+        let (called_collation, owned_name) = (called_collation.clone(), name.to_owned());
+        connection.create_collation(name, move |left, right| {
+            called_collation.get_or_init(|| owned_name.clone());
+            left.cmp(right)
+        })?;
+    };
     let mut rows = statement.raw_query();
     while rows.next().map_err(|error| anyhow::anyhow!("{error}"))?.is_some() {}
-    Ok(())
+    match called_collation.get() {
+        Some(name) => bail!("no such collation sequence: {name}; {FILE_IMPORT_HINT}"),
+        None => Ok(()),
+    }
 }

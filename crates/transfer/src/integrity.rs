@@ -33,6 +33,7 @@ pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>>
         match connection.query_row(&sql, [], |row| row.get::<_, String>(0)) {
             Err(error) if is_sql_error(&error) => Ok(None),
             Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
+            Ok(text) if is_unverifiable_index(connection, &text)? => Ok(None),
             result => result.map(Some),
         }
     };
@@ -57,6 +58,46 @@ pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>>
         }
     }
     Ok(None)
+}
+
+/// Returns the table, if `message` reports a full-text index that differs from its content.
+pub(crate) fn parse_index_mismatch(message: &str) -> Option<&str> {
+    let parse_fts5 =
+        || message.strip_prefix("fts5: checksum mismatch for table \"")?.strip_suffix('"');
+    (message.strip_prefix("malformed inverted index for FTS3 table main."))
+        .or_else(|| message.strip_prefix("malformed inverted index for FTS4 table main."))
+        .or_else(parse_fts5)
+}
+
+/// Returns whether `message` is about a full-text index that needs a function of the application, or
+/// that has external content, of which it may cover only a part.
+fn is_unverifiable_index(connection: &Connection, message: &str) -> Result<bool> {
+    let Some(table) = parse_index_mismatch(message) else {
+        return Ok(message.starts_with("unable to validate the inverted index")
+            && message.ends_with("SQL logic error"));
+    };
+    let sql =
+        "SELECT count(*) > 0 FROM sqlite_schema WHERE name = ? AND sql LIKE '%fts4%content=%'";
+    connection.query_row(sql, [table], |row| row.get(0))
+}
+
+/// A dump copies a full-text index, whose tokens for a `REAL` depend on the version of SQLite. This
+/// rebuilds each one that differs from the content that its table stores.
+pub(crate) fn rebuild_full_text_indexes(connection: &Connection) -> Result<()> {
+    let sql = "SELECT name FROM sqlite_schema WHERE type = 'table' AND rootpage = 0
+        AND sql NOT LIKE '%content=%' AND name || '_content' IN (SELECT name FROM sqlite_schema)";
+    let tables: Vec<String> =
+        connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
+    for table in tables {
+        let name = format!("\"{}\"", table.replace('"', "\"\""));
+        let sql = format!("PRAGMA integrity_check({name})");
+        // `find_corruption` reports every other result.
+        let result = connection.query_row(&sql, [], |row| row.get::<_, String>(0));
+        if result.is_ok_and(|message| parse_index_mismatch(&message) == Some(&table)) {
+            connection.execute_batch(&format!("INSERT INTO {name} ({name}) VALUES ('rebuild')"))?;
+        }
+    }
+    Ok(())
 }
 
 fn is_corruption(error: &rusqlite::Error) -> bool {

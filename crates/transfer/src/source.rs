@@ -32,7 +32,7 @@ use rusqlite::{
 
 use crate::{
     dump::build_database,
-    integrity::{find_corruption, find_reference_conflict},
+    integrity::{find_corruption, find_reference_conflict, parse_index_mismatch},
     progress::begin_phase,
     shared_lock::acquire_shared_lock,
 };
@@ -289,11 +289,16 @@ impl DatabaseLock {
             return Ok(conflict.is_none());
         }
         match find_corruption(&self.0).map_err(convert_error)?.or(conflict) {
-            Some(text) if text.contains("missing from index ") => bail!(
-                "an index is corrupt, or was built by a SQLite whose functions differ from those of \
+            Some(text)
+                if text.contains("missing from index ")
+                    || parse_index_mismatch(&text).is_some() =>
+            {
+                bail!(
+                    "an index is corrupt, or was built by a SQLite whose functions differ from those of \
                  version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it: {text}",
-                rusqlite::version()
-            ),
+                    rusqlite::version()
+                )
+            }
             Some(text) => bail!(
                 "the file is corrupt (--skip-integrity-check imports it as it is): {}",
                 text.trim_start_matches("*** in database main ***\n")

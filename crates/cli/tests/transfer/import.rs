@@ -148,15 +148,19 @@ async fn import_one_snapshot_during_commits_and_checkpoints() {
     let settings = "PRAGMA journal_mode = wal; PRAGMA wal_autocheckpoint = 50";
     let writer = fixture.create_database("busy.db", settings, 1500);
     let is_stopped = std::sync::Arc::new(AtomicBool::new(false));
+    let (commit_sender, mut commit_receiver) = tokio::sync::watch::channel(());
     let thread = std::thread::spawn({
         let is_stopped = is_stopped.clone();
         move || {
             for version in (0..).take_while(|_| !is_stopped.load(Ordering::Relaxed)) {
                 let sql = "UPDATE t SET data = ?1 WHERE id % 100 = 0";
                 writer.execute(sql, [format!("{version:>3000}")]).unwrap();
+                commit_sender.send_replace(());
             }
         }
     });
+    // The rows differ until the first commit.
+    commit_receiver.changed().await.unwrap();
     for tenant in ["first", "second", "third"] {
         fixture.import_file(tenant, "busy.db").await.unwrap();
         fixture.summarize_branch(tenant, "main").await;
@@ -285,4 +289,51 @@ async fn import_into_a_branch_that_has_only_internal_tables() {
     let local = fixture.create_database("app.db", "", 10);
     fixture.run_pagefork(&["import", "acme", "main", "app.db"]).await.unwrap();
     assert_eq!(fixture.summarize_branch("acme", "main").await, summarize_database(&local));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_full_text_indexes_that_cannot_be_verified() {
+    let fixture = Fixture::start().await;
+    let script = "CREATE VIRTUAL TABLE partial USING fts4(data, content=t);
+        INSERT INTO partial (docid, data) SELECT id, data FROM t WHERE id = 1;
+        CREATE VIRTUAL TABLE notes USING fts4(body, compress=trim, uncompress=trim);
+        INSERT INTO notes VALUES ('a b');
+        PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, 'trim', 'custom') WHERE name = 'notes'";
+    fixture.create_database("app.db", "", 10).execute_batch(script).unwrap();
+    fixture.import_file("app", "app.db").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuild_stale_full_text_indexes_of_a_dump() {
+    let fixture = Fixture::start().await;
+    for module in ["fts3", "fts4", "fts5"] {
+        // The index has the 15 digits to which earlier versions convert the value.
+        let script = format!(
+            "CREATE VIRTUAL TABLE products USING {module}(name, rating);
+            INSERT INTO products VALUES ('lamp', '4.33333333333333');
+            REPLACE INTO products_content VALUES (1, 'lamp', 13 / 3.0);"
+        );
+        let name = format!("{module}.db");
+        fixture.create_database(&name, "", 1).execute_batch(&script).unwrap();
+        assert_contains(&fixture.import_file(&name, &name).await.unwrap_err(), ".dump");
+        fs::write(fixture.get_path("dump.sql"), script).unwrap();
+        fixture.import_file(module, "dump.sql").await.unwrap();
+        assert_eq!(fixture.query_text(module, "main", "PRAGMA integrity_check").await, "ok");
+        let sql = "SELECT name FROM products WHERE products MATCH 'lamp'";
+        assert_eq!(fixture.query_text(module, "main", sql).await, "lamp");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_a_dump_unless_it_calls_an_unknown_collation() {
+    let fixture = Fixture::start().await;
+    let script =
+        "CREATE TABLE contacts (name COLLATE LOCALIZED); INSERT INTO contacts VALUES ('a'), ('B');";
+    fs::write(fixture.get_path("plain.sql"), script).unwrap();
+    fixture.import_file("plain", "plain.sql").await.unwrap();
+    let script = format!("{script} CREATE INDEX names ON contacts (name);");
+    fs::write(fixture.get_path("indexed.sql"), script).unwrap();
+    let error = fixture.import_file("indexed", "indexed.sql").await.unwrap_err();
+    assert_contains(&error, "import the database file");
 }
