@@ -142,7 +142,7 @@ extern StartExecutor standard_ExecutorStart, *ExecutorStart_hook;
 extern ProcessUtility standard_ProcessUtility, *ProcessUtility_hook;
 extern AccessObject *object_access_hook;
 extern int synchronous_commit, wal_segment_size;
-extern bool XactReadOnly, proc_exit_inprogress;
+extern bool XactReadOnly, lo_compat_privileges, proc_exit_inprogress;
 extern const struct PQcommMethods *PqCommMethods;
 #if MAJOR_VERSION < 17
 #define MyProcNumber MyBackendId

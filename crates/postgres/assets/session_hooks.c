@@ -194,6 +194,10 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
 /* Runs before each assignment to `is_read_only`, starting with its default. */
 static void select_hooks(bool becomes_read_only, void *extra) {
     (void)extra;
+    /* pg_read_all_data omits large objects. A reader's hooks refuse the functions that write them. */
+    if (becomes_read_only || is_read_only) {
+        lo_compat_privileges = becomes_read_only;
+    }
     if (becomes_read_only) {
         install_read_only_hooks();
         return;

@@ -10,6 +10,7 @@ mod cursor;
 mod error;
 mod hrana;
 mod postgres;
+mod postgres_column_types;
 mod rest;
 mod stream;
 mod transfer;
@@ -26,6 +27,7 @@ pub use hrana::{
 pub use http::{self, Method, StatusCode};
 pub use pagefork_api::*;
 pub use postgres::is_postgres_url;
+pub use postgres_column_types::ColumnTypeRecorder;
 pub use stream::{PipelineRequest, PipelineResponse, SqlStream};
 pub use transfer::DatabaseExport;
 pub use value::Value;

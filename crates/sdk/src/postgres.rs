@@ -42,6 +42,13 @@ impl ApiClient {
         command.envs(ca_file.map(|path| ("PGSSLROOTCERT", path)));
     }
 
+    pub(crate) fn parse_postgres_config(&self, url: &str) -> Result<Config, tokio_postgres::Error> {
+        // This library has no such mode, because the connector verifies the certificate and host name.
+        let mut config: Config = url.replace("sslmode=verify-full", "sslmode=require").parse()?;
+        config.password(self.get_token());
+        Ok(config)
+    }
+
     /// Connects to a branch's `url` with this client's token and trusted certificates. A spawned task
     /// performs the connection's I/O until the result is dropped.
     pub async fn connect_postgres(&self, url: &str) -> Result<Client, tokio_postgres::Error> {
@@ -54,9 +61,7 @@ impl ApiClient {
         url: &str,
         handle_notice: impl FnMut(DbError) + Send + 'static,
     ) -> Result<Client, tokio_postgres::Error> {
-        // This library has no such mode, because the connector verifies the certificate and host name.
-        let mut config: Config = url.replace("sslmode=verify-full", "sslmode=require").parse()?;
-        config.password(self.get_token());
+        let mut config = self.parse_postgres_config(url)?;
         let Some(connector) = self.get_tls_connector() else {
             let (client, connection) = config.connect(NoTls).await?;
             tokio::spawn(run_connection(connection, handle_notice));

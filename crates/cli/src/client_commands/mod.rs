@@ -13,6 +13,7 @@ pub mod output;
 mod paging;
 mod postgres_export;
 mod postgres_import;
+mod postgres_properties;
 mod postgres_splitter;
 mod postgres_sql;
 mod sql;

@@ -11,10 +11,15 @@ use pagefork_postgres::find_installations;
 use pagefork_sdk::{ApiClient, Branch, CreateBranchRequest};
 use pagefork_transfer::write_output_file;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use tokio::{fs::File, process::Command};
+use tokio::{
+    fs::File,
+    io::{self, AsyncSeekExt, AsyncWriteExt, SeekFrom},
+    process::Command,
+};
 
 use super::{
-    branch::PositionOptions, confirmation::restrict_to_temporary_fork, postgres_sql::convert_error,
+    branch::PositionOptions, confirmation::restrict_to_temporary_fork,
+    postgres_properties::dump_properties, postgres_sql::convert_error,
 };
 
 /// Removes the temporary fork of an export that was killed.
@@ -105,9 +110,10 @@ pub async fn export_dump(
     }
     let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";
     let major_version: i32 = connection.query_one(query, &[]).await?.try_get(0)?;
-    drop(connection);
     let is_script =
         path.is_none_or(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql")));
+    let properties = dump_properties(&connection, !is_script).await?;
+    drop(connection);
     let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
     command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
     // pg_dump appends to its standard output, and so could not write an archive's offsets.
@@ -119,7 +125,16 @@ pub async fn export_dump(
         ensure!(status.success(), "pg_dump failed with {status}");
         Ok(())
     };
-    let Some(path) = path else { return run_dump(Stdio::inherit()).await };
-    let write = async |file: &mut File| run_dump(file.as_fd().try_clone_to_owned()?.into()).await;
+    let Some(path) = path else {
+        run_dump(Stdio::inherit()).await?;
+        // `copy` also flushes.
+        return Ok(io::copy(&mut &properties[..], &mut io::stdout()).await.map(drop)?);
+    };
+    let write = async |file: &mut File| {
+        run_dump(file.as_fd().try_clone_to_owned()?.into()).await?;
+        file.seek(SeekFrom::End(0)).await?;
+        file.write_all(&properties).await?;
+        Ok(file.flush().await?)
+    };
     write_output_file(path, may_overwrite, write).await
 }

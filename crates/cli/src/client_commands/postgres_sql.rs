@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
-use pagefork_sdk::{ApiClient, Column, Value};
+use pagefork_sdk::{ApiClient, Column, ColumnTypeRecorder, Value};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_postgres::{
     Client, SimpleQueryMessage,
@@ -22,6 +22,8 @@ use super::{
 /// The two times are equal only in a transaction's first statement.
 const SELECT_IF_IN_TRANSACTION: &str =
     "SELECT WHERE pg_catalog.transaction_timestamp() <> pg_catalog.statement_timestamp()";
+const INVALID_RESULT_MESSAGE: &str = "the statement may have been applied, but its result is not UTF-8; \
+    use neither another client_encoding nor a BINARY cursor";
 
 /// Runs each statement once it is complete. Closing the connection rolls back an open transaction.
 pub async fn run_script(
@@ -30,7 +32,8 @@ pub async fn run_script(
     mut input: impl AsyncRead + Unpin,
     printer: &mut ResultPrinter<'_>,
 ) -> Result<()> {
-    let client = api_client.connect_postgres(url).await.map_err(convert_error)?;
+    let connection = api_client.connect_postgres_with_column_types(url).await;
+    let (client, recorder) = connection.context("cannot connect to the branch")?;
     let (mut splitter, mut chunk) = (PostgresSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
     let mut progress = ScriptProgress::default();
     loop {
@@ -41,7 +44,7 @@ pub async fn run_script(
         {
             let sql = str::from_utf8(&bytes)
                 .with_context(|| format!("line {line_number}: the statement is not UTF-8"))?;
-            (run_statement(&client, sql, printer).await)
+            (run_statement(&client, &recorder, sql, printer).await)
                 .with_context(|| format!("line {line_number}"))?;
             progress.record_success(sql);
         }
@@ -68,31 +71,36 @@ pub async fn take_statement(
     splitter.take_statement()
 }
 
-async fn run_statement(client: &Client, sql: &str, printer: &mut ResultPrinter<'_>) -> Result<()> {
+async fn run_statement(
+    client: &Client,
+    recorder: &ColumnTypeRecorder,
+    sql: &str,
+    printer: &mut ResultPrinter<'_>,
+) -> Result<()> {
     ensure!(
         !sql.starts_with('\\')
             && !sql.get(..4).is_some_and(|word| word.eq_ignore_ascii_case("copy")),
         "COPY and psql's commands are not supported here; use `pagefork import` or psql"
     );
-    // Values arrive as text, and only JSON needs their types.
-    let description = match printer.is_json() {
-        true => Some(client.prepare(sql).await.map_err(convert_error)?),
-        false => None,
-    };
-    let get_type = |index| Some(description.as_ref()?.columns().get::<usize>(index)?.type_());
     let mut messages = pin!(client.simple_query_raw(sql).await.map_err(convert_error)?);
-    let mut has_columns = false;
+    let (mut has_columns, mut column_types) = (false, Vec::new());
     while let Some(message) = messages.try_next().await.map_err(convert_statement_error)? {
         match message {
             SimpleQueryMessage::RowDescription(columns) => {
                 has_columns = true;
+                // Values arrive as text, and only JSON needs their types.
+                if printer.is_json() {
+                    column_types = recorder.list_column_types();
+                }
                 let names = columns.iter().map(|column| Some(column.name().to_owned()));
                 printer.begin_result(names.map(|name| Column { name }).collect())?;
             }
             SimpleQueryMessage::Row(row) => {
-                let values =
-                    (0..row.len()).map(|index| parse_value(row.get(index), get_type(index)));
-                printer.print_row(values.collect())?;
+                let values = (0..row.len()).map(|index| {
+                    let text = row.try_get(index).context(INVALID_RESULT_MESSAGE)?;
+                    Ok(parse_value(text, column_types.get(index).and_then(Option::as_ref)))
+                });
+                printer.print_row(values.collect::<Result<_>>()?)?;
             }
             SimpleQueryMessage::CommandComplete(row_count) => {
                 if !has_columns {

@@ -1,5 +1,6 @@
 use std::fs;
 
+use pagefork_sdk::TokenAccess;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -26,6 +27,15 @@ pub async fn run_sql_command(major_version: u8) -> TestResult {
     assert_contains(&run_sql(&["--lsn=1", "SELECT 1"]).await.unwrap_err(), "branch create");
     let table = run_sql(&["SELECT count(*) FROM items"]).await.unwrap();
     assert_eq!(Vec::from_iter(table.split_whitespace()), ["count", "2"]);
+
+    let script = r"PREPARE s1 AS SELECT 1; CREATE TYPE size AS ENUM ('s'); SELECT 's'::size; DISCARD ALL;
+        CREATE TYPE color AS ENUM ('red'); SET standard_conforming_strings = off;
+        SELECT 'red'::color, 2, 'a\'; b'";
+    let results: Value =
+        serde_json::from_str(&run_sql(&["--json", script]).await.unwrap()).unwrap();
+    assert_eq!(results[6]["rows"], json!([["red", 2, "a'; b"]]));
+    let error = run_sql(&["--json", "SET client_encoding = 'LATIN1'; SELECT chr(233)"]).await;
+    assert_contains(&error.unwrap_err(), "its result is not UTF-8");
     Ok(())
 }
 
@@ -55,7 +65,17 @@ const SCHEMA: &str = r#"
     CREATE ROLE "Report Reader";
     GRANT SELECT ON items TO "Report Reader";
     CREATE POLICY visible ON items TO "Report Reader" USING (id > 1);
+    ALTER DATABASE postgres SET timezone = 'Asia/Tokyo';
+    ALTER DATABASE postgres SET search_path = "$user", public, "a, ""B'";
+    ALTER ROLE postgres IN DATABASE postgres SET datestyle = 'SQL, DMY';
+    CREATE ROLE "Schema Creator";
+    ALTER ROLE "Schema Creator" IN DATABASE postgres SET search_path = '';
+    GRANT CREATE ON DATABASE postgres TO "Schema Creator" WITH GRANT OPTION;
+    REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC;
     SELECT lo_from_bytea(7, 'large')"#;
+const LIST_PROPERTIES: &str = "SELECT array_agg(concat(datacl, setrole::regrole,
+        ARRAY(SELECT unnest(setconfig) ORDER BY 1)) ORDER BY setrole)
+    FROM pg_database JOIN pg_db_role_setting ON setdatabase = oid";
 const SUMMARIZE: &str =
     "SELECT concat_ws(' ', count_items(), md5(string_agg(items::text, '' ORDER BY id)),
     nextval('items_id_seq') > max(id), lo_get(7), (SELECT roles FROM pg_policies),
@@ -96,7 +116,18 @@ pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
         run_command(fixture.create_command("pg_dump").args([format, "-f", &get_path(name), &url]))
             .await;
     }
-    run_pagefork(&["export", TENANT, "source", &get_path("script.sql")]).await.unwrap();
+    let read_token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let mut command =
+        fixture.create_pagefork_command(&["export", TENANT, "source", &get_path("script.sql")]);
+    run_command(command.env("PAGEFORK_TOKEN", &read_token)).await;
+    let reader = connect_url(&url, &read_token).await.unwrap();
+    assert_eq!(run_query(&reader, "RESET ALL; SELECT length(lo_get(7))").await, "5");
+    for call in ["lo_unlink(7)", "lo_put(7, 0, 'x')", "lowrite(lo_open(7, 131072), 'x')"] {
+        assert_contains(
+            &describe_error(try_query(&reader, &format!("SELECT {call}")).await),
+            "25006",
+        );
+    }
     let lsn = run_query(&source, "SELECT pagefork_lsn()").await;
     run_query(&source, "DELETE FROM items").await;
     let export_arguments = ["export", TENANT, "source", &get_path("archive"), "--lsn", &lsn];
@@ -118,13 +149,19 @@ pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
         );
     }
 
+    for name in ["script.sql", "archive"] {
+        let properties = run_query(&fixture.connect(0, name).await, LIST_PROPERTIES).await;
+        assert_eq!(properties, run_query(&source, LIST_PROPERTIES).await, "{name}");
+    }
+
     let main = fixture.connect(0, "main").await;
     let archive = fs::read(get_path("archive")).unwrap();
+    let properties_offset = archive.windows(11).position(|bytes| bytes == b"-- Settings").unwrap();
     let shell_script = format!("CREATE TABLE items ();\n\\! touch {}\n", get_path("created"));
     for (bytes, expected_text) in [
         (&script.as_bytes()[..script.len() / 2], "truncated"),
         (&script.as_bytes()[..script.find("GRANT SELECT").unwrap()], "truncated"),
-        (&archive[..archive.len() - 20], "pg_restore"),
+        (&archive[..properties_offset - 20], "pg_restore"),
         (b"CREATE TABLE items ();\nCOMMIT;\nSELECT 1 / 0;", "line 3: ERROR: division by zero"),
         (shell_script.as_bytes(), "not supported"),
     ] {
@@ -140,5 +177,6 @@ pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
     run_command(command.stdin(fs::File::open(get_path("archive")).unwrap())).await;
     let dump = run_pagefork(&["export", TENANT, "main", "-", "--database=größe 2"]).await.unwrap();
     assert_contains(&dump, "CREATE POLICY visible");
+    assert_contains(&dump, "Asia/Tokyo");
     Ok(())
 }

@@ -26,6 +26,7 @@ pub use self::connection::ImportConnection;
 use self::transaction::ImportTransaction;
 use super::{
     postgres_export::create_tool_command,
+    postgres_properties::read_archive_properties,
     postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
     postgres_sql::{convert_error, take_statement},
     sql::INPUT_CHUNK_BYTES,
@@ -88,7 +89,8 @@ async fn run_archive(transaction: &mut ImportTransaction<'_>, path: &Path) -> Re
     let mut child = command.spawn().context("cannot run pg_restore; install postgresql-client")?;
     run_script(transaction, child.stdout.take().expect("it is piped")).await?;
     ensure!(child.wait().await?.success(), "pg_restore cannot read it");
-    Ok(())
+    let properties = read_archive_properties(path)?;
+    run_script(transaction, &properties[..]).await.context("in the database's settings and grants")
 }
 
 /// Returns a long line in parts, and nothing at the end of the input.

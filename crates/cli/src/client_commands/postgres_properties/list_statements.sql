@@ -1,0 +1,40 @@
+-- Returns statements that give the database in which they run this one's settings and grants.
+WITH database AS (
+    SELECT oid, datdba, acldefault('d', datdba) AS default_acl, coalesce(datacl, acldefault('d', datdba)) AS acl
+    FROM pg_database WHERE datname = current_database()
+), privileges AS (
+    SELECT grantee, privilege_type, is_grantable FROM database, aclexplode(acl) WHERE grantee <> datdba
+), default_privileges AS (
+    SELECT grantee, privilege_type, is_grantable FROM database, aclexplode(default_acl) WHERE grantee <> datdba
+), commands (role_id, prefix, suffix) AS (
+    -- The database's name belongs between prefix and suffix.
+    SELECT setrole,
+        CASE setrole WHEN 0 THEN 'ALTER' ELSE format('ALTER ROLE %s IN', setrole::regrole) END,
+        format('SET %I TO %s', name, CASE
+            -- SET quotes each element of these lists.
+            WHEN name IN ('search_path', 'temp_tablespaces') OR name ~ '^\w+_preload_libraries$' THEN (
+                SELECT coalesce(string_agg(quote_literal(coalesce(replace(element[1], '""', '"'), lower(element[2]))), ', '), '''''')
+                FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^,"\s]+)', 'g') AS element
+            )
+            ELSE quote_literal(value)
+        END)
+    FROM database JOIN pg_db_role_setting ON setdatabase = database.oid, unnest(setconfig) AS assignment,
+        split_part(assignment, '=', 1) AS name, substr(assignment, length(name) + 2) AS value
+    UNION ALL
+    SELECT grantee, format('REVOKE %s ON', privilege_type), 'FROM PUBLIC'
+    FROM (TABLE default_privileges EXCEPT TABLE privileges) AS revoked
+    UNION ALL
+    SELECT grantee, format('GRANT %s ON', privilege_type), concat(
+        'TO ', CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END,
+        CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END
+    )
+    FROM (TABLE privileges EXCEPT TABLE default_privileges) AS granted
+)
+SELECT format(E'DO %L;\n', concat(
+    'BEGIN ',
+    CASE WHEN role_id <> 0 THEN format(
+        'IF pg_catalog.to_regrole(%1$L) IS NULL THEN CREATE ROLE %1$s ROLE SESSION_USER; END IF; ', role_id::regrole
+    ) END,
+    format('EXECUTE pg_catalog.format(''%%s DATABASE %%I %%s'', %L, pg_catalog.current_database(), %L); END', prefix, suffix)
+))
+FROM commands ORDER BY prefix, suffix
