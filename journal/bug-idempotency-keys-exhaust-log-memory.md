@@ -12,8 +12,8 @@ Each outcome stayed decoded in replicated state for ten minutes, and nothing cou
 
 ## Fix
 
-Outcomes are stored encoded, and counted with 88 bytes of overhead. Once a partition's reach 3/2 of its backlog limit, which the leader derives from its
-budget, a new key gets 429. Tenants below an equal share of a further quarter are exempt. Revocations have a reserve, so that a token cannot prevent its own.
+Outcomes are stored encoded, and counted with 88 bytes of overhead. A partition's limit is 96 MiB, but from 1/4 to 3/4 of its share of the node's
+memory for buffers. There, a new key gets 429. Tenants below an equal share of a further quarter are exempt. Revocations have a reserve, so that a token cannot prevent its own.
 
 ## Rejected options
 
@@ -25,4 +25,5 @@ Evicting outcomes lets a key apply twice. A limit on their number either admits 
 
 ## Cost
 
-A tenant can get 429 below `branch_ops_per_second`. A full backlog and full outcomes together take 5/8 of the budget.
+A tenant can get 429 below `branch_ops_per_second`. On a small node, a full backlog and full outcomes together exceed the partition's share by
+up to a quarter.

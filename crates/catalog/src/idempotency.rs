@@ -22,6 +22,8 @@ pub(crate) const IDEMPOTENCY_WINDOW: Duration = Duration::from_secs(600);
 const OUTCOME_OVERHEAD_BYTES: u64 = 88;
 /// The limit of a partition whose settings are not installed yet.
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 10;
+/// Holds the outcomes of 500 forks and 500 deletions a second.
+const BRANCH_JOB_MEMORY_BYTES: u64 = 96 << 20;
 const MAX_EXPIRIES_PER_ENTRY: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -49,6 +51,13 @@ struct TenantOutcomes {
 /// Each token has its own key space, so one token cannot read another's outcomes.
 pub(crate) fn compute_key(principal: Principal, key_hash: u128) -> u64 {
     key_hash as u64 ^ (key_hash >> 64) as u64 ^ principal.get_token().map_or(0, |(id, _)| id.0)
+}
+
+/// `max_backlog_bytes` is half of the partition's share of its node's memory for caches and buffers.
+fn compute_memory_limit(max_backlog_bytes: u64) -> u64 {
+    let quarter_share_bytes = max_backlog_bytes / 2;
+    (BRANCH_JOB_MEMORY_BYTES.clamp(quarter_share_bytes, quarter_share_bytes.saturating_mul(3)))
+        .max(MIN_MEMORY_LIMIT_BYTES)
 }
 
 impl OutcomeStore {
@@ -186,9 +195,7 @@ impl Catalog {
     /// quarter may add one. A tenant's branch operations cannot prevent the revocation of their token.
     fn check_outcome_memory(&self, command: &RecordCommand) -> Result<()> {
         let store = &self.outcomes;
-        // The backlogs get a quarter of `--memory-budget`, so the outcomes get 3/8.
-        let mut max_bytes =
-            (self.get_settings().max_backlog_bytes / 2 * 3).max(MIN_MEMORY_LIMIT_BYTES);
+        let mut max_bytes = compute_memory_limit(self.get_settings().max_backlog_bytes);
         let share_bytes = max_bytes / 4 / store.tenants.len().max(1) as u64;
         if !command.record.is_branch_operation() {
             if command.principal == Principal::Admin {
