@@ -53,9 +53,9 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
         wait_until(has_founding_id, TEST_TIMEOUT).await;
     }
     cluster.stop().await;
-    let first_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 1 };
+    let previous_format = pagefork_platform::MetadataFormat { magic: *b"PFNODEID", version: 3 };
     for node in &description.nodes {
-        let result = first_format
+        let result = previous_format
             .read_file::<()>(&pagefork_platform::OsFileSystem, &node.data_dir.join("identity"));
         assert_contains(&result.unwrap_err().message, "a newer release");
     }

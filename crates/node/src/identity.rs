@@ -14,7 +14,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{NodeConfig, get_role_name};
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 3 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 4 };
+/// It has the same content. A node replaces it at once, so that its release refuses the directory.
+const FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..FORMAT };
 /// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
 const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -43,6 +45,7 @@ impl IdentityFile {
         let identity = Identity { cluster_id, role: descriptor.role, address: descriptor.address };
         let path = data_directory.join("identity");
         let (file_system, job_path) = (environment.file_system.clone(), path.clone());
+        let expected_identity = identity.clone();
         let read_content = move || {
             file_system.create_directory(&data_directory)?;
             for version in PREVIOUS_VERSIONS {
@@ -50,6 +53,12 @@ impl IdentityFile {
                 if let Ok(Some(identity)) = format.read_file::<Identity>(&*file_system, &job_path) {
                     return Ok(Some((identity, None)));
                 }
+            }
+            if let Ok(Some(content)) =
+                FORMAT_V3.read_file::<(Identity, FoundingId)>(&*file_system, &job_path)
+            {
+                content.0.check_match(&expected_identity)?;
+                FORMAT.write_file(&*file_system, &job_path, &content)?;
             }
             match FORMAT.read_file(&*file_system, &job_path) {
                 // The cached cluster map supplies the founding ID.
