@@ -36,11 +36,16 @@ impl Tenant {
         timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
     }
 
-    /// Purges a replaced timeline, or a branch with the timelines that its resets replaced.
+    /// Purges a restorable timeline, or a branch whose TTL has ended with the timelines that its resets replaced.
     pub(crate) fn expire_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
         self.purge_branch(timeline_id, context);
-        if !state.is_replaced() && context.rules_version >= RulesVersion::V2 {
+        let includes_replaced_timelines = match context.rules_version {
+            RulesVersion::V1 => false,
+            RulesVersion::V2 => !state.is_replaced(),
+            _ => state.is_live(),
+        };
+        if includes_replaced_timelines {
             self.purge_replaced_timelines(name, id, context);
         }
     }

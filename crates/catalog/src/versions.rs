@@ -34,6 +34,7 @@ pub enum RulesVersion {
     V2,
     /// - A position before a fork's creation or an undelete is refused, whatever data the name had.
     /// - The partition keeps the outcomes of idempotency keys, final refusals too, within a memory limit.
+    /// - The end of a deleted branch's retention period spares the timelines that its resets replaced.
     V3,
 }
 

@@ -6,7 +6,7 @@ use pagefork_catalog::{RecordCommand, RulesVersion};
 use pagefork_protocol::{
     ownership::OwnershipClaim,
     record::{Fork, Record, RecordOutcome},
-    tenant::{DeletedBranchInfo, Position, Principal},
+    tenant::{DeletedBranchInfo, Position, Principal, TenantSettingsUpdate},
 };
 use pagefork_types::{ErrorCode, Lsn};
 
@@ -306,4 +306,19 @@ fn resolve_a_time_between_a_reset_and_its_timelines_undelete() {
         times.map(|it| fixture.open_snapshot("a", Position::Timestamp(it)));
     own_time.unwrap();
     assert_eq!(get_error_code(other_time), ErrorCode::PositionNotRetained);
+}
+
+#[test]
+fn keep_a_replaced_timeline_beyond_the_shorter_retention_of_its_deleted_branch() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    reset_branch(&mut fixture);
+    let expected_branches = list_deleted_branches(&fixture);
+    let update = TenantSettingsUpdate { retention_seconds: Some(2), ..Default::default() };
+    fixture.append_record(Record::UpdateTenant(update)).unwrap();
+    fixture.delete_branch("a", false).unwrap();
+    fixture.advance_time(RETENTION - Duration::from_secs(1));
+    assert_eq!(list_deleted_branches(&fixture), expected_branches);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(list_deleted_branches(&fixture), []);
 }
