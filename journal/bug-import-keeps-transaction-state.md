@@ -19,6 +19,8 @@ Deferred keys of consecutive `INSERT` and `COPY` statements are checked together
 A check writes nothing, so that changes no result. It does not apply if the database has a deferred trigger.
 
 The fourth script also had a redundant `GRANT` in a `DO` block. The import now takes that statement from the warning's context.
+Tests of the fix showed two older defects, which are fixed too: `RESET ALL` made `RESET ROLE` forget the session authorization, and
+`SET TRANSACTION ISOLATION LEVEL` was refused.
 
 | Option | Why it lost |
 |---|---|
@@ -29,6 +31,9 @@ The fourth script also had a redundant `GRANT` in a `DO` block. The import now t
 **Cost.** Each statement outside a block has a second request, in the same round trip. In one run on a busy machine, 20,000 `INSERT`
 statements took 20.5 s instead of 14.3 s, and 500 tables 8.9 s instead of 9.5 s. With a deferred trigger in the database, circular
 references need `BEGIN` and `COMMIT`, as they do in `psql`. The library depends on more of the server's exported functions.
+
+**Remaining.** A script is refused if it uses an enum value that it adds, or prepares a statement under one of the driver's names, such
+as `s1`. `tests/known_issues/import_refuses_new_enum_values.py` shows both.
 
 **Tests.** `imports::match_psql` compares these cases with `psql -f`. The scripts that `imports::leave_nothing_after_failure`
 expected to be refused for the emulation's sake have their counterparts there.

@@ -19,6 +19,9 @@ const RECORD_SESSION_ROLE: &str = "SELECT pg_catalog.set_config(
     'pagefork.session_role', pg_catalog.current_setting('role'), false)";
 const RESTORE_SESSION_ROLE: &str = "SELECT pg_catalog.set_config('role',
     coalesce(nullif(pg_catalog.current_setting('pagefork.session_role', true), ''), 'none'), false)";
+const RESET_OTHER_SETTINGS: &str = "DO $$
+    DECLARE role_name pg_catalog.text := pg_catalog.current_setting('pagefork.session_role', true);
+    BEGIN RESET ALL; PERFORM pg_catalog.set_config('pagefork.session_role', role_name, false); END $$";
 /// The server's messages, in versions 15 to 18, up to the quoted name of the role.
 const MISSING_MEMBERSHIP_MESSAGES: [&str; 3] =
     ["must be member of role ", "must be able to SET ROLE ", "permission denied to set role "];
@@ -40,6 +43,12 @@ pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Resu
             RECORD_SESSION_ROLE
         }
         ["reset", "role"] | ["set", "role", "none"] => RESTORE_SESSION_ROLE,
+        // It resets `pagefork.session_role`, but not the session authorization for which that stands.
+        ["reset", "all"] => RESET_OTHER_SETTINGS,
+        // As for `BEGIN`, the server checks the syntax, and the caller applies `READ ONLY`.
+        ["set", "transaction", "isolation", ..] => {
+            return client.prepare(sql).await.map(drop).map_err(convert_error);
+        }
         ["alter" | "comment" | "create" | "grant" | "reassign" | "revoke" | "set", ..] => {
             let Some(grantor) = find_grantor(client, tokens).await? else {
                 return run_with_prerequisites(client, sql, tokens).await;
