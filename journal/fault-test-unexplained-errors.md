@@ -8,6 +8,7 @@ last fault, so a cluster that failed every commit for 90 s passed.
 - An error of an outage needs a fault during the operation, or in the 30 s before it.
 - `SQLITE_BUSY` and `40001` are accepted only from a writer, beside a fault or another writer that was not refused. Writers that all fail do
   not excuse each other.
+- A branch's deletion also explains the end of its PostgreSQL sessions. The first version missed that, and a model tester of the change found it.
 - A full disk is accepted only with `--url`, because the test's own faults fill none.
 - Faults follow each other within 3 s, so the first rule excuses every error between the first and the last. Two additions cover that phase.
   Clients start 3 s before the first fault, and the time without a fault is summed over a branch's consecutive failed commits.

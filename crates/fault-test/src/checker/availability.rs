@@ -3,6 +3,7 @@
 use super::{BranchHistory, ViolationKind::Stall, Violations};
 use crate::history::{History, Operation, Request};
 
+pub const CONNECTION_FAILURE: &str = "08006";
 /// How long the cluster may take to serve again after a fault. It covers an election, the 10 s for
 /// which a vanished client keeps a write lock, and PostgreSQL's takeover and recovery.
 const MAX_RECOVERY_US: u64 = 30_000_000;
@@ -22,14 +23,14 @@ pub fn is_error_explained(
         })
     };
     match code {
-        // 08006 is connection_failure. Retries after a fault can reach a quota, and abandoned sessions
+        // Retries after a fault can reach a quota, and abandoned sessions
         // can cause 53300, too_many_connections.
         "no_response"
         | "unavailable"
         | "outcome_unknown"
         | "TRANSACTION_ABORTED"
         | "STREAM_EXPIRED"
-        | "08006"
+        | CONNECTION_FAILURE
         | "quota_exceeded"
         | "53300" => is_near_fault(),
         // 53100 is disk_full. The test's own faults fill no disk.

@@ -6,7 +6,10 @@ use pagefork_sdk::Engine;
 use rustc_hash::FxHashMap;
 
 use super::{
-    BranchHistory, TenantHistory, ViolationKind::*, Violations, availability::is_error_explained,
+    BranchHistory, TenantHistory,
+    ViolationKind::*,
+    Violations,
+    availability::{CONNECTION_FAILURE, is_error_explained},
     order::LastValues,
 };
 use crate::history::{History, Operation, Request};
@@ -100,8 +103,8 @@ pub fn check_replies(history: &History, branch: &BranchHistory, violations: &mut
             }
             continue;
         };
-        let may_be_absent = !branch.is_created()
-            || deletion.is_some_and(|deletion| deletion.start_us <= operation.end_us);
+        let may_be_deleted = deletion.is_some_and(|deletion| deletion.start_us <= operation.end_us);
+        let may_be_absent = !branch.is_created() || may_be_deleted;
         let is_purged_meanwhile = deletion.is_some_and(|deletion| {
             let restorable_seconds = match deletion.request {
                 Request::Delete { purge: true } => 0,
@@ -131,6 +134,8 @@ pub fn check_replies(history: &History, branch: &BranchHistory, violations: &mut
             ("position_not_retained", Some(lsn)) => (!may_be_absent
                 && branch.is_retained(lsn, operation.end_us, header.retention_seconds))
             .then_some(RetainedPositionRefused),
+            // A deletion ends the branch's PostgreSQL sessions.
+            (CONNECTION_FAILURE, _) if may_be_deleted => None,
             (ADMIN_SHUTDOWN, _) if is_near_node_outage(history, operation) => None,
             // A purge during a transaction removes the history that its snapshot reads. A deleted branch is
             // purged when its retention ends.

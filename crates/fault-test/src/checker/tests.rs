@@ -441,3 +441,14 @@ fn detect_stall_that_spans_faults() {
         history.assert_violations(expected_kinds);
     }
 }
+
+#[test]
+fn detect_ended_session_unless_its_branch_is_deleted() {
+    for (branch, expected_kinds) in [(1, &[][..]), (0, &[UnexpectedError])] {
+        let mut history = TestHistory::new();
+        history.add_fault(10, 20);
+        history.add_operation(1, Request::Delete { purge: false });
+        set_error(history.add_operation(branch, HEAD_READ), "08006");
+        history.assert_violations(expected_kinds);
+    }
+}
