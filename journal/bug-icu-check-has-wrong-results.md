@@ -19,4 +19,4 @@ Omitting the owner's schema. A function that exists only there would not be foun
 ## Cost and limits
 
 A constraint with a cast between text and a date is still skipped. The writer's `search_path` is unknown, so a row that is valid only
-with it is refused: see `tests/known_issues/icu_check_ignores_writer_search_path.py`.
+with it is refused: [a later fix](bug-icu-check-ignores-writer-search-path.md) accepts the owner's.

@@ -1,7 +1,7 @@
-"""An owner that is cut off from the log or from storage, but not from other query nodes, is never replaced.
+"""An owner that is cut off from storage, but not from other query nodes, is never replaced.
 
 Query node 1 reaches every node, yet its connections fail for as long as node 0's links are cut. Needs root, nft and setpriv.
-The argument is the role from which node 0 is cut off: log (default) or storage. With --control, node 1 is the owner.
+With --control, node 1 is the owner.
 """
 
 import os
@@ -9,7 +9,7 @@ import subprocess
 import sys
 import time
 
-from harness import ARGUMENTS, IS_CONTROL, Violation, run_script, start_cluster
+from harness import IS_CONTROL, Violation, run_script, start_cluster
 from postgres_support import create_branch, create_tenant, get_query_node, open_session, retry_sql, run_sql
 
 GROUP_ID = 4242
@@ -31,7 +31,7 @@ def main() -> None:
         retry_sql(cluster, "shop", "staging", "SELECT 1", node_index=owner_index)
         idle_session = open_session(cluster, "shop", "staging", node_index=owner_index)
 
-        ports = ", ".join(peer["address"].rpartition(":")[2] for peer in cluster.list_nodes(*ARGUMENTS or ["log"]))
+        ports = ", ".join(peer["address"].rpartition(":")[2] for peer in cluster.list_nodes("storage"))
         rule = f"meta skgid {GROUP_ID} tcp dport {{ {ports} }} drop"
         ruleset = f"table inet faults {{\nchain output {{\ntype filter hook output priority 0\n{rule}\n}}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=ruleset, text=True, check=True)

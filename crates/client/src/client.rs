@@ -58,6 +58,7 @@ pub(crate) struct ClientState {
     pub recent_heads: RecentHeads,
     pub head_lookups: HeadLookups,
     pub renewals: Arc<Renewals>,
+    pub is_write_throttling_disabled: tokio::sync::SetOnce<()>,
     quotas: Quotas,
     request_ids: Mutex<FxHashMap<PartitionId, Arc<RequestIds>>>,
 }
@@ -88,8 +89,14 @@ impl Client {
             views: TenantViews::new(index_bytes as usize),
             recent_heads: RecentHeads::new(),
             renewals,
+            is_write_throttling_disabled: Default::default(),
             request_ids: Mutex::default(),
         }))
+    }
+
+    /// From now on, the write quota delays no admitted commit. It is for a node that is about to exit.
+    pub fn disable_write_throttling(&self) {
+        let _ = self.0.is_write_throttling_disabled.set(());
     }
 
     /// Returns the handle that engines charge for SQL CPU and connections. The client itself charges

@@ -205,7 +205,11 @@ impl CommitBuilder {
         let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
         let is_admitted = std::mem::replace(&mut self.is_admitted, true);
         if is_admitted {
-            quota.throttle_work(Rate::WriteBytes, bytes as u64, priority).await;
+            tokio::select! {
+                biased;
+                () = quota.throttle_work(Rate::WriteBytes, bytes as u64, priority) => {}
+                _ = self.base.0.client.0.is_write_throttling_disabled.wait() => {}
+            }
             return Ok(());
         }
         quota.admit_work(Rate::WriteBytes, bytes as u64, priority).await

@@ -32,6 +32,7 @@ const WAL_PAGE_ADDRESS_OFFSET: usize = 8;
 const MAX_CONTROL_BYTES: usize = 512;
 const DB_SHUTDOWNED: u32 = 1;
 const DB_SHUTDOWNING: u32 = 3;
+const DB_IN_CRASH_RECOVERY: u32 = 4;
 const DB_IN_PRODUCTION: u32 = 6;
 
 pub(crate) fn is_temporary_name(name: &[u8]) -> bool {
@@ -87,6 +88,8 @@ pub struct ControlState {
     pub is_shut_down: bool,
     /// The shutdown checkpoint is running.
     pub is_shutting_down: bool,
+    /// WAL is being replayed. The checkpoint that follows is a shutdown checkpoint.
+    pub is_in_recovery: bool,
     /// Recovery has ended, and no shutdown has begun.
     pub is_in_production: bool,
     pub redo_position: u64,
@@ -98,6 +101,7 @@ impl ControlState {
         Self {
             is_shut_down: state == DB_SHUTDOWNED,
             is_shutting_down: state == DB_SHUTDOWNING,
+            is_in_recovery: state == DB_IN_CRASH_RECOVERY,
             is_in_production: state == DB_IN_PRODUCTION,
             redo_position: (&page[CONTROL_REDO_OFFSET..]).get_u64_le(),
         }

@@ -37,8 +37,11 @@ constraints (relation, description, expression_sql) AS (
     FROM pg_constraint, byte_orders
     WHERE contype = 'c' AND convalidated AND conrelid <> 0
         AND (EXISTS (
-            SELECT FROM regexp_matches(conbin::text, 'inputcollids? \(?o? ?([0-9 ]+)', 'g') AS match
-            WHERE NOT string_to_array(trim(match[1]), ' ')::oid[] <@ collations)
+            SELECT FROM regexp_matches(conbin::text,
+                '(?:opfuncid (67|157) :opresulttype 16 :opretset false :opcollid 0 :)?inputcollids? \(?o? ?([0-9 ]+)', 'g') AS match
+            JOIN pg_collation ON pg_collation.oid = ANY (string_to_array(trim(match[2]), ' ')::oid[])
+            -- With a deterministic collation, texteq (67) and textne (157) compare only bytes.
+            WHERE pg_collation.oid <> ALL (collations) AND (match[1] IS NULL OR NOT collisdeterministic))
             OR 0 = ANY (conkey)
             OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))
         -- A constraint that depends on the time, a setting or other rows can be violated on any machine.
@@ -54,13 +57,18 @@ constraints (relation, description, expression_sql) AS (
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type ([1-9][0-9]*)', 'g') AS match
             JOIN mutable_types ON mutable_type = match[1]::oid WHERE NOT is_input))
-SELECT format('BEGIN; SELECT %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
+SELECT format('BEGIN; SELECT %L || expression || %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
         WHERE expression IS NOT NULL; COMMIT',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.
     format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
             concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
-        SELECT %L FROM ONLY %s WHERE NOT ($$,
+        SELECT FROM set_config('pagefork.has_violation', EXISTS (SELECT FROM ONLY %s WHERE NOT ($$,
+        relowner::regrole, relation::regclass),
+    -- The owner may have written the rows, so a violation must also exist with its order of the schemas.
+    format($$))::text, true);
+        SELECT FROM set_config('search_path', replace(current_setting('search_path'), '"$user"', %L), true);
+        SELECT %L FROM ONLY %s WHERE current_setting('pagefork.has_violation')::boolean AND NOT ($$,
         relowner::regrole, format('a row of %s violates %s', relation::regclass, description), relation::regclass),
     ') LIMIT 1', expression_sql)
 FROM constraints JOIN pg_class ON oid = relation

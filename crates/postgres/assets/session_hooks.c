@@ -8,6 +8,7 @@
  * - Only a superuser changes or locks the rows of a system catalog with a query.
  * - A session that starts with pagefork.read_only=on cannot write; see read_only_hooks.h.
  * - At the storage quota, only statements that free space can write; see storage_quota.h.
+ * - A copied database or sequence recovers exactly; see copied_pages.h.
  * - The page file system learns of a schema change before its commit record is written.
  *
  * It also provides the commands of `pagefork import`; see import_commands.h.
@@ -16,6 +17,7 @@
 #include <string.h>
 #include <sys/resource.h>
 
+#include "copied_pages.h"
 #include "import_commands.h"
 #include "magic_block.h"
 #include "message_boundaries.h"
@@ -23,6 +25,12 @@
 #include "read_only_hooks.h"
 #include "server_api.h"
 #include "storage_quota.h"
+
+/* Any other definition changes an object that is not a relation, even if it also affects temporary ones. */
+static const char *const RELATION_COMMANDS[] = {
+    "* INDEX", "* SEQUENCE", "* TABLE", "* VIEW", "CLUSTER", "CREATE TABLE AS", "EXECUTE", "EXPLAIN",
+    "SELECT INTO", NULL,
+};
 
 static bool is_read_only;
 /* Of the relations that statements have affected. */
@@ -168,15 +176,20 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
     }
     bool is_definition = context != PROCESS_UTILITY_SUBCOMMAND &&
                          GetCommandLogLevel(statement) == LOGSTMT_DDL && !superuser();
-    unsigned previous_permanent_count = permanent_count, previous_temporary_count = temporary_count;
     if (is_definition) {
+        /* It may belong to an enclosing definition. */
+        count_relation(changed_relation_id);
         changed_relation_id = 0;
     }
+    unsigned previous_permanent_count = permanent_count, previous_temporary_count = temporary_count;
+    const char *command = GetCommandTagName(CreateCommandTag(statement));
+    struct CopyState copy_state = begin_page_copies(command);
     /* Inside a transaction block it commits nothing, and its failure may abort only a savepoint. */
     bool may_commit = is_definition && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock();
     is_definition_uncommitted |= may_commit;
     standard_ProcessUtility(statement, text, is_tree_read_only, context, parameters, environment,
                             receiver, completion);
+    finish_page_copies(copy_state);
     if (may_commit) {
         /* Only the statement's first commit is reported, so that its previous_lsn undoes all of it. */
         is_definition = is_definition_uncommitted;
@@ -185,7 +198,8 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
     if (is_definition && schema_state == SCHEMA_UNCHANGED) {
         count_relation(changed_relation_id);
         if (permanent_count != previous_permanent_count ||
-            temporary_count == previous_temporary_count) {
+            temporary_count == previous_temporary_count ||
+            !matches_any_pattern(command, RELATION_COMMANDS)) {
             schema_state = SCHEMA_CHANGED;
         }
     }

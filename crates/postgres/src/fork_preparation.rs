@@ -10,7 +10,7 @@ use futures_util::{
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{define_request, tenant::Engine};
 use pagefork_rpc::Router;
-use pagefork_types::{TenantId, TimelineId};
+use pagefork_types::{Result, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
 
@@ -26,6 +26,11 @@ const WAIT_REDO_BYTES: u64 = 128 << 10;
 const IDLE_INTERVAL: Duration = Duration::from_millis(500);
 const BUSY_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 const PREPARATION_TIMEOUT: Duration = Duration::from_secs(5);
+/// `CREATE DATABASE` fails if a session stays in its template for 5 s. The checkpoint outlasts the statement.
+const REQUEST_CHECKPOINT: &str = "SET statement_timeout = '1s'; CHECKPOINT";
+/// A checkpoint that has failed is requested again after this time.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(30);
+const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Serialize, Deserialize)]
 pub struct PrepareFork(TenantId, TimelineId);
@@ -93,7 +98,7 @@ fn start_checkpoint(server: &Arc<Server>) -> Shared<BoxFuture<'static, ()>> {
         let server = server.clone();
         let task = tokio::spawn(async move {
             let checkpoint = async {
-                server.run_admin_sql("CHECKPOINT").await?;
+                take_checkpoint(&server).await?;
                 server.volume.persist().await
             };
             if let Err(error) = checkpoint.await {
@@ -104,4 +109,21 @@ fn start_checkpoint(server: &Arc<Server>) -> Shared<BoxFuture<'static, ()>> {
         task.map(drop).boxed().shared()
     };
     server.checkpoint.lock().get_or_insert_with(spawn_task).clone()
+}
+
+async fn take_checkpoint(server: &Server) -> Result<()> {
+    let previous_position = server.volume.get_redo_position();
+    let deadline = Instant::now() + CHECKPOINT_TIMEOUT;
+    let error = match server.run_admin_sql(REQUEST_CHECKPOINT).await {
+        Err(error) if error.message.contains("statement timeout") => error,
+        result => return result.map(drop),
+    };
+    while server.volume.get_redo_position() == previous_position {
+        server.volume.check_is_unfenced()?;
+        if Instant::now() >= deadline {
+            return Err(error);
+        }
+        time::sleep(CHECKPOINT_POLL_INTERVAL).await;
+    }
+    Ok(())
 }

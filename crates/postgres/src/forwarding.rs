@@ -1,7 +1,8 @@
 //! Carries a session to the query node that owns its branch, over the RPC connection between them.
 //!
 //! Each direction has at most one chunk in flight, which gives it backpressure. The owner ends a
-//! session that is no longer renewed, so a dead forwarding node holds no locks for long.
+//! session whose RPC connection closes or that is no longer renewed, so a dead forwarding node holds no
+//! locks for long.
 
 use std::{convert::Infallible, future, sync::Arc, time::Duration};
 
@@ -9,7 +10,7 @@ use bytes::Bytes;
 use pagefork_platform::Stream;
 use pagefork_protocol::{Request, define_request};
 use pagefork_rpc::{Router, RpcClient};
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Result, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,15 @@ struct ForwardedSession {
     disconnect: Notify,
 }
 
+/// Reports a disconnect if a request's handler is dropped with its RPC connection.
+struct DisconnectGuard<'a>(&'a Notify);
+
+impl Drop for DisconnectGuard<'_> {
+    fn drop(&mut self) {
+        self.0.notify_one();
+    }
+}
+
 impl ForwardedSessions {
     fn get_session(&self, id: SessionId) -> Result<Arc<ForwardedSession>> {
         let session = self.0.lock().get(&id).cloned();
@@ -89,10 +99,13 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
             if bytes.is_empty() { writer.shutdown().await } else { writer.write_all(&bytes).await };
         Ok(())
     });
-    router.add_route(service.clone(), |service, ReceiveResponseBytes(id)| async move {
+    router.add_inline_route(service.clone(), |service, ReceiveResponseBytes(id)| async move {
         let session = service.forwarded_sessions.get_session(id)?;
         let (reader, buffer) = &mut *session.reader.lock().await;
-        Ok(Bytes::copy_from_slice(buffer.read_bytes(reader).await.unwrap_or_default()))
+        let guard = DisconnectGuard(&session.disconnect);
+        let bytes = buffer.read_bytes(reader).await.unwrap_or_default();
+        std::mem::forget(guard);
+        Ok(Bytes::copy_from_slice(bytes))
     });
     router.add_route(service.clone(), |service, RenewSession(id)| async move {
         service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
@@ -142,8 +155,12 @@ pub struct RemoteSession {
 
 impl RemoteSession {
     /// Returns once the owner has answered the login. Until then the client has seen nothing of it, so
-    /// the caller can still take the branch over.
-    pub async fn open(service: &Service, address: &str, request: &SessionRequest) -> Result<Self> {
+    /// the caller can still take the branch over. `None` means that the owner is stopping or cannot reach the log.
+    pub async fn open(
+        service: &Service,
+        address: &str,
+        request: &SessionRequest,
+    ) -> Result<Option<Self>> {
         let rpc_client = service.cluster.get_rpc_client().clone();
         let mut session = Self {
             rpc_client,
@@ -158,8 +175,7 @@ impl RemoteSession {
             bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
             Err(error) = session.renew_session() => return Err(error),
         };
-        ensure!(!session.login_response.is_empty(), Unavailable, "the owner is stopping");
-        Ok(session)
+        Ok((!session.login_response.is_empty()).then_some(session))
     }
 
     pub async fn forward_client(

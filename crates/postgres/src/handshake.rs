@@ -46,7 +46,7 @@ pub async fn serve_connection(
             // Clients before version 17 send it without TLS. It has no response.
             (Ok(Packet::Cancel(key)), _) => {
                 let _ = timeout_at(deadline, cancellation::cancel_statement(service, key)).await;
-                return;
+                return wire::close_stream(&mut stream).await;
             }
             (Ok(Packet::Startup { .. }), Some(_)) if !has_tls => {
                 error!(PermissionDenied, "this port requires TLS; connect with sslmode=verify-full")

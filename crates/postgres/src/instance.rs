@@ -103,7 +103,8 @@ async fn try_run_instance(
             volume.write_root_file(VERSIONS_FILE_NAME, collation_versions.as_bytes()).await?;
             volume.persist().await?;
         }
-        let server = Server::new(volume.clone(), socket_file, major_version);
+        let server =
+            Server::new(volume.clone(), info.snapshot.undelete_lsn, socket_file, major_version);
         let run_server = async {
             extra_memory_bytes.store(0, Relaxed);
             sandbox.lower_memory_limit().await?;

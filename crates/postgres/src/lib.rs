@@ -150,7 +150,13 @@ impl PostgresService {
 
     /// Stops the running instances cleanly, so that their unlogged tables keep their rows.
     pub async fn stop_instances(&self) {
+        self.0.client.disable_write_throttling();
         self.0.registry.stop_instances().await;
+    }
+
+    /// Waits for the stop of each instance that would lose unlogged rows if the node exited.
+    pub async fn wait_for_unlogged_data(&self) {
+        self.0.registry.wait_for_unlogged_data().await;
     }
 
     /// Serves a client until its connection ends. `has_tls` is whether `stream` is already encrypted.
@@ -183,6 +189,15 @@ impl PostgresService {
         let runtime = self.0.get_runtime().await?;
         runtime.get_sandbox_pool().await?;
         let installation = select_installation(&runtime.installations, major_version)?;
+        // A sandbox mounts its own `/tmp`.
+        let paths = installation::list_sandbox_paths(std::slice::from_ref(installation));
+        if let Some(path) = paths.iter().find(|path| path.starts_with("/tmp")) {
+            return Err(error!(
+                InvalidArgument,
+                "a sandbox cannot see {}; install PostgreSQL outside /tmp and restart the node",
+                path.display()
+            ));
+        }
         Ok(Engine::Postgres { major_version: installation.major_version })
     }
 

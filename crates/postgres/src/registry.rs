@@ -10,7 +10,7 @@
 use std::{sync::Arc, time::Duration};
 
 use pagefork_protocol::ownership::OwnerInfo;
-use pagefork_types::{Error, Result, TenantId, TimelineId, error};
+use pagefork_types::{Error, Result, TenantId, TimelineId, ensure, error};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{sync::watch, time::Instant};
@@ -173,6 +173,11 @@ pub async fn acquire_instance(
         instance.set_stop_reason(error.clone());
         return Err(error!(HeadMoved, "{error}"));
     }
+    ensure!(
+        server.undelete_lsn == info.snapshot.undelete_lsn,
+        HeadMoved,
+        "the timeline was undeleted during the login, and may belong to another branch"
+    );
     Ok(InstanceLease { server, reservation })
 }
 
@@ -248,6 +253,19 @@ impl Registry {
         }
         for instance in instances {
             instance.wait_until(|state| state.is_removed).await;
+        }
+    }
+
+    /// Waits until each instance that has unlogged data has been removed.
+    pub async fn wait_for_unlogged_data(&self) {
+        let instances: Vec<_> = self.0.lock().instances.values().cloned().collect();
+        for instance in instances {
+            let server = instance.0.borrow().server.clone();
+            if let Some(server) = server
+                && server.volume.has_unlogged_data().await == Ok(true)
+            {
+                instance.wait_until(|state| state.is_removed).await;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use tokio::{sync::Mutex, task};
 
 use crate::{
     Service,
-    installation::{Installation, find_installations, list_sandbox_files, list_sandbox_paths},
+    installation::{Installation, find_installations, list_sandbox_paths},
     sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig},
 };
 
@@ -51,7 +51,6 @@ impl Runtime {
         let spawner_config = SpawnerConfig {
             root_directory,
             read_only_paths: list_sandbox_paths(&installations),
-            files: list_sandbox_files(),
             volumes_directory,
             memory_limit_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),

@@ -4,7 +4,7 @@ use std::{os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Shared};
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Lsn, Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
@@ -49,6 +49,8 @@ pub enum Role {
 
 pub struct Server {
     pub volume: Volume,
+    /// Identifies the branch that had the timeline when the volume was attached.
+    pub undelete_lsn: Option<Lsn>,
     /// The checkpoint that forks are waiting for.
     pub checkpoint: Mutex<Option<Shared<BoxFuture<'static, ()>>>>,
     socket_file: OwnedFd,
@@ -64,8 +66,19 @@ pub struct Login {
 }
 
 impl Server {
-    pub fn new(volume: Volume, socket_file: OwnedFd, major_version: u8) -> Arc<Self> {
-        Arc::new(Self { volume, checkpoint: Mutex::default(), socket_file, major_version })
+    pub fn new(
+        volume: Volume,
+        undelete_lsn: Option<Lsn>,
+        socket_file: OwnedFd,
+        major_version: u8,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            volume,
+            undelete_lsn,
+            checkpoint: Mutex::default(),
+            socket_file,
+            major_version,
+        })
     }
 
     /// `settings` must not contain `user`, `database` or `replication`.

@@ -1,14 +1,21 @@
 //! An authenticated session: finds or becomes the branch's owner, and logs in to its instance.
 
-use std::{future, sync::Arc, time::Instant};
+use std::{
+    future,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, ConnectionPermit};
 use pagefork_platform::Stream;
-use pagefork_protocol::tenant::Principal;
-use pagefork_types::{ErrorCode, Result, TenantId, ensure, error};
+use pagefork_protocol::{ownership::OwnerInfo, tenant::Principal};
+use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    time,
+};
 
 use crate::{
     Service,
@@ -18,12 +25,14 @@ use crate::{
     relay::relay_session,
     server::{Login, Role},
     token_lease::TokenLease,
-    wire::Parameters,
+    wire::{Parameters, close_stream},
 };
 
 /// Bounds the attempts to find an owner while the ownership keeps changing.
 const MAX_ROUTING_ATTEMPTS: usize = 8;
 const MAX_FORWARD_COUNT: u8 = 3;
+/// A node that cannot reach the log for this long declines a forwarded session.
+const FORWARDED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Its buffer has one byte, which suffices to notice the end of the connection.
 type ClientStream = BufReader<Box<dyn Stream>>;
@@ -72,9 +81,9 @@ pub async fn serve_session(
         Err(error)
             if request.forward_count > 0
                 && !protocol.is_logged_in()
-                && error == create_stopping_error() => {}
+                && [create_stopping_error(), create_unreachable_log_error()].contains(&error) => {}
         Err(error) => protocol.send_fatal_error(&mut client, error).await,
-        Ok(()) => {}
+        Ok(()) => close_stream(&mut client).await,
     }
 }
 
@@ -126,6 +135,23 @@ async fn run_until_disconnect<T>(
     }
 }
 
+fn create_unreachable_log_error() -> Error {
+    error!(Unavailable, "the query node that runs the branch cannot reach the log")
+}
+
+async fn find_owner(service: &Service, request: &SessionRequest) -> Result<OwnerInfo> {
+    let lookup = service.client.find_owner(&request.branch);
+    if request.forward_count == 0 {
+        return lookup.await;
+    }
+    match time::timeout(FORWARDED_LOOKUP_TIMEOUT, lookup).await {
+        Err(_) | Ok(Err(Error { code: ErrorCode::Unavailable, .. })) => {
+            Err(create_unreachable_log_error())
+        }
+        Ok(result) => result,
+    }
+}
+
 /// Checks the token's scope. Takes the branch over from an owner that does not respond, which is
 /// always safe because the catalog fences that owner.
 pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> Result<Route> {
@@ -134,12 +160,21 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         Unavailable,
         "the branch's owner changed {MAX_FORWARD_COUNT} times during the connection attempt"
     );
+    let mut declining_epoch = None;
     for _ in 0..MAX_ROUTING_ATTEMPTS {
-        let info = service.client.find_owner(&request.branch).await?;
+        let info = find_owner(service, request).await?;
         crate::get_major_version(info.snapshot.engine)?;
         if let Some(owner) = info.owner.as_ref().filter(|owner| owner.address != service.address) {
             match RemoteSession::open(service, &owner.address, request).await {
-                Ok(session) => return Ok(Route::Remote(session)),
+                Ok(Some(session)) => return Ok(Route::Remote(session)),
+                // The log may have failed for every node. The next lookup shows whether this one reaches it.
+                Ok(None) if declining_epoch != Some(owner.epoch) => {
+                    declining_epoch = Some(owner.epoch);
+                    continue;
+                }
+                Ok(None) => {
+                    tracing::info!(owner.address, "taking over a branch that its owner declines")
+                }
                 Err(error) => tracing::info!(owner.address, %error, "taking over a branch"),
             }
         }

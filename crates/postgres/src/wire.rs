@@ -162,6 +162,11 @@ pub async fn send_fatal_error(stream: &mut (impl AsyncWrite + Unpin), error: &Er
     let _ = tokio::time::timeout(FATAL_ERROR_TIMEOUT, send).await;
 }
 
+/// With TLS, a client reports an error if the connection ends without `close_notify`.
+pub async fn close_stream(stream: &mut (impl AsyncWrite + Unpin)) {
+    let _ = tokio::time::timeout(FATAL_ERROR_TIMEOUT, stream.shutdown()).await;
+}
+
 /// Returns the message in the body of an `ErrorResponse`.
 pub fn parse_error_message(body: &[u8]) -> String {
     let message = body.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"M"));

@@ -15,6 +15,8 @@ const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(1);
 const TRANSACTION_TIMEOUT: Duration = Duration::from_secs(10);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(15);
 const INSTANCE_STOP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The further time for the instances that have unlogged data.
+const UNLOGGED_DATA_TIMEOUT: Duration = Duration::from_secs(600);
 /// Lets the last responses reach WebSockets, and the query nodes that forwarded their requests.
 const FLUSH_DELAY: Duration = Duration::from_millis(100);
 
@@ -37,7 +39,7 @@ pub struct QueryNode {
 }
 
 impl QueryNode {
-    /// Returns when the process can exit, after at most about 55 s.
+    /// Returns when the process can exit, after at most about 55 s plus `UNLOGGED_DATA_TIMEOUT`.
     pub async fn finish_requests(self) {
         let ShutdownState { stopping, closing, connections, sql_work } = self.shutdown;
         stopping.cancel();
@@ -58,7 +60,11 @@ impl QueryNode {
             tracing::warn!(connection_count, transaction_count, "stopping with work in progress");
         }
         if time::timeout(INSTANCE_STOP_TIMEOUT, self.postgres.stop_instances()).await.is_err() {
-            tracing::warn!("stopping before every PostgreSQL instance has shut down");
+            tracing::warn!("waiting only for the PostgreSQL instances that have unlogged data");
+            let wait = self.postgres.wait_for_unlogged_data();
+            if time::timeout(UNLOGGED_DATA_TIMEOUT, wait).await.is_err() {
+                tracing::warn!("stopping before every unlogged table has been persisted");
+            }
         }
         time::sleep(FLUSH_DELAY).await;
     }

@@ -207,7 +207,8 @@ impl Branch {
 
     async fn commit_changes(&self, domain: Domain, changes: &Changes) -> Result<()> {
         let base = self.get_snapshot();
-        let mut builder = build_commit(base, &changes.pages).await?;
+        let record_progress = || self.state.lock().operation_count += 1;
+        let mut builder = build_commit(base, &changes.pages, record_progress).await?;
 
         let _head_guard = self.commits.head_lock.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.

@@ -17,7 +17,11 @@ const MIN_DISCARD_PAGE_COUNT: usize = 33;
 const MAX_DISCARD_COUNT: usize = 4096;
 
 /// Returns a builder that has all of `pages`. Large commits have been staged by then.
-pub(crate) async fn build_commit(base: Snapshot, pages: &DirtyPages) -> Result<CommitBuilder> {
+pub(crate) async fn build_commit(
+    base: Snapshot,
+    pages: &DirtyPages,
+    record_progress: impl Fn(),
+) -> Result<CommitBuilder> {
     let mut discards: Vec<PageRange> = pages.list_discards().collect();
     discards.sort_unstable_by_key(|range| Reverse(range.len()));
     let discard_count = discards.partition_point(|range| range.len() >= MIN_DISCARD_PAGE_COUNT);
@@ -31,6 +35,7 @@ pub(crate) async fn build_commit(base: Snapshot, pages: &DirtyPages) -> Result<C
     for page_number in page_numbers {
         let page = pages.read_page(page_number)?.expect("the page is dirty");
         builder.write_page(page_number, page).await?;
+        record_progress();
         consume_budget().await;
     }
     Ok(builder)

@@ -3,6 +3,9 @@
 //! WAL alone makes a transaction durable, so persisting only shortens the next recovery and lets old WAL
 //! go. A new fork's dirty pages are mostly its parent's WAL, replayed. It defers persisting them until it
 //! has written much of its own, so a throwaway branch never copies them.
+//!
+//! A recovery is persisted only with its closing checkpoint, unless its pages have no space. The replay of
+//! `CREATE DATABASE ... STRATEGY file_copy` reads the template, so it is wrong from a partly replayed state.
 
 use pagefork_pagefs::{ControlState, Domain, FileSystem};
 
@@ -40,6 +43,7 @@ pub(crate) struct PersistPolicy {
     /// `pg_control` as of the last persist that began, and as of the last one that ended.
     pub frozen_control: ControlState,
     pub committed_control: ControlState,
+    is_recovering: bool,
 }
 
 fn get_written_wal_bytes(file_system: &FileSystem) -> u64 {
@@ -56,12 +60,14 @@ impl PersistPolicy {
             (false, false) => Phase::Persisting,
         };
         let control = file_system.get_control_state();
-        Self { phase, frozen_control: control, committed_control: control }
+        Self { phase, frozen_control: control, committed_control: control, is_recovering: false }
     }
 
     /// Call this after each write.
     pub fn assess_urgency(&mut self, file_system: &FileSystem) -> Urgency {
         let control = file_system.get_control_state();
+        self.is_recovering =
+            control.is_in_recovery || (self.is_recovering && control.is_shutting_down);
         // PostgreSQL would ignore the WAL that follows a committed clean shutdown.
         if (self.frozen_control.is_shut_down || self.committed_control.is_shut_down)
             && !control.is_shut_down
@@ -77,7 +83,7 @@ impl PersistPolicy {
         let dirty_bytes = file_system.get_dirty_pages(Domain::Data).get_size_bytes();
         if self.phase != Phase::Initializing && file_system.requires_commit(Domain::Data) {
             Urgency::Blocking
-        } else if self.phase != Phase::Persisting {
+        } else if self.phase != Phase::Persisting || self.is_recovering {
             Urgency::NotDue
         } else if dirty_bytes >= MAX_DIRTY_BYTES {
             Urgency::Blocking
@@ -104,5 +110,45 @@ impl PersistPolicy {
     /// Returns how much WAL a fork of the head would replay.
     pub fn get_redo_bytes(&self, file_system: &FileSystem) -> u64 {
         file_system.get_written_wal().end.saturating_sub(self.committed_control.redo_position)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_pagefs::{InodeId, MemoryBudget, PAGE_SIZE};
+
+    use super::*;
+
+    #[test]
+    fn persist_a_recovery_only_after_its_checkpoint() {
+        const STATE_OFFSET: usize = 16;
+        const SHUT_DOWN: u8 = 1;
+        const SHUTTING_DOWN: u8 = 3;
+        const IN_RECOVERY: u8 = 4;
+        let source = &|_| Some(vec![0; PAGE_SIZE].into());
+        let budget = MemoryBudget::new(1 << 30, std::env::temp_dir());
+        let mut file_system = FileSystem::open(budget.into(), source).unwrap();
+        let mut policy = PersistPolicy::new(&file_system, false);
+        policy.phase = Phase::Persisting;
+        let [control_id, table_id] = ["pg_control", "16384"].map(|name| {
+            let file = file_system.run_transaction(source, |files| {
+                files.create_file(InodeId::ROOT, name.as_bytes(), false)
+            });
+            file.unwrap().inode_id
+        });
+        let rows = vec![1; PERSIST_DIRTY_BYTES as usize];
+        file_system.run_transaction(source, |files| files.write_file(table_id, 0, &rows)).unwrap();
+        for (state, is_due) in [(IN_RECOVERY, false), (SHUTTING_DOWN, false), (SHUT_DOWN, true)] {
+            let mut page = [0; PAGE_SIZE];
+            page[STATE_OFFSET] = state;
+            file_system
+                .run_transaction(source, |files| files.write_file(control_id, 0, &page))
+                .unwrap();
+            assert_eq!(
+                policy.assess_urgency(&file_system) != Urgency::NotDue,
+                is_due,
+                "state={state}"
+            );
+        }
     }
 }

@@ -89,9 +89,14 @@ impl Volume {
         self.0.branch.state.lock().policy.phase == Phase::Persisting
     }
 
-    /// Returns the number of file operations so far.
+    /// Returns the number of file operations and encoded pages so far.
     pub fn get_operation_count(&self) -> u64 {
         self.0.branch.state.lock().operation_count
+    }
+
+    /// Returns the WAL position of the last checkpoint, whether or not it is persisted.
+    pub fn get_redo_position(&self) -> u64 {
+        self.0.branch.state.lock().file_system.get_control_state().redo_position
     }
 
     /// Returns how much WAL a fork of the head would replay.

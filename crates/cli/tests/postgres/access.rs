@@ -252,6 +252,13 @@ pub async fn require_tls(major_version: u8) -> TestResult {
         command.args([&format!("{url}{options}"), "-XAtc", "SELECT repeat('x', 1000000)"]);
         assert_eq!(run_command(&mut command).await.len(), 1_000_001, "options={options}");
     }
+    let script = "import os, psycopg; psycopg.connect(os.environ['DATABASE_URL']).cancel_safe()";
+    crate::clients::run_python(
+        &fixture,
+        &format!("{url}&sslrootcert={certificate_path}"),
+        &["-c", script],
+    )
+    .await;
     let result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
     assert_contains(&describe_error(result), "requires TLS");
     let mut command = fixture.create_command("psql");

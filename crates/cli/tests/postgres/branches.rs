@@ -94,6 +94,25 @@ pub async fn list_schema_changes(major_version: u8) -> TestResult {
     let url = url.replace("/postgres", "/reports");
     connect_url(&url, &fixture.token).await.unwrap();
     assert!(fixture.admin.get_branch(TENANT, "main").await.unwrap().logical_bytes < 100 << 20);
+
+    // Each of these definitions also affects a temporary relation.
+    let sql = "CREATE FUNCTION compute_total() RETURNS int LANGUAGE plpgsql
+            AS 'BEGIN CREATE TEMPORARY TABLE scratch () ON COMMIT DROP; RETURN 1; END';
+        CREATE SCHEMA api; CREATE FUNCTION api.get_one() RETURNS int RETURN 1;
+        CREATE TEMPORARY VIEW preview AS SELECT api.get_one();
+        CREATE TYPE status AS ENUM ('new'); CREATE TEMPORARY TABLE staging (status status)";
+    run_query(&main, sql).await;
+    for (sql, expected_count) in [
+        ("CREATE TEMPORARY TABLE draft AS SELECT compute_total()", 5),
+        ("CREATE TEMPORARY VIEW totals AS SELECT compute_total()", 5),
+        ("CREATE TABLE report AS SELECT compute_total()", 6),
+        ("DROP SCHEMA api CASCADE", 7),
+        ("DROP TYPE status CASCADE", 8),
+        ("DROP FUNCTION compute_total CASCADE", 9),
+    ] {
+        run_query(&main, sql).await;
+        assert_eq!(list_previous_lsns(&fixture).await.len(), expected_count, "{sql}");
+    }
     Ok(())
 }
 

@@ -40,7 +40,7 @@ pub async fn run_stock_tools(major_version: u8) -> TestResult {
     Ok(())
 }
 
-async fn run_python(fixture: &Fixture, url: &str, arguments: &[&str]) -> String {
+pub async fn run_python(fixture: &Fixture, url: &str, arguments: &[&str]) -> String {
     let directory = format!("{TESTS_DIRECTORY}/clients");
     run_command(&mut fixture.create_command(format!("{directory}/install.sh"))).await;
     let mut command = fixture.create_command(format!("{directory}/.venv/bin/python"));

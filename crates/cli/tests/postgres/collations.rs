@@ -151,6 +151,22 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
             ALTER TABLE app.users OWNER TO app; INSERT INTO app.users VALUES ('ann')",
         ),
         (
+            "owner-writes",
+            "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app;
+            CREATE FUNCTION public.get_max_length() RETURNS int IMMUTABLE RETURN 1;
+            CREATE FUNCTION app.get_max_length() RETURNS int IMMUTABLE RETURN 10;
+            CREATE FUNCTION is_short(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN length($1) <= get_max_length(); END';
+            SET ROLE app; CREATE TABLE users (name text CHECK (is_short(name)));
+            INSERT INTO users VALUES ('ann')",
+        ),
+        (
+            "renamed-label",
+            "CREATE TYPE kind AS ENUM ('person', 'system');
+            CREATE TABLE users (name text, kind kind, CHECK (kind::text = 'system' OR name <> ''));
+            INSERT INTO users VALUES ('', 'system'); ALTER TYPE kind RENAME VALUE 'system' TO 'service'",
+        ),
+        (
             // One transaction could not lock thousands of tables.
             "lock-count",
             "CREATE FUNCTION count_locks(text) RETURNS bigint IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN

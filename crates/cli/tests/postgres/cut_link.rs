@@ -54,9 +54,10 @@ async fn run_proxy(
     }
 }
 
-/// Each log node is cut off in turn, so one of the rounds concerns the leader.
-pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -> TestResult {
-    let fixture = Fixture::start_with_log_nodes(major_version, &[], 3).await?;
+/// Restarts the log nodes behind proxies. Returns `cut_target`, the proxies, and each node's target.
+async fn start_proxies(
+    fixture: &Fixture,
+) -> (watch::Sender<String>, JoinSet<()>, Vec<(u32, String)>) {
     let cluster = &fixture.cluster;
     let owner_pid = cluster.get_node(fixture.get_node_id(0)).pid;
     let (cut_target, mut proxies) = (watch::Sender::new(String::new()), JoinSet::new());
@@ -73,7 +74,24 @@ pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -
         targets.push((node_id, target));
     }
     cluster.wait_until_serving().await.unwrap();
+    (cut_target, proxies, targets)
+}
 
+pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture).await;
+    let owner_session = fixture.connect(0, "main").await;
+    run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
+    cut_target.send_replace(targets[0].1.clone());
+    let sql = "INSERT INTO items VALUES (2); SELECT count(*) FROM items";
+    assert_eq!(run_query(&fixture.connect(1, "main").await, sql).await, "2");
+    Ok(())
+}
+
+/// Each log node is cut off in turn, so one of the rounds concerns the leader.
+pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_log_nodes(major_version, &[], 3).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture).await;
     run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
     for (node_id, target) in targets {
         cut_target.send_replace(target);

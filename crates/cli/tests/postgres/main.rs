@@ -12,6 +12,7 @@ mod clients;
 mod collations;
 mod commands;
 mod cut_link;
+mod database_copies;
 mod directories;
 mod failover;
 mod fixture;
@@ -94,7 +95,10 @@ fn main() -> ExitCode {
         commands::refuse_incomplete_exports: [15],
         commands::run_sql_command: [15],
         commands::run_command_on_fork: [15],
+        cut_link::commit_while_the_owner_cannot_reach_the_log: [15],
         cut_link::commit_while_the_owner_cannot_reach_a_log_node: [15],
+        database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
+        database_copies::disconnect_from_the_template_during_a_slow_checkpoint: [15, 18],
         directories::list_all_files_beside_other_scans: [15],
         failover::keep_commits_of_killed_owner: [15, 18],
         failover::fence_paused_owner: [15, 18],
@@ -104,11 +108,15 @@ fn main() -> ExitCode {
         imports::leave_nothing_after_failure: [15, 18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
+        sandbox::refuse_installation_below_tmp: [15],
         sandbox::separate_instances: [15],
         sandbox::limit_memory_and_cpu: [15],
         sequences::keep_committed_values_in_forks: [15, 18],
+        sequences::keep_committed_values_of_copied_sequences: [15, 18],
         sequences::commit_at_wal_boundaries: [15, 18],
         sessions::end_logins_of_invalid_tokens: [15, 18],
+        sessions::resolve_the_branch_again_after_a_pending_login: [15],
+        sessions::end_sessions_with_the_connection_of_their_forwarder: [15],
         sessions::signal_backends_without_the_postmaster: [15, 18],
         sessions::terminate_paused_backend: [15, 18],
         sessions::confirm_tokens_after_a_pause_of_the_owner: [15],
@@ -138,6 +146,7 @@ fn main() -> ExitCode {
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::keep_rows_of_a_paused_instance: [15],
+        unlogged::keep_rows_above_the_write_quota: [18],
         unlogged::keep_rows_when_pages_cannot_spill: [15, 18],
         unlogged::leave_the_disk_reserve_free: [15],
         unlogged::persist_init_fork_of_a_sequence: [15, 18],

@@ -1,6 +1,6 @@
 //! A sequence value that a committed transaction has taken is never returned again.
 
-use crate::fixture::*;
+use crate::{database_copies::query_database, fixture::*};
 
 /// A transaction that stays open has written the WAL record that covers the values.
 pub async fn keep_committed_values_in_forks(major_version: u8) -> TestResult {
@@ -39,5 +39,44 @@ pub async fn commit_at_wal_boundaries(major_version: u8) -> TestResult {
     run_query(&session, "CREATE SEQUENCE ids").await;
     run_query(&session, FILL_PAGES).await;
     assert_eq!(run_query(&session, "SELECT nextval('ids')").await, "5");
+    Ok(())
+}
+
+/// Each statement copies a sequence whose next values are covered only by the original's WAL record.
+/// A new fork persists no checkpoint that would hide this.
+pub async fn keep_committed_values_of_copied_sequences(major_version: u8) -> TestResult {
+    const INSERT_ROWS: &str = "INSERT INTO items SELECT FROM generate_series(1, 5)";
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE DATABASE seed").await;
+    let mut failed_statements = Vec::new();
+    for (branch, persistence, copy_sql, database) in [
+        ("template", "", "CREATE DATABASE clone TEMPLATE seed", "clone"),
+        ("logged", "UNLOGGED", "ALTER TABLE items SET LOGGED", "seed"),
+        ("start", "", "ALTER SEQUENCE items_id_seq START WITH 2", "seed"),
+        ("identity", "", "ALTER TABLE items ALTER id SET START WITH 2", "seed"),
+        (
+            "savepoint",
+            "",
+            "BEGIN; SAVEPOINT copy; ALTER SEQUENCE items_id_seq START WITH 2;
+            INSERT INTO items DEFAULT VALUES; COMMIT",
+            "seed",
+        ),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        let sql = format!(
+            "CREATE {persistence} TABLE items (id integer GENERATED ALWAYS AS IDENTITY); {INSERT_ROWS}"
+        );
+        query_database(&fixture, branch, "seed", &sql).await;
+        query_database(&fixture, branch, "seed", copy_sql).await;
+        let sql = format!("{INSERT_ROWS}; COMMIT; SELECT pagefork_lsn()");
+        let lsn = query_database(&fixture, branch, database, &sql).await.parse().unwrap();
+        let child = format!("{branch}-child");
+        fixture.fork_branch(branch, &child, Some(lsn)).await;
+        let sql = "SELECT nextval('items_id_seq') > max(id) FROM items";
+        if query_database(&fixture, &child, database, sql).await != "t" {
+            failed_statements.push(copy_sql);
+        }
+    }
+    assert!(failed_statements.is_empty(), "{failed_statements:#?}");
     Ok(())
 }

@@ -4,13 +4,15 @@ use std::{fs, pin::pin, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{SinkExt, future::join_all};
-use pagefork_sdk::{KeyKind, RotateKeyRequest, TokenAccess};
+use pagefork_sdk::{
+    KeyKind, ResetBranchRequest, RotateKeyRequest, TokenAccess, UndeleteBranchRequest,
+};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{task::JoinHandle, time};
 use tokio_postgres::{Client, Config, Error, NoTls};
 
-use crate::fixture::*;
+use crate::{fixture::*, storage::find_versions_file};
 
 /// The time within which a revocation applies.
 const REVOCATION_DELAY: Duration = Duration::from_secs(5);
@@ -41,6 +43,65 @@ async fn find_processes(fixture: &Fixture, session: &Client) -> [Pid; 2] {
         |parent| list_children(parent).into_iter().map(move |child| [parent, child]);
     let mut pairs = fixture.list_sandboxes().into_iter().flat_map(list_backends);
     pairs.find(|&[_, pid]| read_status_field(pid, "NSpid:") == inner_pid).unwrap()
+}
+
+/// The session's instance must be the first node's only one.
+pub async fn find_checkpointer(fixture: &Fixture, session: &Client) -> Pid {
+    let sql = "SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'";
+    let inner_pid = Some(run_query(session, sql).await);
+    let [postmaster, _] = find_processes(fixture, session).await;
+    let mut pids = list_children(postmaster).into_iter();
+    pids.find(|&pid| read_status_field(pid, "NSpid:") == inner_pid).unwrap()
+}
+
+/// The login waits for the stop of the instance that it has evicted, whose checkpointer is paused.
+pub async fn resolve_the_branch_again_after_a_pending_login(major_version: u8) -> TestResult {
+    let fixture =
+        Fixture::start_with_arguments(major_version, &["--postgres-max-instances=4"]).await?;
+    let wait_until_idle = async || {
+        wait_until(async || fixture.read_metric("sessions").await == 0.0, TEST_TIMEOUT).await
+    };
+    for name in ["dev", "idle"] {
+        fixture.fork_branch("main", name, None).await;
+    }
+    let status_path = find_versions_file(&fixture).with_file_name("postmaster.pid");
+    let checkpointer = find_checkpointer(&fixture, &fixture.connect(0, "main").await).await;
+    wait_until_idle().await;
+    fixture.connect(0, "idle").await;
+    wait_until_idle().await;
+    kill_process(checkpointer, Signal::STOP).unwrap();
+    let replace_timeline = async {
+        let is_stopping = async || fs::read_to_string(&status_path).unwrap().contains("stopping");
+        wait_until(is_stopping, TEST_TIMEOUT).await;
+        let request = ResetBranchRequest { source: "idle".into(), lsn: None, timestamp: None };
+        fixture.admin.reset_branch(TENANT, "dev", &request).await.unwrap();
+        let request = UndeleteBranchRequest { timeline_id: None, new_name: Some("former".into()) };
+        fixture.admin.undelete_branch(TENANT, "dev", &request).await.unwrap();
+        let session = fixture.connect(0, "former").await;
+        // The node kills an instance whose stop times out.
+        let _ = kill_process(checkpointer, Signal::CONT);
+        session
+    };
+    let (session, former_session) = tokio::join!(fixture.connect(0, "dev"), replace_timeline);
+    run_query(&session, "CREATE TABLE items ()").await;
+    assert_eq!(run_query(&former_session, "SELECT to_regclass('items') IS NULL").await, "t");
+    Ok(())
+}
+
+pub async fn end_sessions_with_the_connection_of_their_forwarder(major_version: u8) -> TestResult {
+    /// Less than the time for which a session outlasts its last renewal.
+    const UNLOCK_DELAY: Duration = Duration::from_secs(5);
+    let fixture = Fixture::start(major_version).await?;
+    let (local, forwarded) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
+    run_query(&local, "CREATE TABLE items (); SELECT pg_advisory_lock(1)").await;
+    let sql = "INSERT INTO items SELECT FROM pg_advisory_lock(1)";
+    tokio::spawn(async move { forwarded.simple_query(sql).await });
+    wait_for_row_count(&local, "pg_locks WHERE locktype = 'advisory' AND NOT granted", 1).await;
+    fixture.cluster.kill_node(fixture.get_node_id(1)).await;
+    time::sleep(UNLOCK_DELAY).await;
+    run_query(&local, "SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(1)").await;
+    assert_eq!(run_query(&local, "SELECT count(*) FROM items").await, "0");
+    Ok(())
 }
 
 pub async fn end_logins_of_invalid_tokens(major_version: u8) -> TestResult {

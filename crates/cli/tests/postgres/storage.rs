@@ -35,7 +35,7 @@ pub fn get_mount_point(fixture: &Fixture) -> PathBuf {
 pub async fn wait_until_stopped(fixture: &Fixture) {
     let mount_point = get_mount_point(fixture);
     let is_attached = |number: u32| mount_point.join(number.to_string()).exists();
-    wait_until(async || !(1..20).any(is_attached), TEST_TIMEOUT).await;
+    wait_until(async || !(1..40).any(is_attached), TEST_TIMEOUT).await;
 }
 
 /// Each parent is forked while pgbench writes to it. Some forks are at an LSN, so that no checkpoint
@@ -222,7 +222,7 @@ pub async fn keep_unlogged_tables_of_a_stopped_node(major_version: u8) -> TestRe
 pub fn find_versions_file(fixture: &Fixture) -> PathBuf {
     let create_path =
         |number| get_mount_point(fixture).join(format!("{number}/pagefork.collations"));
-    (1..20).rev().map(create_path).find(|path| path.exists()).unwrap()
+    (1..40).rev().map(create_path).find(|path| path.exists()).unwrap()
 }
 
 /// A redefined function stands in for another sort order, as below.

@@ -141,6 +141,30 @@ pub async fn keep_rows_of_a_paused_instance(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// At the quota, persisting the 13 MB would take over ten minutes.
+pub async fn keep_rows_above_the_write_quota(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let cluster = &fixture.cluster;
+    let admin = cluster.create_client(1, &cluster.get_description().admin_token);
+    let set_write_quota = async |bytes| {
+        let quota = Some(QuotaUpdate { write_bytes_per_second: Some(bytes), ..Default::default() });
+        let request = UpdateTenantRequest { quota, ..Default::default() };
+        admin.update_tenant(TENANT, &request).await.unwrap();
+    };
+    fixture.fork_branch("main", "fork", None).await;
+    let session = fixture.connect(0, "fork").await;
+    run_query(&session, "CREATE UNLOGGED TABLE cache (hash bytea)").await;
+    set_write_quota(16 << 10).await;
+    // The node receives the quota during the sleep.
+    let sql =
+        "INSERT INTO cache SELECT sha512(int4send(generate_series(1, 200000))); SELECT pg_sleep(3)";
+    run_query(&session, sql).await;
+    cluster.stop_node(fixture.get_node_id(0)).await.unwrap();
+    set_write_quota(1 << 30).await;
+    assert_eq!(count_rows(&fixture, 1, "fork").await, "200000");
+    Ok(())
+}
+
 /// The test writes the init fork itself, because current minor releases also restore it from the WAL.
 pub async fn persist_init_fork_of_a_sequence(major_version: u8) -> TestResult {
     const INIT_FORK_PATH: &str = "base/5/99999_init";

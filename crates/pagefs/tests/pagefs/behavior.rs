@@ -129,6 +129,7 @@ fn track_the_control_file() {
     create_file(&mut fixture, "global/pg_control", &page);
     fixture.commit_all();
     let expected_state = ControlState {
+        is_in_recovery: false,
         is_shut_down: true,
         is_shutting_down: false,
         is_in_production: false,

@@ -27,8 +27,6 @@ pub struct SpawnerConfig {
     pub root_directory: PathBuf,
     /// Host files and directories that a sandbox sees at the same path. Missing ones are skipped.
     pub read_only_paths: Vec<PathBuf>,
-    /// The names and contents of the files in `/pagefork`.
-    pub files: Vec<(String, Vec<u8>)>,
     /// Each sandbox sees one subdirectory of it, as `/data`.
     pub volumes_directory: PathBuf,
     /// Bounds `/tmp` and each process's private memory.

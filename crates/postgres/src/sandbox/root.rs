@@ -16,6 +16,7 @@ use rustix::{
 };
 
 use super::channel::SpawnerConfig;
+use crate::installation::list_sandbox_files;
 
 pub const DATA_DIRECTORY: &str = "/data";
 pub const FILES_DIRECTORY: &str = "/pagefork";
@@ -35,7 +36,7 @@ pub fn enter_root(config: &SpawnerConfig) -> Result<()> {
     // The time zone database links to it, and `pg_timezone_names` fails on a dangling link.
     symlink("/usr/share/zoneinfo/UTC", "etc/localtime")?;
     symlink("/tmp/passwd", "etc/passwd")?;
-    for (name, content) in &config.files {
+    for (name, content) in list_sandbox_files() {
         fs::write(strip_root(FILES_DIRECTORY.as_ref()).join(name), content)?;
     }
     for path in config.read_only_paths.iter().filter(|path| path.exists()) {

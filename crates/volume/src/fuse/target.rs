@@ -137,6 +137,9 @@ impl Target {
                 true => CALL_SUCCEEDED,
                 false => Errno::EACCES,
             },
+            b"persist_data" => {
+                self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
+            }
             b"end_commit" => {
                 self.branch.remove_committing_backend(pid);
                 CALL_SUCCEEDED

@@ -1,0 +1,25 @@
+# SIGTERM emptied unlogged tables under a low write quota
+
+Found by a model tester of the PostgreSQL engine. A new fork with 120 MB of unlogged rows and a write quota of 2 MiB/s lost them when its
+node was stopped.
+
+## Cause
+
+The node exited after 30 s, while the quota was still delaying the persist.
+
+## Fix
+
+The write quota no longer delays the commits of a node that is stopping its instances. After the 30 s, the node waits up to ten more minutes
+for the instances that have unlogged data.
+
+## Options that lost
+
+Waiting ten minutes for every instance: a log outage would delay stops that can lose nothing.
+
+## Test
+
+`unlogged::keep_rows_above_the_write_quota` in `crates/cli/tests/postgres`. No test covers the longer wait.
+
+## Cost and limits
+
+A tenant can exceed its write quota by its dirty pages when a node stops. The service manager's stop timeout must allow 11 minutes.
