@@ -6,8 +6,8 @@ branch missed 121 of 10,000 rows.
 **Cause.** The function differs between versions, and `quick_check` does not compare indexes with tables.
 
 **Fix.** The command runs `integrity_check` in the query nodes' version of SQLite, and refuses the file with the advice to import
-a dump. `REINDEX` on a copy would also have hidden real corruption. `PUT` [rebuilds such an index](bug-uploaded-expression-index-is-stale.md). Nothing checks a write through the
-extension in another version of SQLite, or an upgrade of the bundled one.
+a dump. `REINDEX` on a copy would also have hidden real corruption. `PUT` [rebuilds such an index](bug-uploaded-expression-index-is-stale.md). The extension [refuses
+one](bug-extension-writes-stale-expression-index.md). Nothing checks an upgrade of the bundled SQLite.
 
 **Cost.** The check looks up every row in every index.
 

@@ -3,10 +3,12 @@
 crates/cli/tests/extension/drivers.rs provides the cluster and the environment variables.
 """
 
+import ctypes
 import json
 import os
 import random
 import resource
+import shutil
 import sqlite3
 import subprocess
 import sys
@@ -494,6 +496,119 @@ def survive_restart() -> None:
     assert str(get_error_name(writer.commit)).startswith("SQLITE_IOERR")
     idle.execute("INSERT INTO t VALUES (2)")
     assert writer.execute("SELECT a FROM t").fetchall() == [(1,), (2,)]
+
+
+def use_expression_indexes() -> None:
+    """Another version of SQLite than the query nodes' cannot use an index that formats a real."""
+    is_same_version = query_hrana("SELECT sqlite_version()") == [[sqlite3.sqlite_version]]
+    connection = connect()
+    connection.execute("""
+        CREATE TABLE t(name TEXT UNIQUE, "price" DECIMAL(9, 2), label AS (rounded + 1),
+                       rounded AS (round(price, 2)), stored_price AS (round(price, 2)) STORED)
+    """)
+    dependent_keys = [
+        "(round(price, 2))",
+        "(CAST([Price] AS TEXT))",
+        "(price || '')",
+        "(printf('%.2f', name))",
+        "(label)",
+        "(name) WHERE round(price, 1) > 0",
+    ]
+    other_keys = [
+        "(lower(name), price)",
+        "(name || 'price') WHERE price > 0 AND name LIKE 'a%'",
+        "(json_extract('{}', '$.price'), date(name), price * 2, round(price))",
+        "(printf('%05d', name))",
+        "(stored_price)",
+    ]
+    insert = "INSERT INTO t(price) VALUES (1.005)"
+    for key in dependent_keys + other_keys:
+        create = f"CREATE INDEX computed ON t{key}"
+        if is_same_version or key in other_keys:
+            connection.executescript(f"{create}; {insert}")
+            assert query_hrana("PRAGMA integrity_check") == [["ok"]], key
+        else:
+            assert get_error_name(partial(connection.execute, create)) == "SQLITE_IOERR", key
+            query_hrana(create)
+            condition = key.partition("WHERE")[2] or "1"
+            for sql in [insert, f"SELECT price FROM t INDEXED BY computed WHERE {condition}"]:
+                assert get_error_name(partial(connection.execute, sql)) == "SQLITE_IOERR_READ", key
+                assert 'index "computed"' in get_error_text(connection)
+            connection.execute("SELECT * FROM t NOT INDEXED").fetchall()
+            connection.executescript("CREATE TABLE other(a); DROP TABLE other")
+        query_hrana("DROP INDEX computed")
+        connection.execute(insert)
+
+
+def time_out_attached_writer() -> None:
+    holder, writer = connect(), open_databases(":memory:", format_branch_uri("main"))
+    holder.executescript("CREATE TABLE t(a); BEGIN IMMEDIATE; INSERT INTO t VALUES (1)")
+    writer.execute("PRAGMA busy_timeout = 10")
+    assert get_error_name(lambda: writer.execute("INSERT INTO t VALUES (2)")) == "SQLITE_BUSY"
+    holder.commit()
+    writer.execute("INSERT INTO t VALUES (2)")
+
+
+def back_up_wal_database() -> None:
+    directory, connection = tempfile.TemporaryDirectory(), connect()
+    source = sqlite3.connect(f"{directory.name}/source.db")
+    source.executescript("PRAGMA journal_mode = wal; CREATE TABLE t AS VALUES (1)")
+    source.backup(connection)
+    connection.execute("INSERT INTO t VALUES (2)")
+    assert query_hrana(COUNT_ROWS) == [["2"]]
+
+
+def sync_vacuum_output() -> None:
+    """A preloaded library prints the path of each file that the shell syncs."""
+    source = """
+        #include <filesystem>
+        #include <iostream>
+        extern "C" int fsync(int descriptor) {
+            std::cout << std::filesystem::read_symlink("/dev/fd/" + std::to_string(descriptor));
+            return 0;
+        }
+        extern "C" int fdatasync(int descriptor) { return fsync(descriptor); }
+    """
+    directory = tempfile.TemporaryDirectory()
+    library_path = f"{directory.name}/sync.so"
+    compiler = ["g++", "-std=c++17", "-shared", "-fPIC", "-xc++", "-", "-o", library_path]
+    subprocess.run(compiler, input=source, text=True, check=True)
+    commands = [
+        f".load {os.environ['PAGEFORK_EXTENSION']}",
+        f".open {format_branch_uri('main')}",
+        f"CREATE TABLE t(a); VACUUM INTO '{directory.name}/copy.db'",
+    ]
+    environment = os.environ | {"LD_PRELOAD": library_path}
+    output = subprocess.check_output(["sqlite3", ":memory:", *commands], env=environment, text=True)
+    assert query_hrana(COUNT_ROWS) == [["0"]]
+    assert '/copy.db"' in output, output
+
+
+def load_from_second_library() -> None:
+    directory, database = tempfile.TemporaryDirectory(), ctypes.c_void_p()
+    with open("/proc/self/maps") as mappings:
+        path = next(line.split()[-1] for line in mappings if "/libsqlite3.so" in line)
+    library, message = (
+        ctypes.CDLL(shutil.copy(path, directory.name), os.RTLD_DEEPBIND),
+        ctypes.c_char_p(),
+    )
+    library.sqlite3_open(b":memory:", ctypes.byref(database))
+    library.sqlite3_enable_load_extension(database, 1)
+    extension_path = os.environb[b"PAGEFORK_EXTENSION"]
+    library.sqlite3_load_extension(database, extension_path, None, ctypes.byref(message))
+    assert b"load a copy" in (message.value or b"")
+
+
+def run_sqlalchemy_recipe() -> None:
+    """Runs the manual's lines for branch names whose URLs have percent-encoded characters."""
+    with open("../../docs/clients.md") as manual:
+        recipe = "".join(line for line in manual if line.startswith("engine"))
+    for name in ["fix/issue#12", "m%61in"]:
+        variables = {"url": call_api("POST", BRANCHES_PATH, {"name": name})["url"]}
+        exec(f"import sqlalchemy\n{recipe}", variables)  # noqa: S102
+        with variables["engine"].begin() as connection:
+            connection.exec_driver_sql("CREATE TABLE t(a)")
+    assert query_hrana("SELECT name FROM sqlite_schema") == []
 
 
 if __name__ == "__main__":

@@ -3,7 +3,7 @@
 import os
 from concurrent.futures import ThreadPoolExecutor
 
-from sqlalchemy import create_engine, inspect, select, update
+from sqlalchemy import URL, create_engine, inspect, select, update
 from sqlalchemy.exc import IntegrityError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column
 
@@ -23,7 +23,8 @@ class Account(Base):
 
 load_extension()
 url = os.environ["DATABASE_URL"]
-engine = create_engine(f"sqlite:///file:{url}?vfs=pagefork&uri=true&timeout=100")
+query = {"vfs": "pagefork", "uri": "true", "timeout": "100"}
+engine = create_engine(URL.create("sqlite", database=f"file:{url}", query=query))
 Base.metadata.create_all(engine)
 assert inspect(engine).get_table_names() == ["accounts"]
 

@@ -5,6 +5,7 @@ use std::sync::{
 
 use pagefork_protocol::lookup::{LockOwner, ReleaseLock};
 use pagefork_types::TimelineId;
+use parking_lot::Mutex;
 
 use crate::{BranchAddress, Client};
 
@@ -22,6 +23,7 @@ pub(crate) struct LockState {
     pub is_released: AtomicBool,
     /// A renewal that reaches the leader after the commit takes the lock again.
     pub is_renewed: AtomicBool,
+    pub stall_check: Mutex<Box<dyn Fn() -> bool + Send>>,
 }
 
 impl BranchLock {
@@ -36,7 +38,14 @@ impl BranchLock {
             timeline_id: OnceLock::new(),
             is_released: is_deferred.into(),
             is_renewed: false.into(),
+            stall_check: Mutex::new(Box::new(|| false)),
         }))
+    }
+
+    /// Other writers may take the lock while `is_stalled` returns `true`. That is safe because the log
+    /// refuses a commit whose snapshot is no longer the head. Replaces the previous check.
+    pub fn set_stall_check(&self, is_stalled: impl Fn() -> bool + Send + 'static) {
+        *self.0.stall_check.lock() = Box::new(is_stalled);
     }
 
     /// Records that a commit has released the lock.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use pagefork_protocol::{
-    lookup::{LOCK_LEASE_DURATION, RenewLock},
+    lookup::{LOCK_LEASE_DURATION, ReleaseLock, RenewLock},
     record::{Record, STAGE_RENEWAL_INTERVAL},
     tenant::Principal,
 };
@@ -62,13 +62,20 @@ async fn renew_lock(lock: Weak<LockState>) {
             return;
         };
         lock.is_renewed.store(true, Ordering::Relaxed);
-        let timeline_id = lock.timeline_id.get().copied();
-        let request =
-            RenewLock { tenant_id: lock.branch.tenant_id, timeline_id, owner: lock.owner };
-        let partition_id = lock.branch.tenant_id.get_partition_id();
-        if let Err(error) = lock.client.0.cluster.submit_to_partition(partition_id, &request).await
-        {
-            tracing::debug!(%error, "cannot renew a branch lock");
+        let (tenant_id, owner) = (lock.branch.tenant_id, lock.owner);
+        let (cluster, partition_id) = (&lock.client.0.cluster, tenant_id.get_partition_id());
+        let is_stalled = lock.stall_check.lock()();
+        // The first renewal after a stall takes the lock again if it is free.
+        let result = if is_stalled {
+            cluster.submit_to_partition(partition_id, &ReleaseLock { tenant_id, owner }).await
+        } else {
+            let timeline_id = lock.timeline_id.get().copied();
+            cluster
+                .submit_to_partition(partition_id, &RenewLock { tenant_id, timeline_id, owner })
+                .await
+        };
+        if let Err(error) = result {
+            tracing::debug!(%error, is_stalled, "cannot renew or release a branch lock");
         }
     }
 }

@@ -10,7 +10,9 @@ use pagefork_protocol::{
 };
 use pagefork_scheduler::Priority;
 use pagefork_types::{Lsn, PageNumber, PageRange, Result, SegmentKey, TenantId};
+use parking_lot::Mutex;
 use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use crate::{
     Client, TenantQuota, change_index::Resolution, storage_reader::get_zero_page,
@@ -21,6 +23,8 @@ use crate::{
 const WRITTEN_PAGES_TIMEOUT: Duration = Duration::from_millis(10);
 /// A read for a running statement is slowed by up to this much before it is refused.
 const MAX_READ_QUOTA_DELAY: Duration = Duration::from_secs(10);
+/// With the renewal interval of a lock, less than its lease.
+const READ_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 const MAX_FORK_PAGE_COUNT: usize = 48;
 
@@ -29,7 +33,28 @@ const MAX_FORK_PAGE_COUNT: usize = 48;
 /// The position stays readable while a clone exists, unless its branch is purged: a snapshot that
 /// lives for more than a few seconds takes a lease. Drop it when its transaction ends.
 #[derive(Clone)]
-pub struct Snapshot(pub(crate) Arc<SnapshotState>);
+pub struct Snapshot(pub(crate) Arc<SnapshotState>, Arc<ReadStartTimes>);
+
+/// Of the unanswered requests to storage nodes.
+type ReadStartTimes = Mutex<Vec<Instant>>;
+
+struct PendingRead<'a>(&'a ReadStartTimes, Instant);
+
+impl<'a> PendingRead<'a> {
+    fn new(start_times: &'a ReadStartTimes) -> Self {
+        let now = Instant::now();
+        start_times.lock().push(now);
+        Self(start_times, now)
+    }
+}
+
+impl Drop for PendingRead<'_> {
+    fn drop(&mut self) {
+        let mut start_times = self.0.lock();
+        let index = start_times.iter().position(|time| *time == self.1);
+        start_times.swap_remove(index.expect("the read has added its start time"));
+    }
+}
 
 pub(crate) struct SnapshotState {
     pub client: Client,
@@ -46,7 +71,12 @@ impl Snapshot {
         if !matches!(state.info.engine, Engine::Postgres { .. }) {
             state.client.0.renewals.add_snapshot(&state);
         }
-        Self(state)
+        Self(state, Arc::default())
+    }
+
+    /// Returns whether a read has waited long for the storage nodes. A wait for the quota does not count.
+    pub fn has_stalled_read(&self) -> bool {
+        self.1.lock().iter().any(|start_time| start_time.elapsed() >= READ_STALL_TIMEOUT)
     }
 
     pub fn get_tenant_id(&self) -> TenantId {
@@ -249,6 +279,7 @@ impl Snapshot {
             let pages = request.page_numbers.iter().map(|&number| self.look_up_base_page(number));
             (request.fork_point_pages, base_pages) = pages.unzip();
         }
+        let _pending_read = PendingRead::new(&self.1);
         self.read_from_current_replicas(&request, &base_pages, segment.replicas).await
     }
 

@@ -4,7 +4,7 @@
 //! - The cache holds the bytes of the last snapshot, with this connection's later writes.
 //! - A transaction never continues on a new connection.
 
-use std::{ops::Range, time::Duration};
+use std::{collections::HashMap, ops::Range, time::Duration};
 
 use bytes::Bytes;
 use pagefork_protocol::file::{FileOperation, FileRequest, FileResponse, MAX_REQUEST_BYTES};
@@ -19,8 +19,12 @@ use crate::{
     block_cache::{BLOCK_BYTES, BlockCache},
     connection::{Connection, Endpoint, RESPONSE_TIMEOUT},
     error::{FileError, Result},
+    host::get_host,
 };
 
+/// The write and read versions, which are 2 in WAL mode and else 1.
+const FORMAT_VERSIONS: Range<usize> = 18..20;
+const MIN_PAGE_BYTES: usize = 512;
 const CHANGE_COUNTER: Range<usize> = 24..28;
 const MAX_WRITE_BYTES: usize = 65_536;
 /// A commit gets another second for this many bytes.
@@ -42,6 +46,8 @@ pub struct BranchFile {
     is_pager_stale: bool,
     has_snapshot: bool,
     writer: Option<Writer>,
+    /// By page number, for the roots of the indexes that the host's version of SQLite must not use.
+    root_page_errors: HashMap<u64, FileError>,
 }
 
 #[derive(Default)]
@@ -107,6 +113,7 @@ impl BranchFile {
             is_pager_stale: true,
             has_snapshot: false,
             writer: None,
+            root_page_errors: HashMap::new(),
         };
         file.begin_read()?;
         file.fetch_blocks(0..1)?;
@@ -127,8 +134,19 @@ impl BranchFile {
                 self.send_request(FileOperation::Begin)?
             }
         };
-        let Some(FileResponse::Begun(snapshot)) = response else {
-            return Err(self.reject_response());
+        self.root_page_errors.clear();
+        let snapshot = match response {
+            Some(FileResponse::Begun(snapshot)) => snapshot,
+            Some(FileResponse::BegunWithIndexes { snapshot, version_number, indexes }) => {
+                let host_version_number = get_host().version_number;
+                for index in indexes.iter().filter(|_| host_version_number != version_number) {
+                    let message = index.format_refusal(host_version_number, version_number);
+                    let error = FileError::new("invalid_argument", message);
+                    self.root_page_errors.insert(index.root_page_number.into(), error);
+                }
+                snapshot
+            }
+            _ => return Err(self.reject_response()),
         };
         for range in snapshot
             .changed_ranges
@@ -211,6 +229,12 @@ impl BranchFile {
             buffer.fill(INVALID_HEADER_BYTE);
             return Ok(buffer.len());
         }
+        // Every use of an index begins at its root page.
+        if buffer.len() >= MIN_PAGE_BYTES
+            && let Some(error) = self.root_page_errors.get(&(offset / buffer.len() as u64 + 1))
+        {
+            return Err(error.clone());
+        }
         let length = self.size_bytes.saturating_sub(offset).min(buffer.len() as u64) as usize;
         buffer[length..].fill(0);
         for (index, block_range, buffer_range) in
@@ -261,6 +285,11 @@ impl BranchFile {
         }
         let mut bytes = bytes.to_vec();
         self.cookie.convert_to_stored(&mut bytes, offset);
+        // The backup API copies the header of its source.
+        if offset == 0 && bytes.get(FORMAT_VERSIONS) == Some(&[2, 2]) {
+            bytes[FORMAT_VERSIONS].fill(1);
+            self.is_pager_stale = true;
+        }
         self.queue_write(bytes, offset)
     }
 

@@ -38,6 +38,8 @@ type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *con
 static HOST: OnceLock<Host> = OnceLock::new();
 
 pub struct Host {
+    api: *const *const c_void,
+    pub version_number: c_int,
     /// Opens everything that is not a branch.
     pub default_vfs: *mut sqlite3_vfs,
     pub vfs_register: unsafe extern "C" fn(*mut sqlite3_vfs, c_int) -> c_int,
@@ -70,10 +72,13 @@ unsafe impl Send for Host {}
 // SAFETY: as for `Send`.
 unsafe impl Sync for Host {}
 
-/// Returns the host that loaded the extension first.
-pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
+/// Returns `None`, and sets `error_message`, if another SQLite library has loaded the extension first.
+pub unsafe fn initialize_host(
+    api: *const *const c_void,
+    error_message: *mut *mut c_char,
+) -> Option<&'static Host> {
     // SAFETY: the caller passes the API table, whose entries have these types.
-    HOST.get_or_init(|| unsafe {
+    let host = HOST.get_or_init(|| unsafe {
         let vfs_find: unsafe extern "C" fn(*const c_char) -> *mut sqlite3_vfs =
             transmute_copy(&*api.add(VFS_FIND_INDEX));
         let version_number: unsafe extern "C" fn() -> c_int =
@@ -83,6 +88,8 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
             false => ptr::null(),
         };
         Host {
+            api,
+            version_number: version_number(),
             auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
             exec: transmute_copy(&*api.add(EXEC_INDEX)),
@@ -99,7 +106,17 @@ pub unsafe fn initialize_host(api: *const *const c_void) -> &'static Host {
             log: transmute_copy(&*api.add(LOG_INDEX)),
             uri_parameter: transmute_copy(&*api.add(URI_PARAMETER_INDEX)),
         }
-    })
+    });
+    if host.api != api && !error_message.is_null() {
+        let message = c"another SQLite library of this process has loaded the extension; load a copy of its file";
+        // SAFETY: as above. The calling library frees the message, so it must allocate it.
+        unsafe {
+            let mprintf: unsafe extern "C" fn(*const c_char, ...) -> *mut c_char =
+                transmute_copy(&*api.add(MPRINTF_INDEX));
+            *error_message = mprintf(message.as_ptr());
+        }
+    }
+    (host.api == api).then_some(host)
 }
 
 pub fn get_host() -> &'static Host {

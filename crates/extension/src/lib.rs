@@ -12,6 +12,7 @@ mod connection;
 mod error;
 mod host;
 mod io_methods;
+mod local_file;
 mod settings;
 mod vfs;
 
@@ -27,11 +28,15 @@ use rusqlite::ffi;
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn sqlite3_pagefork_init(
     _database: *mut ffi::sqlite3,
-    _error_message: *mut *mut c_char,
+    error_message: *mut *mut c_char,
     api: *const *const c_void,
 ) -> c_int {
     // SAFETY: by this function's contract.
-    match unsafe { vfs::register_vfs(host::initialize_host(api)) } {
+    let Some(host) = (unsafe { host::initialize_host(api, error_message) }) else {
+        return ffi::SQLITE_ERROR;
+    };
+    // SAFETY: `host` has the functions of the calling library.
+    match unsafe { vfs::register_vfs(host) } {
         ffi::SQLITE_OK => ffi::SQLITE_OK_LOAD_PERMANENTLY,
         code => code,
     }

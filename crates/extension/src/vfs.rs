@@ -20,6 +20,7 @@ use crate::{
     error::{FileError, Result},
     host::{Host, get_host},
     io_methods::{FileContent, OpenFile, report_error},
+    local_file::{SyncHook, install_sync_hook},
     settings::configure_connection,
 };
 
@@ -32,7 +33,8 @@ pub unsafe fn register_vfs(host: &Host) -> c_int {
     *RESULT_CODE.get_or_init(|| unsafe {
         let default_vfs = *host.default_vfs;
         let vfs = sqlite3_vfs {
-            szOsFile: default_vfs.szOsFile.max(size_of::<OpenFile>() as c_int),
+            szOsFile: (get_hook_offset() + size_of::<SyncHook>()).max(size_of::<OpenFile>())
+                as c_int,
             pNext: ptr::null_mut(),
             zName: c"pagefork".as_ptr(),
             xOpen: Some(open_file),
@@ -46,6 +48,13 @@ pub unsafe fn register_vfs(host: &Host) -> c_int {
             code => code,
         }
     })
+}
+
+/// A local file's [`SyncHook`] follows the state of the default VFS.
+fn get_hook_offset() -> usize {
+    // SAFETY: the default VFS lives as long as the process.
+    (unsafe { (*get_host().default_vfs).szOsFile } as usize)
+        .next_multiple_of(align_of::<SyncHook>())
 }
 
 /// Calls a method of the default VFS.
@@ -74,7 +83,11 @@ unsafe extern "C" fn open_file(
     // SAFETY: `file` has `szOsFile` bytes, and `name` and `output_flags` are null or valid.
     unsafe {
         let Some(url) = get_url(name) else {
-            return call_default_vfs!(xOpen(name, file, flags, output_flags));
+            let code = call_default_vfs!(xOpen(name, file, flags, output_flags));
+            if code == ffi::SQLITE_OK && flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {
+                install_sync_hook(file, file.byte_add(get_hook_offset()).cast());
+            }
+            return code;
         };
         (*file).pMethods = ptr::null();
         let content = if flags & ffi::SQLITE_OPEN_MAIN_DB != 0 {

@@ -266,6 +266,10 @@ impl EntryWriter<'_, '_> {
 }
 
 impl RowVisitor for EntryWriter<'_, '_> {
+    fn reserve_columns(&mut self, columns: &[Column]) -> SqlResult<()> {
+        Ok(self.output.reserve_columns(columns)?)
+    }
+
     fn visit_columns(&mut self, columns: &[Column]) {
         let json = &mut self.output.json;
         json.write_raw(r#"{"type":"step_begin","step":"#);

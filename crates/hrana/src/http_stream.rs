@@ -212,6 +212,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         }
     }
     active.stream.check_admission()?;
+    output.charge_errors()?;
     let lsn = active.stream.session.take_lsn();
     let baton = (!is_closed).then(|| active.suspend_stream(service, target));
     output.json.write_raw("],");

@@ -4,7 +4,7 @@ use base64::{engine::general_purpose::STANDARD, write::EncoderWriter};
 use bytes::Bytes;
 use pagefork_auth::get_public_code;
 use pagefork_sqlite::{Column, ExecutionSummary, Row, SqlError, StatementDescription, Value};
-use pagefork_types::{Result, ensure};
+use pagefork_types::{Result, ensure, error};
 use serde::Serialize;
 
 use crate::limits::{MAX_RESPONSE_BYTES, Permit, REQUEST_OVERHEAD_BYTES};
@@ -149,6 +149,15 @@ fn count_escaped_bytes(text: &str) -> usize {
     text.bytes().map(get_length).sum()
 }
 
+fn count_column_bytes(columns: &[Column]) -> usize {
+    let get_size = |column: &Column| {
+        r#"{"name":"","decltype":null},"#.len()
+            + count_escaped_bytes(&column.name)
+            + column.declared_type.as_deref().map_or(0, count_escaped_bytes)
+    };
+    columns.iter().map(get_size).sum()
+}
+
 /// A response buffer that is bounded and charged to its tenant.
 pub struct Output {
     pub json: JsonBuffer,
@@ -189,6 +198,30 @@ impl Output {
         self.permit.grow_to(length.next_multiple_of(CHARGE_STEP_BYTES))
     }
 
+    /// Precedes [`JsonBuffer::write_columns`].
+    pub fn reserve_columns(&mut self, columns: &[Column]) -> Result<()> {
+        self.reserve_bytes(count_column_bytes(columns))
+    }
+
+    /// Precedes [`JsonBuffer::write_description`].
+    pub fn reserve_description(&mut self, description: &StatementDescription) -> Result<()> {
+        let get_size = |name: &Option<String>| {
+            r#"{"name":null},"#.len() + name.as_deref().map_or(0, count_escaped_bytes)
+        };
+        let parameter_bytes: usize = description.parameter_names.iter().map(get_size).sum();
+        self.reserve_bytes(parameter_bytes + count_column_bytes(&description.columns))
+    }
+
+    /// Charges the error results of a complete response, which are written without a reservation.
+    pub fn charge_errors(&mut self) -> Result<()> {
+        if self.get_length() <= self.permit.get_amount() + CHARGE_STEP_BYTES {
+            return Ok(());
+        }
+        self.permit.grow_to(self.get_length()).map_err(|cause| {
+            error!(OutcomeUnknown, "the request has run, but its results were discarded: {cause}")
+        })
+    }
+
     /// After an error the output ends in a partial row.
     pub fn write_row(&mut self, row: &mut Row<'_>) -> Result<()> {
         self.json.write_raw("[");
@@ -224,6 +257,22 @@ mod tests {
         for text in ('\0'..='é').map(String::from) {
             assert_eq!(count_escaped_bytes(&text) + 2, serde_json::to_vec(&text).unwrap().len());
         }
+    }
+
+    #[test]
+    fn charge_the_error_results_of_unread_responses() {
+        let limit =
+            pagefork_sqlite::Limit { unit: "bytes", per_tenant: 1 << 20, per_node: 1 << 30 };
+        let limiter = crate::limits::Limiter::new(limit);
+        let create_response = || {
+            let mut output = Output::new(limiter.create_empty_permit(pagefork_types::TenantId(1)));
+            output.json.write_raw(&" ".repeat(600_000));
+            output.charge_errors().map(|()| output.take_bytes())
+        };
+        let response = create_response().unwrap();
+        assert!(create_response().is_err());
+        drop(response);
+        create_response().unwrap();
     }
 
     fn generate_value() -> impl Strategy<Value = Value<'static>> {

@@ -365,6 +365,10 @@ impl Stream {
                 self.begin_call();
                 let result = self.session.describe(sql).await;
                 self.finish_call("", result.as_ref().err());
+                let result = result.and_then(|description| {
+                    output.reserve_description(&description)?;
+                    Ok(description)
+                });
                 // The Rust and Python clients do not send a statement whose description has failed.
                 if let Err(error) = &result
                     && !self.session.is_autocommit()
@@ -713,6 +717,10 @@ struct ResultWriter<'a> {
 }
 
 impl RowVisitor for ResultWriter<'_> {
+    fn reserve_columns(&mut self, columns: &[Column]) -> SqlResult<()> {
+        Ok(self.output.reserve_columns(columns)?)
+    }
+
     fn visit_columns(&mut self, columns: &[Column]) {
         self.output.json.write_raw("{");
         self.output.json.write_columns(columns);

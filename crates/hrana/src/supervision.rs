@@ -70,6 +70,10 @@ impl<'a, V> AuthorizedVisitor<'a, V> {
 }
 
 impl<V: RowVisitor> RowVisitor for AuthorizedVisitor<'_, V> {
+    fn reserve_columns(&mut self, columns: &[Column]) -> SqlResult<()> {
+        self.visitor.reserve_columns(columns)
+    }
+
     fn visit_columns(&mut self, columns: &[Column]) {
         self.visitor.visit_columns(columns);
     }

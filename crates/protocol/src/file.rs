@@ -2,7 +2,7 @@
 //!
 //! It runs on a WebSocket at the branch's URL, with the token in the `Authorization` header. Each
 //! binary message is one [`FileRequest`] or [`FileResponse`] in the encoding of
-//! [`pagefork_types::codec`]. Any change to these types requires a new [`SUBPROTOCOL`].
+//! [`pagefork_types::codec`]. Any change to these types but a new last variant requires a new [`SUBPROTOCOL`].
 
 use std::{ops::Range, time::Duration};
 
@@ -65,6 +65,32 @@ pub enum FileResponse {
         code: String,
         message: String,
     },
+    /// Replaces `Begun` if the file has `indexes`, which only SQLite `version_number` may use.
+    BegunWithIndexes {
+        snapshot: FileSnapshot,
+        version_number: i32,
+        indexes: Vec<VersionDependentIndex>,
+    },
+}
+
+/// An index whose entries differ between versions of SQLite.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct VersionDependentIndex {
+    pub name: String,
+    /// SQLite's page numbers begin at 1.
+    pub root_page_number: u32,
+}
+
+impl VersionDependentIndex {
+    pub fn format_refusal(&self, client_version_number: i32, node_version_number: i32) -> String {
+        format!(
+            "index {:?} rounds or formats real numbers, which this program's SQLite \
+             (version_number={client_version_number}) and the query nodes' \
+             (version_number={node_version_number}) can do differently; use it through Hrana, or \
+             drop it through Hrana and index a STORED generated column",
+            self.name
+        )
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -25,7 +25,10 @@ use prometheus_client::{
     metrics::{counter::Counter, family::Family, gauge::Gauge},
     registry::Registry,
 };
-use rustix::process::{Resource, getrlimit};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Resource, getrlimit},
+};
 use tokio::{
     io::AsyncWriteExt,
     net::{TcpListener, TcpStream},
@@ -175,6 +178,21 @@ impl HttpServer {
     }
 }
 
+/// hyper does not read a socket, and so misses its end, while a pipelined request is in its buffer.
+async fn wait_for_disconnect(socket: BorrowedFd<'_>) {
+    const POLL_INTERVAL: Duration = Duration::from_secs(5);
+    #[cfg(target_os = "linux")]
+    const FLAGS: PollFlags = PollFlags::RDHUP;
+    #[cfg(not(target_os = "linux"))]
+    const FLAGS: PollFlags = PollFlags::HUP;
+    loop {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        if poll(&mut [PollFd::new(&socket, FLAGS)], Some(&Timespec::default())) == Ok(1) {
+            return;
+        }
+    }
+}
+
 async fn serve_connection(
     stream: TcpStream,
     tls_acceptor: Option<TlsAcceptor>,
@@ -251,6 +269,8 @@ async fn serve_connection(
     let result = tokio::select! {
         biased;
         result = &mut connection => result,
+        // SAFETY: `connection` owns the descriptor until it completes.
+        () = wait_for_disconnect(unsafe { BorrowedFd::borrow_raw(descriptor) }) => return Ok(()),
         _ = close_receiver => {
             std::pin::Pin::new(&mut connection).graceful_shutdown();
             (&mut connection).await

@@ -111,6 +111,9 @@ fn allocate_for_owner(owner: Option<&Context>, size: c_int, is_too_deep: bool) -
     });
     if let Some(owner) = owner.filter(|_| !block.is_null()) {
         owner.block_count.update(|count| count + 1);
+        if arena_owner.is_none() {
+            owner.global_blocks.borrow_mut().insert(block);
+        }
     }
     block
 }
@@ -138,11 +141,26 @@ unsafe extern "C" fn free_block(block: *mut c_void) {
         match owner.filter(|_| is_in_arena) {
             Some(owner) => owner.arena.free_block(start, get_layout(size_bytes).size()),
             None => {
-                owner.inspect(|owner| owner.memory.refund_bytes(size_bytes));
+                if let Some(owner) = owner {
+                    owner.memory.refund_bytes(size_bytes);
+                    owner.global_blocks.borrow_mut().remove(&block);
+                }
                 alloc::dealloc(start, get_layout(size_bytes));
             }
         }
     }
+}
+
+/// # Safety
+///
+/// SQLite must never again access a block of `owner`.
+pub(crate) unsafe fn free_all_blocks(owner: &Context) {
+    for block in owner.global_blocks.take() {
+        // SAFETY: the set has only live blocks.
+        unsafe { free_block(block) };
+    }
+    // The arena frees the others when it is dropped.
+    owner.block_count.set(0);
 }
 
 unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_void {
@@ -166,6 +184,9 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
         let new_block = run_allocation(owner, size_bytes, false, is_too_deep, allocate);
         if let Some(owner) = owner.filter(|_| !new_block.is_null()) {
             owner.memory.refund_bytes(previous_bytes - common_bytes);
+            let mut blocks = owner.global_blocks.borrow_mut();
+            blocks.remove(&block);
+            blocks.insert(new_block);
         }
         new_block
     }

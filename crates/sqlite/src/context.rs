@@ -2,11 +2,14 @@
 
 use std::{
     cell::{Cell, RefCell},
+    ffi::c_void,
     ptr::NonNull,
     sync::Arc,
 };
 
 use pagefork_types::TenantId;
+use rusqlite::ffi::sqlite3_file;
+use rustc_hash::FxHashSet;
 
 use crate::{
     SqlError, arena::Arena, database_file::DatabaseFile, engine::EngineState,
@@ -23,6 +26,9 @@ pub(crate) struct Context {
     pub arena: Arena,
     /// The heap blocks that SQLite holds for the connection.
     pub block_count: Cell<usize>,
+    /// Those of them that are outside the arena.
+    pub global_blocks: RefCell<FxHashSet<*mut c_void>>,
+    pub open_files: RefCell<Vec<*mut sqlite3_file>>,
     /// The first error of a callback since the statement began. SQLite sees only a result code, and
     /// ignores some of those.
     pub error: RefCell<Option<SqlError>>,
@@ -33,11 +39,13 @@ impl Context {
         self.error.borrow_mut().get_or_insert(error);
     }
 
+    /// Also releases the scan slot.
     pub fn release_lock(&self) {
-        if let Some(transaction) = &mut self.file.borrow_mut().transaction
-            && let Some(access) = &mut transaction.write_access
-        {
-            access.lock = None;
+        if let Some(transaction) = &mut self.file.borrow_mut().transaction {
+            transaction.read_ahead.finish_statement();
+            if let Some(access) = &mut transaction.write_access {
+                access.lock = None;
+            }
         }
     }
 }
@@ -59,6 +67,8 @@ impl ContextPointer {
             memory: engine.scratch_space.memory_budget.create_account(tenant_id),
             arena: Arena::new(),
             block_count: Cell::new(0),
+            global_blocks: RefCell::default(),
+            open_files: RefCell::default(),
             error: RefCell::new(None),
         }))))
     }

@@ -38,6 +38,8 @@ const MAX_STACKS_IN_USE: usize = 16_384;
 /// The allocator checks the time slice after this cost. An allocation costs its size and an overhead.
 const ALLOCATION_COST_PER_CHECK: usize = 64 << 10;
 const ALLOCATION_OVERHEAD_COST: usize = 256;
+/// A call is charged for the depth at which it allocates, rounded down to a multiple of this.
+const STACK_CHARGE_STEP_BYTES: usize = 64 << 10;
 const MAX_IDLE_STACKS: usize = 512;
 
 #[derive(Default)]
@@ -123,6 +125,40 @@ struct Frame {
     is_cancelled: Cell<bool>,
     /// Since the allocator last checked the time slice.
     allocation_cost: Cell<usize>,
+    charged_stack_bytes: Cell<usize>,
+}
+
+impl Frame {
+    fn charge_stack(&self) -> SqlResult<()> {
+        let depth_bytes = self.stack_base.saturating_sub(ptr::from_ref(&self).addr());
+        let size_bytes = depth_bytes - depth_bytes % STACK_CHARGE_STEP_BYTES;
+        if size_bytes > self.charged_stack_bytes.get() {
+            // SAFETY: by the contract of `run_call`.
+            unsafe { &*self.context }
+                .memory
+                .charge_bytes(size_bytes - self.charged_stack_bytes.get())?;
+            self.charged_stack_bytes.set(size_bytes);
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        if self.charged_stack_bytes.get() == 0 {
+            return;
+        }
+        // SAFETY: the context outlives the call, which has ended and left nothing on the stack.
+        unsafe {
+            (*self.context).memory.refund_bytes(self.charged_stack_bytes.get());
+            #[cfg(target_os = "linux")]
+            let _ = rustix::mm::madvise(
+                (self.stack_base - STACK_BYTES) as *mut _,
+                STACK_BYTES,
+                rustix::mm::Advice::LinuxDontNeed,
+            );
+        }
+    }
 }
 
 // SAFETY: only the task that owns the call accesses its frame.
@@ -190,6 +226,7 @@ impl Runner<'_> {
             yielder: Cell::new(ptr::null()),
             is_cancelled: Cell::new(false),
             allocation_cost: Cell::new(0),
+            charged_stack_bytes: Cell::new(0),
         };
         let mut call = Call {
             frame,
@@ -231,7 +268,7 @@ pub(crate) fn block_on<T: Send>(future: impl Future<Output = T> + Send) -> SqlRe
     output.ok_or_else(SqlError::create_cancellation)
 }
 
-fn get_active_interrupt<'a>() -> SqlResult<&'a Interrupt> {
+pub(crate) fn get_active_interrupt<'a>() -> SqlResult<&'a Interrupt> {
     let frame = get_active_frame().ok_or_else(SqlError::create_cancellation)?;
     // SAFETY: the runner, which owns the interrupt, is borrowed for as long as the frame exists.
     Ok(unsafe { &*frame.interrupt })
@@ -268,9 +305,10 @@ pub(crate) fn move_to_background() -> SqlResult<()> {
 }
 
 /// Lets the work yield that never reaches the progress handler, such as compilation, JSON functions
-/// and full-text queries. Fails if the running call was cancelled.
+/// and full-text queries. Fails if the running call was cancelled, or its stack exceeds a memory limit.
 pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
     let Some(frame) = get_active_frame() else { return Ok(()) };
+    frame.charge_stack()?;
     let cost = frame.allocation_cost.get() + size_bytes + ALLOCATION_OVERHEAD_COST;
     if cost < ALLOCATION_COST_PER_CHECK {
         frame.allocation_cost.set(cost);

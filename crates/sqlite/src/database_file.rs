@@ -24,8 +24,8 @@ use pagefork_types::{
 use rusqlite::ffi;
 
 use crate::{
-    SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, engine_tag::generate_tag,
-    read_ahead::ReadAhead, spill_file::ScratchSpace,
+    Interrupt, SqlError, SqlResult, coroutine, dirty_pages::DirtyPages, engine_tag::generate_tag,
+    interrupt::get_task_cancellation, read_ahead::ReadAhead, spill_file::ScratchSpace,
 };
 
 /// The header fields that a connection reads once: page size and reserved bytes; schema cookie,
@@ -119,7 +119,23 @@ impl Transaction {
             may_add_data: false,
         };
         transaction.discard_writes();
+        transaction.watch_progress(&Interrupt::default());
         transaction
+    }
+
+    /// The check succeeds while a storage read stalls, and once `interrupt` or the calling task is stopped.
+    pub fn create_stall_check(&self, interrupt: Interrupt) -> impl Fn() -> bool + use<> {
+        let (snapshot, interrupts) = (self.snapshot.clone(), [interrupt, get_task_cancellation()]);
+        move || {
+            snapshot.has_stalled_read() || interrupts.iter().any(|it| it.check_request().is_err())
+        }
+    }
+
+    /// Applies [`Self::create_stall_check`] to the transaction's lock, if it has one.
+    pub fn watch_progress(&self, interrupt: &Interrupt) {
+        if let Some(lock) = self.write_access.as_ref().and_then(|access| access.lock.as_ref()) {
+            lock.set_stall_check(self.create_stall_check(interrupt.clone()));
+        }
     }
 
     /// After a commit, describes the position of that commit.
@@ -241,6 +257,7 @@ impl Transaction {
                 return Err(self.record_conflict());
             }
             access.lock = Some(lock);
+            self.watch_progress(coroutine::get_active_interrupt()?);
         }
         self.is_writer = true;
         Ok(())

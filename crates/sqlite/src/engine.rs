@@ -11,8 +11,9 @@ use pagefork_scheduler::Isolation;
 use pagefork_types::{Error, RequestScope, Result, TenantId};
 
 use crate::{
-    Session, SessionState, coroutine::StackPool, memory::MemoryBudget, pool::ConnectionPool,
-    scheduler::Scheduler, spill_file::ScratchSpace, vfs,
+    Interrupt, Session, SessionState, coroutine::StackPool, interrupt::TASK_CANCELLATION,
+    memory::MemoryBudget, pool::ConnectionPool, scheduler::Scheduler, spill_file::ScratchSpace,
+    vfs,
 };
 
 #[derive(Clone, Debug)]
@@ -114,6 +115,8 @@ impl SqliteEngine {
         task: F,
     ) -> impl Future<Output = F::Output> {
         const MAX_SMALL_REQUEST_BYTES: usize = 4 << 10;
+        let (cancellation, guard) = Interrupt::create_with_guard();
+        let task = TASK_CANCELLATION.scope(cancellation, task);
         // A panic resumes in the caller, so it unwinds no frame of the scheduler.
         let task = Box::pin(AssertUnwindSafe(RequestScope::new(task)).catch_unwind());
         (self.0.scheduler.run_task(
@@ -122,7 +125,10 @@ impl SqliteEngine {
             request_bytes <= MAX_SMALL_REQUEST_BYTES,
             task,
         ))
-        .map(|result| result.unwrap_or_else(|payload| resume_unwind(payload)))
+        .map(|result| {
+            guard.disarm();
+            result.unwrap_or_else(|payload| resume_unwind(payload))
+        })
     }
 
     /// Returns the memory that idle connections use.

@@ -4,13 +4,17 @@
 //! so no connection of a query node keeps a schema across it.
 
 use std::{
+    collections::HashSet,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
-    file::{FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES},
+    file::{
+        FileOperation, FileRequest, FileResponse, FileSnapshot, MAX_READ_BYTES,
+        VersionDependentIndex,
+    },
     lookup::SnapshotInfo,
     tenant::Position,
 };
@@ -18,28 +22,36 @@ use pagefork_scheduler::Priority;
 use pagefork_types::{
     ErrorCode, Result, error, mix_bits,
     sqlite_free_space::FreeSpace,
-    sqlite_header::{HEADER_BYTES, SqliteHeader},
+    sqlite_header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
 };
 use rusqlite::ffi;
 use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
-    SqlError, SqlResult, SqliteEngine,
+    Arguments, Interrupt, SqlError, SqlResult, SqliteEngine,
+    connection::Connection,
     context::ContextPointer,
     coroutine,
     database_file::{Transaction, WriteAccess},
     engine_tag::IMPORT_COUNTER,
     erasure::{erase_free_space, read_free_space},
+    pragma::PragmaSettings,
+    sandbox::SqlSource,
     scheduler::set_task_priority,
     session::VALIDATION_INTERVAL,
     transfer::check_engine,
+    version_dependent_indexes::IndexScan,
 };
 
 /// SQLite's busy handler does not count this wait, and retries about twelve times a second.
 const LOCK_WAIT_DURATION: Duration = Duration::from_millis(25);
 const LOCK_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
+/// The B-tree of a corrupt schema can have an almost endless scan. The extension waits no longer than this.
+const SCHEMA_READ_TIMEOUT: Duration = Duration::from_secs(120);
 const MAX_CHANGED_RANGES: usize = 4096;
+/// Of the header field in which each commit stores the version of its SQLite.
+const VERSION_NUMBER_OFFSET: usize = 96;
 
 enum LockRequest {
     Waiting(AbortOnDropHandle<Result<(Snapshot, BranchLock)>>),
@@ -63,6 +75,9 @@ pub struct FileSession {
     write_error: Option<SqlError>,
     /// The first trunk of the freelist when the lock was taken.
     base_free_space: Option<FreeSpace>,
+    /// The file ID and the schema cookie that `dependent_indexes` describes.
+    schema_key: Option<((u64, u64), [u8; 4])>,
+    dependent_indexes: Vec<VersionDependentIndex>,
 }
 
 impl Drop for FileSession {
@@ -86,6 +101,8 @@ impl SqliteEngine {
             client_position: None,
             write_error: None,
             base_free_space: None,
+            schema_key: None,
+            dependent_indexes: Vec::new(),
         }
     }
 }
@@ -166,7 +183,10 @@ impl FileSession {
                 ranges.iter().map(|range| get_offset(range.start)..get_offset(range.end)).collect()
             });
         let transaction = Transaction::new(snapshot, None, self.engine.0.scratch_space.clone());
-        Ok(FileResponse::Begun(FileSnapshot {
+        if let Some(LockRequest::Granted(_, lock)) = &self.lock_request {
+            lock.set_stall_check(transaction.create_stall_check(Interrupt::default()));
+        }
+        let snapshot = FileSnapshot {
             file_id: (
                 self.branch.tenant_id.0,
                 mix_bits(info.timeline.id.0) ^ (info.attributes.engine_tag & IMPORT_COUNTER),
@@ -175,7 +195,85 @@ impl FileSession {
             size_bytes: self.transaction.insert(transaction).get_size_bytes(),
             is_writable: info.is_writable && self.position == Position::Head,
             changed_ranges,
-        }))
+        };
+        // The client gets no `changed_ranges` if this fails.
+        (self.update_dependent_indexes(snapshot.file_id).await)
+            .inspect_err(|_| (self.transaction, self.client_position) = (None, None))?;
+        if self.dependent_indexes.is_empty() {
+            return Ok(FileResponse::Begun(snapshot));
+        }
+        let (version_number, indexes) =
+            (rusqlite::version_number(), self.dependent_indexes.clone());
+        Ok(FileResponse::BegunWithIndexes { snapshot, version_number, indexes })
+    }
+
+    async fn update_dependent_indexes(&mut self, file_id: (u64, u64)) -> SqlResult<()> {
+        let schema_key = Some((file_id, self.read_header_field(SCHEMA_COOKIE.start).await?));
+        if self.schema_key != schema_key {
+            self.dependent_indexes = self.list_dependent_indexes().await?;
+            self.schema_key = schema_key;
+        }
+        Ok(())
+    }
+
+    async fn read_header_field(&mut self, offset: usize) -> SqlResult<[u8; 4]> {
+        let mut field = [0; 4];
+        self.run_call(|transaction| transaction.read_at(&mut field, offset as u64)).await?;
+        Ok(field)
+    }
+
+    /// Reads the schema with the transaction's writes. A corrupt one has no such index.
+    async fn list_dependent_indexes(&mut self) -> SqlResult<Vec<VersionDependentIndex>> {
+        let engine = self.engine.clone();
+        let runner = &mut engine.0.stacks.create_runner().await?;
+        // This setting skips the objects that this version of SQLite cannot parse.
+        let mut settings = PragmaSettings::default();
+        settings.0.insert("writable_schema".into(), "on".into());
+        let transaction = self.transaction.take().expect("the caller has read the header");
+        let mut connection = Connection::open(&engine.0, runner, transaction, &settings).await?;
+        let mut scan = IndexScan::default();
+        let query = async {
+            let mut statement =
+                connection.prepare_statement(runner, IndexScan::QUERY, SqlSource::Engine).await?;
+            connection.run_statement(runner, &mut statement, Arguments::default(), &mut scan).await
+        };
+        let result = time::timeout(SCHEMA_READ_TIMEOUT, query).await.unwrap_or_else(|_| {
+            Err(error!(Unavailable, "the schema was not read within {SCHEMA_READ_TIMEOUT:?}")
+                .into())
+        });
+        self.transaction = connection.get_context().file.take().transaction;
+        self.get_transaction()?.read_ahead.finish_statement();
+        match result {
+            Err(SqlError::Sql {
+                code: "SQLITE_CORRUPT" | "SQLITE_NOTADB" | "SQLITE_ERROR" | "SQLITE_TOOBIG",
+                ..
+            }) => Ok(scan.indexes),
+            result => result.map(|()| scan.indexes),
+        }
+    }
+
+    /// Fails if another version of SQLite has created a version-dependent index in the transaction.
+    async fn check_new_indexes(&mut self) -> SqlResult<()> {
+        let cookie = self.read_header_field(SCHEMA_COOKIE.start).await?;
+        let client_version =
+            i32::from_be_bytes(self.read_header_field(VERSION_NUMBER_OFFSET).await?);
+        let node_version = rusqlite::version_number();
+        if client_version == node_version || self.schema_key.is_some_and(|key| key.1 == cookie) {
+            return Ok(());
+        }
+        // Such a client cannot drop one of these indexes, so a name identifies it.
+        let indexes = self.list_dependent_indexes().await?;
+        let old_names: HashSet<_> =
+            self.dependent_indexes.iter().map(|index| &index.name).collect();
+        match indexes.iter().find(|index| !old_names.contains(&index.name)) {
+            Some(index) => Err(error!(
+                InvalidArgument,
+                "{}",
+                index.format_refusal(client_version, node_version)
+            )
+            .into()),
+            None => Ok(()),
+        }
     }
 
     async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
@@ -213,6 +311,7 @@ impl FileSession {
             self.lock_request = Some(LockRequest::Granted(head, lock));
             return Ok(FileResponse::Busy);
         }
+        lock.set_stall_check(self.get_transaction()?.create_stall_check(Interrupt::default()));
         let mut is_first_trunk = true;
         let should_read_trunk = move |_: &Transaction, _| std::mem::take(&mut is_first_trunk);
         self.base_free_space =
@@ -250,6 +349,7 @@ impl FileSession {
     }
 
     async fn commit(&mut self) -> SqlResult<FileResponse> {
+        self.check_new_indexes().await.inspect_err(|_| self.transaction = None)?;
         let base_free_space = self.base_free_space.take().unwrap_or_default();
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
@@ -294,7 +394,10 @@ impl FileSession {
             (engine.0.stacks.create_runner().await?, self.get_transaction()?);
         set_task_priority(Priority::from_protection(transaction.get_info().is_protected));
         // SAFETY: the session owns the context, and `function` runs only what a VFS callback runs.
-        unsafe { runner.run_call(context, || function(transaction)) }.await
+        let result = unsafe { runner.run_call(context, || function(transaction)) }.await;
+        // The client may now stay idle.
+        transaction.read_ahead.finish_statement();
+        result
     }
 
     fn get_transaction(&mut self) -> SqlResult<&mut Transaction> {

@@ -1,7 +1,7 @@
 //! Stops a statement with an error that SQLite recovers from. Dropping the statement's future instead
 //! fails every later callback, including those that roll back a temporary database.
 
-use tokio_util::sync::CancellationToken;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::{SqlError, SqlResult};
 
@@ -10,7 +10,24 @@ use crate::{SqlError, SqlResult};
 #[derive(Clone, Default)]
 pub struct Interrupt(Option<CancellationToken>);
 
+tokio::task_local! {
+    /// Requested when the caller has dropped the task, whose running poll may continue for long.
+    pub(crate) static TASK_CANCELLATION: Interrupt;
+}
+
+// Never inlined: it uses thread-local storage.
+#[inline(never)]
+pub(crate) fn get_task_cancellation() -> Interrupt {
+    TASK_CANCELLATION.try_with(Interrupt::clone).unwrap_or_default()
+}
+
 impl Interrupt {
+    /// Returns an interrupt that is requested when the guard is dropped.
+    pub(crate) fn create_with_guard() -> (Self, DropGuard) {
+        let token = CancellationToken::new();
+        (Self(Some(token.clone())), token.drop_guard())
+    }
+
     pub(crate) fn create_handle(&mut self) -> Self {
         Self(Some(self.0.get_or_insert_default().clone()))
     }

@@ -44,6 +44,7 @@ mod statement;
 mod temporary_file;
 mod transfer;
 mod value;
+mod version_dependent_indexes;
 mod vfs;
 
 pub use engine::{EngineConfig, SqliteEngine};

@@ -15,7 +15,7 @@ use crate::{Permit, memory::MemoryBudget};
 
 /// For prefetched pages. The scan's pager cache later grows to half as much.
 const RESERVED_BYTES: usize = 4 << 20;
-/// The running scan may belong to an endless statement, or to an idle client of the extension.
+/// The running scan may belong to an endless statement, or to an unread cursor.
 const WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 const MEMORY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 

@@ -54,7 +54,7 @@ pub(crate) fn may_have_returning_clause(sql: &str) -> bool {
 
 /// Words, quoted strings and single punctuation characters, without whitespace and comments.
 #[derive(Clone)]
-struct Tokens<'a>(&'a str);
+pub(crate) struct Tokens<'a>(pub &'a str);
 
 impl<'a> Iterator for Tokens<'a> {
     type Item = &'a str;
@@ -89,7 +89,7 @@ impl<'a> Iterator for Tokens<'a> {
 
 impl<'a> Tokens<'a> {
     /// Consumes the next token if it is one of `keywords`.
-    fn accept(&mut self, keywords: &[&str]) -> bool {
+    pub fn accept(&mut self, keywords: &[&str]) -> bool {
         let mut tokens = self.clone();
         let is_match = tokens.next().is_some_and(|token| is_any(token, keywords));
         if is_match {
@@ -126,7 +126,7 @@ impl<'a> Tokens<'a> {
     }
 }
 
-fn is_any(token: &str, keywords: &[&str]) -> bool {
+pub(crate) fn is_any(token: &str, keywords: &[&str]) -> bool {
     keywords.iter().any(|keyword| token.eq_ignore_ascii_case(keyword))
 }
 

@@ -14,8 +14,16 @@ use crate::{
     context::ContextPointer,
 };
 
+/// A statement keeps a copy of its column names, which is not charged, only up to this size.
+const MAX_CACHED_COLUMN_BYTES: usize = 4 << 10;
+
 /// Receives the result of a statement.
 pub trait RowVisitor: Send {
+    /// Precedes [`Self::visit_columns`] if there are columns. The statement fails with its error.
+    fn reserve_columns(&mut self, _columns: &[Column]) -> SqlResult<()> {
+        Ok(())
+    }
+
     /// Called once before any row, unless the statement fails first.
     fn visit_columns(&mut self, columns: &[Column]);
 
@@ -67,7 +75,9 @@ impl Row<'_> {
 
     pub fn iter_values(&mut self) -> impl ExactSizeIterator<Item = Value<'_>> {
         let statement = self.0.handle;
-        (0..self.0.columns.len() as c_int).map(move |index| {
+        // SAFETY: the handle is live.
+        let column_count = unsafe { ffi::sqlite3_column_count(statement.as_ptr()) };
+        (0..column_count).map(move |index| {
             // SAFETY: the statement is on a row until the borrow ends. Each value is read in its
             // own type, so a later read cannot convert it and free the bytes.
             unsafe {
@@ -153,6 +163,15 @@ impl Statement {
             }
         }
         &self.columns
+    }
+
+    pub fn release_large_columns(&mut self) {
+        let get_size = |column: &Column| {
+            column.name.len() + column.declared_type.as_ref().map_or(0, |it| it.len())
+        };
+        if self.columns.iter().map(get_size).sum::<usize>() > MAX_CACHED_COLUMN_BYTES {
+            (self.columns, self.columns_version) = (Vec::new(), None);
+        }
     }
 
     fn get_parameter_count(&self) -> usize {

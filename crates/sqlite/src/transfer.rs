@@ -6,7 +6,7 @@
 //!   Another follows if the file has a stale index.
 //! - An export reads one snapshot, which holds a lease until the stream is dropped.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
@@ -21,7 +21,9 @@ use pagefork_types::{
     sqlite_free_space::{FreeSpace, PageReferenceCheck, has_content},
     sqlite_header::{HEADER_BYTES, MAX_ROW_BYTES, SqliteHeader, check_completeness},
 };
+use parking_lot::Mutex;
 use roaring::RoaringBitmap;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -31,13 +33,15 @@ use crate::{
 };
 
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
+/// Other writers go first when an import has waited this long for its next chunk.
+const CHUNK_STALL_TIMEOUT: Duration = Duration::from_secs(10);
 const CONCURRENT_READ_COUNT: usize = 6;
 /// Covers the chunks of an import, or the reads of an export, that are in flight.
 const MAX_BUFFER_BYTES: u64 = 8 << 20;
 /// The B-tree header of `sqlite_schema` begins like this if it is a leaf without cells.
 const EMPTY_SCHEMA_PREFIX: [u8; 5] = [13, 0, 0, 0, 0];
 
-/// The right to import into a branch that is empty. Other writers wait until it is dropped.
+/// The right to import into a branch that is empty. Other writers wait until it is dropped or stalls.
 pub struct DatabaseImport {
     engine: SqliteEngine,
     branch: BranchAddress,
@@ -53,6 +57,8 @@ impl SqliteEngine {
     pub async fn begin_import(&self, branch: &BranchAddress) -> Result<DatabaseImport> {
         let (base, lock) = self.0.client.lock_branch(branch, LOCK_TIMEOUT).await?;
         check_engine(&base)?;
+        let snapshot = base.clone();
+        lock.set_stall_check(move || snapshot.has_stalled_read());
         ensure!(
             base.get_info().attributes.page_count == 0
                 || base.read_page(0).await?[HEADER_BYTES..].starts_with(&EMPTY_SCHEMA_PREFIX)
@@ -161,6 +167,17 @@ impl DatabaseImport {
         create_key: impl FnOnce() -> Option<IdempotencyKey>,
     ) -> Result<(Lsn, u64)> {
         let page_size = self.base.get_info().layout.page_size as usize;
+        let wait_start_time = Arc::new(Mutex::new(None::<Instant>));
+        let (start_time, snapshot) = (wait_start_time.clone(), self.base.clone());
+        self.lock.set_stall_check(move || {
+            snapshot.has_stalled_read()
+                || start_time.lock().is_some_and(|time| time.elapsed() >= CHUNK_STALL_TIMEOUT)
+        });
+        let mut chunks = stream::poll_fn(move |context| {
+            let (poll, mut start_time) = (chunks.poll_next_unpin(context), wait_start_time.lock());
+            *start_time = poll.is_pending().then(|| start_time.unwrap_or_else(Instant::now));
+            poll
+        });
         let mut buffer = Vec::new();
         while buffer.len() < HEADER_BYTES
             && let Some(chunk) = chunks.try_next().await?

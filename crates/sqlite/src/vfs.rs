@@ -122,6 +122,7 @@ unsafe extern "C" fn open_file(
         };
         let base = sqlite3_file { pMethods: &FILE_METHODS };
         file.cast::<OpenFile>().write(OpenFile { base, context, temporary_file });
+        context.open_files.borrow_mut().push(file);
         if !output_flags.is_null() {
             *output_flags = flags;
         }
@@ -155,9 +156,13 @@ unsafe extern "C" fn get_full_path(
     ffi::SQLITE_OK
 }
 
-unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
+pub(crate) unsafe extern "C" fn close_file(file: *mut sqlite3_file) -> c_int {
     // SAFETY: `open_file` initialized the file, and SQLite closes it once.
-    unsafe { file.cast::<OpenFile>().drop_in_place() };
+    unsafe {
+        let context = &*(*file.cast::<OpenFile>()).context;
+        context.open_files.borrow_mut().retain(|open_file| *open_file != file);
+        file.cast::<OpenFile>().drop_in_place();
+    }
     ffi::SQLITE_OK
 }
 
@@ -291,6 +296,8 @@ unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, _level: c_int) -> c_in
         run_method(file, ffi::SQLITE_IOERR_UNLOCK, |context, temporary_file| {
             if temporary_file.is_none()
                 && let Some(transaction) = &mut context.file.borrow_mut().transaction
+                // The writes of a file session's transaction are not this connection's.
+                && transaction.is_writer
             {
                 transaction.discard_writes();
             }

@@ -129,6 +129,31 @@ async fn forget_the_pages_of_a_purged_tenant() {
 }
 
 #[tokio::test]
+async fn refuse_only_version_dependent_indexes() {
+    run_python_scenario("use_expression_indexes").await;
+}
+
+#[tokio::test]
+async fn end_the_busy_timeout_of_an_attached_branch() {
+    run_python_scenario("time_out_attached_writer").await;
+}
+
+#[tokio::test]
+async fn back_up_a_wal_database_into_a_branch() {
+    run_python_scenario("back_up_wal_database").await;
+}
+
+#[tokio::test]
+async fn sync_the_output_of_vacuum_into() {
+    run_python_scenario("sync_vacuum_output").await;
+}
+
+#[tokio::test]
+async fn refuse_a_second_sqlite_library() {
+    run_python_scenario("load_from_second_library").await;
+}
+
+#[tokio::test]
 async fn report_refusals() {
     run_python_scenario("report_refusals").await;
 }
@@ -192,6 +217,11 @@ async fn run_orm(program: &str, arguments: &[&str], table: &str) {
 #[tokio::test]
 async fn run_sqlalchemy() {
     run_orm(PYTHON_PATH, &["extension_sqlalchemy.py"], "accounts").await;
+}
+
+#[tokio::test]
+async fn open_percent_encoded_branches_with_sqlalchemy() {
+    run_python_scenario("run_sqlalchemy_recipe").await;
 }
 
 #[tokio::test]

@@ -276,3 +276,42 @@ async fn displace_the_oldest_of_many_long_headers() {
     connection.read_exact(&mut status_line).await.unwrap();
     assert_eq!(&status_line, b"HTTP/1.1 200");
 }
+
+#[tokio::test]
+async fn count_column_names_in_the_response_limit() {
+    let fixture = Fixture::start().await;
+    let (client, name) = (&fixture.clients[0], "\x01".repeat(4000));
+    let sql = format!("SELECT {} FROM (SELECT 1 AS [{name}]) LIMIT 0", ["*"; 2000].join(","));
+    for request in [create_execute(&sql), json!({"type": "describe", "sql": sql})] {
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(client, &[request]).await;
+        assert_eq!(results[0]["error"]["code"], "too_large");
+    }
+    let body = json!({"batch": create_batch(&[&sql])});
+    let response = post_body(client, &format!("{MAIN_PATH}v3/cursor"), body).await;
+    assert!(String::from_utf8_lossy(&response.body).contains("too_large"));
+}
+
+#[tokio::test]
+async fn stop_a_statement_whose_client_disconnects_after_pipelined_input() {
+    let fixture = Fixture::start().await;
+    let body =
+        json!({"requests": [create_execute("BEGIN IMMEDIATE"), create_execute(ENDLESS_QUERY)]})
+            .to_string();
+    let request = format!(
+        "POST {MAIN_PATH}v3/pipeline HTTP/1.1\r\nAuthorization: Bearer {}\r\n\
+         Content-Length: {}\r\n\r\n{body}\r\n",
+        fixture.token,
+        body.len()
+    );
+    let address = fixture.cluster.get_description().query_urls[0].replace("http://", "");
+    let mut socket = TcpStream::connect(address).await.unwrap();
+    socket.write_all(request.as_bytes()).await.unwrap();
+    let is_locked = async || {
+        let requests = ["PRAGMA busy_timeout = 0", "DELETE FROM items"].map(create_execute);
+        let results = HttpStream::new(MAIN_PATH).run_pipeline(&fixture.clients[1], &requests).await;
+        results[1]["error"]["code"] == "SQLITE_BUSY"
+    };
+    wait_until(&is_locked, TEST_TIMEOUT).await;
+    drop(socket);
+    wait_until(async || !is_locked().await, TEST_TIMEOUT).await;
+}

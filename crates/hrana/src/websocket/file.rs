@@ -1,6 +1,6 @@
 //! The socket of the SQLite extension. See [`pagefork_protocol::file`].
 
-use std::sync::Arc;
+use std::{pin::pin, sync::Arc};
 
 use axum::{
     http::{header, request::Parts},
@@ -64,6 +64,20 @@ pub async fn accept_file_upgrade(service: Arc<Service>, parts: &mut Parts) -> Sq
     Ok(response)
 }
 
+/// Applies the timeouts of an idle client to `send`, which waits while the client does not read.
+async fn wait_for_client(
+    send: impl Future<Output = Result<()>>,
+    release_locks: impl FnOnce(),
+) -> Result<()> {
+    let mut send = pin!(send);
+    if let Ok(result) = time::timeout(LOCK_IDLE_TIMEOUT, &mut send).await {
+        return result;
+    }
+    release_locks();
+    (time::timeout(IDLE_TIMEOUT - LOCK_IDLE_TIMEOUT, send).await)
+        .map_err(|_| error!(Unavailable, "the client read no response for {IDLE_TIMEOUT:?}"))?
+}
+
 struct FileSocket {
     web_socket: WebSocket,
     /// It never shrinks, because the socket's write buffer keeps the size of the longest message.
@@ -116,7 +130,11 @@ impl FileSocket {
             (response, session) =
                 service.engine.run_task(target.branch.tenant_id, &target.quota, task).await;
             if let Some(response) = response {
-                self.send_response(response).await?;
+                let release_locks = || {
+                    session.cancel_lock_request();
+                    session.release_lock();
+                };
+                wait_for_client(self.send_response(response), release_locks).await?;
             }
             *is_committing = false;
             if matches!(operation, FileOperation::Lock) {
@@ -179,5 +197,19 @@ impl FileSocket {
         });
         (self.web_socket.send(Message::binary(codec::encode(&response))).await)
             .map_err(|cause| error!(Unavailable, "cannot send a response: {cause}"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn time_out_a_response_that_the_client_does_not_read() {
+        let (start_time, mut release_delay) = (Instant::now(), None);
+        let release_locks = || release_delay = Some(start_time.elapsed());
+        let send = wait_for_client(std::future::pending(), release_locks);
+        time::timeout(2 * IDLE_TIMEOUT, send).await.unwrap().unwrap_err();
+        assert_eq!((release_delay, start_time.elapsed()), (Some(LOCK_IDLE_TIMEOUT), IDLE_TIMEOUT));
     }
 }

@@ -132,7 +132,8 @@ async fn run_job(
                 Box::pin(abort_stopped_job(&mut stream, &request, &store, error)).await;
             }
             queue.finish_job(&mut stream).await;
-            match result.unwrap_or_else(|error| Err(error.into())) {
+            let result = result.unwrap_or_else(|error| Err(error.into()));
+            match result.and_then(|()| Ok(output.charge_errors()?)) {
                 Ok(()) => {
                     output.json.write_raw("}");
                     responder.send_message(output.take_bytes());

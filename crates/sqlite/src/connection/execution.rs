@@ -5,6 +5,7 @@ use std::{
     ptr::{self, NonNull},
 };
 
+use pagefork_types::error;
 use rusqlite::ffi;
 
 use super::{Connection, DatabaseHandle};
@@ -104,7 +105,17 @@ impl Connection {
         let mut code = self.step_statement(runner, statement.handle).await;
         self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
         if self.has_called_visitor {
-            visitor.visit_columns(statement.get_columns());
+            let columns = statement.get_columns();
+            let result = if columns.is_empty() { Ok(()) } else { visitor.reserve_columns(columns) };
+            let result = result.map(|()| visitor.visit_columns(columns));
+            statement.release_large_columns();
+            if let Err(mut error) = result {
+                if code == ffi::SQLITE_DONE && !statement.is_read_only() && self.is_autocommit() {
+                    let message = "the write succeeded, but its columns were not sent";
+                    error = error!(OutcomeUnknown, "{message}: {error}").into();
+                }
+                self.get_context().record_error(error);
+            }
         }
         while code == ffi::SQLITE_ROW {
             // An integrity check reports a failed read as a row that describes corruption.

@@ -16,6 +16,7 @@ use rusqlite::ffi;
 use self::statement_cache::StatementCache;
 use crate::{
     SqlError, SqlResult,
+    allocator::free_all_blocks,
     context::{Context, ContextPointer},
     coroutine::Runner,
     counters::{SessionCounters, load_counters, read_counters},
@@ -23,11 +24,16 @@ use crate::{
     engine::EngineState,
     pragma::{PragmaSettings, get_default_value},
     sandbox::{SqlSource, configure_option, install_sandbox},
-    vfs::{DATABASE_NAME, VFS_NAME},
+    vfs::{DATABASE_NAME, VFS_NAME, close_file},
 };
 
 /// A schema that one timeline alone uses is worth keeping after this many transactions.
 const ESTABLISHED_TRANSACTION_COUNT: u32 = 64;
+
+unsafe extern "C" {
+    /// The bindings omit it. `sqlite3_close` would allocate an error message if it cannot close.
+    fn sqlite3_close_v2(database: *mut ffi::sqlite3) -> c_int;
+}
 
 #[derive(Clone, Copy)]
 struct DatabaseHandle(*mut ffi::sqlite3);
@@ -64,7 +70,14 @@ impl Drop for Connection {
         // SAFETY: the handle is null or owned. The context is freed only if SQLite has released
         // every block that is charged to it, its open files included.
         unsafe {
-            ffi::sqlite3_close(self.database.as_ptr());
+            sqlite3_close_v2(self.database.as_ptr());
+            // Virtual tables whose statements refer to each other keep the connection open forever.
+            // Without a shared cache and `SQLITE_ENABLE_MEMORY_MANAGEMENT`, no global state points to it.
+            let open_files = self.get_context().open_files.take();
+            if !open_files.is_empty() {
+                open_files.into_iter().for_each(|file| _ = close_file(file));
+                free_all_blocks(self.get_context());
+            }
             self.get_context().file.take();
             if self.get_context().block_count.get() == 0 {
                 drop(Box::from_raw(self.context.as_ptr()));

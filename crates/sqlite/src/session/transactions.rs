@@ -8,7 +8,7 @@ use rusqlite::ffi;
 
 use super::{Session, TransactionState};
 use crate::{
-    SqlResult,
+    Interrupt, SqlResult,
     connection::{Connection, get_shareable_tag},
     coroutine::Runner,
     database_file::{Transaction, WriteAccess, convert_lock_error},
@@ -130,6 +130,7 @@ impl Session {
         let connection = self.connection.as_mut().expect("an open transaction has a connection");
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.busy_timeout = busy_timeout;
+            transaction.watch_progress(&self.interrupt);
         }
         if connection.settings != self.state.settings {
             Box::pin(connection.restore_settings(runner, &self.state.settings)).await?;
@@ -160,6 +161,7 @@ impl Session {
         let mut has_conflict = false;
         if let Some(mut transaction) = connection.get_transaction() {
             transaction.read_ahead.finish_statement();
+            transaction.watch_progress(&Interrupt::default());
             has_conflict = std::mem::take(&mut transaction.has_conflict) && !has_called_visitor;
             let lsn =
                 if transaction.is_committed { &mut self.commit_lsn } else { &mut self.read_lsn };

@@ -3,9 +3,11 @@
 
 mod execution;
 mod functions;
+mod memory_limits;
 mod pooling;
 mod sandbox;
 mod scheduling;
+mod stalled_locks;
 mod store;
 mod transactions;
 

@@ -42,6 +42,8 @@ pub struct StoreState {
     events: Vec<(Lsn, TimelineEvent)>,
     /// Clearing this releases every lock, as a leader change does.
     pub locks: HashMap<LockOwner, OwnedMutexGuard<()>>,
+    /// Page reads wait while a test holds this.
+    pub read_lock: Arc<tokio::sync::Mutex<()>>,
     pub lookup_count: usize,
     pub commit_count: usize,
     pub read_request_count: usize,
@@ -202,6 +204,8 @@ async fn lock_and_append(state: SharedState, request: LockAndAppend) -> Result<A
 }
 
 async fn read_pages(state: SharedState, request: ReadPages) -> Result<PageBatch> {
+    let read_lock = state.lock().read_lock.clone();
+    drop(read_lock.lock().await);
     let mut state = state.lock();
     state.read_request_count += 1;
     let (pages, first_unreadable_page) =

@@ -31,15 +31,16 @@ async fn look_up_once_and_commit_once_per_transaction() {
         ("VACUUM", 1),
     ] {
         (store.get_state().lookup_count, store.get_state().commit_count) = (0, 0);
-        run_script(&mut store.open_cold_session("main"), script).await;
+        let (mut session, start_time) =
+            (store.open_cold_session("main"), std::time::Instant::now());
+        run_script(&mut session, script).await;
+        // An open transaction repeats its lookup after each second.
+        let max_lookup_count = 1 + start_time.elapsed().as_secs() as usize;
+        wait_until(async || store.get_state().locks.is_empty(), TEST_TIMEOUT).await;
         let state = store.get_state();
-        assert_eq!(
-            (state.lookup_count, state.commit_count),
-            (1, expected_commit_count),
-            "{script}"
-        );
+        assert!((1..=max_lookup_count).contains(&state.lookup_count), "{script}");
+        assert_eq!(state.commit_count, expected_commit_count, "{script}");
     }
-    wait_until(async || store.get_state().locks.is_empty(), TEST_TIMEOUT).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,7 @@
 """A query node's fault delays other nodes' writers for at most 3 s, and requests through a connected node succeed.
 
-Query node 1 is partitioned from the storage nodes only. Its writers take the branch's write lock and renew it while their page reads
-time out, so writers on the fully connected query node 0 fail. The control also partitions node 1 from the log nodes. Requires root.
+Query node 1 is partitioned from the storage nodes only. Its eight writers each hold the branch's write lock until a page read
+stalls, so writers on the fully connected query node 0 fail. The control also partitions node 1 from the log nodes. Requires root.
 """
 
 import threading
@@ -31,7 +31,8 @@ def main() -> None:
                     client.execute_sql("acme", "main", "INSERT INTO t VALUES (1)", token=token, url=faulty_node.url)
                 time.sleep(0.05)
 
-        threading.Thread(target=write_through_faulty_node, daemon=True).start()
+        for _ in range(8):
+            threading.Thread(target=write_through_faulty_node, daemon=True).start()
         commit_count, errors, max_seconds = 0, [], 0.0
         while (start_time := time.monotonic()) < deadline:
             try:
