@@ -1,41 +1,59 @@
-# Positions between a fork point and the fork's creation resolved unpredictably
+# Positions between a fork's history entries could not be forked
 
-Found by model testers of the fixes to the catalog.
+Found by a model tester of the fixes to the catalog and backups.
 
 ## Symptom
 
-[An earlier fix](bug-position-before-branch-creation.md) refused these positions on every fork, although the manual promised every position between the
-entries of a history. The second attempt refused them only under reused names, but also under any name after an upgrade, a forced recovery, or about
-5,000 deletions. The simulator's model had been loosened to accept either answer.
+A fork with a name that had never been used gave 410 for the LSNs between its fork point and its creation.
 
 ## Cause
 
-Two promises conflict. A read at P never returns other data than that of P, so a name that had other data at P must refuse it. Every position between
-history entries can be forked, so it must not. The second attempt limited the conflict to reused names, with a record of the last 1,024 released names and
-4,096 hashes. No such record can be complete: earlier releases kept none, a forced recovery loses its end, and branch jobs release millions of names within
-one retention period.
+[An earlier fix](bug-position-before-branch-creation.md) refused them on every timeline, and the simulator's model had been changed to accept that.
 
 ## Fix
 
-A branch has no position at which it did not exist. The LSNs between its fork point and its creation or reset, those between its last commit and an
-undelete, and the corresponding times give 410, whatever its name was used for.
-
-The first promise stays, because breaking it lets a reset to a time silently install the parent's data. The manual's second is corrected. That loses no
-data: each refused position equals the fork point or the commit before it, and no history entry or `previous_lsn` lies in such a range.
-
-`name_history.rs` remains only to replay the entries of the second rules version, where a refusal decides later LSNs. The third version empties it.
-Undeletes of earlier versions keep the ranges that those recorded. After 16 undeletes without a commit, further ones extend the last range.
+A tenant records the LSN and time at which each of its last 1,024 released names lost a timeline, for the retention period.
+A fork refuses only the positions up to its
+name's last release. Up to 4,096 evicted names keep only their hash, and share an upper bound.
+One bound applies to every name after that set overflows, and another to the time before an upgrade or a forced recovery.
+The model accepts a refusal only under a name that had another timeline, or before a release of that name that may have been evicted.
+It requires it where that timeline is known to have had the position.
 
 ## Rejected options
 
-Resolving all of them, as 35b8736 did, restores the wrong answer. Making a fork's `fork_lsn` its creation LSN closes the range only for forks at the head.
+A record of every purged name grows without bound. Applying the evicted releases' bound to every name failed the fault test.
+Consulting the records at each read would let later evictions shorten the history of an existing branch.
 
 ## Tests
 
-`resolve_the_fork_point_and_each_position_since_the_creation_of_any_name` and `refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete` in
-the catalog's tests. The simulator knows each range's LSNs, requires the refusal inside it and forbids it outside. It allows both answers only for a time within,
-or a lookup concurrent with, the request that bounds the range.
+`resolve_positions_at_which_the_name_had_no_other_timeline` and `refuse_positions_of_an_expired_name_after_its_eviction_or_an_upgrade` in the
+catalog's tests, and the simulator.
 
 ## Cost
 
-A fork with a new name refuses these positions too. Each undelete stores one range. A deletion no longer updates two indexes.
+Two index entries for each recorded name. A fork with refused positions allocates its commit state at once. Positions below the two bounds are
+refused for unused names too.
+
+Seed 68 of the simulator's `scripts` mode then found a refused time at which the timeline did have its name: the ranges of its reset and of
+its later undelete had been merged. Up to 16 of them now stay apart. `resolve_a_time_between_a_reset_and_its_timelines_undelete` failed
+without that.
+
+## A regression: refusing the positions under every name
+
+A model tester of the fixes to PostgreSQL found it as `fork_refuses_retained_position`. To make the answer independent of upgrades and of other names,
+1704314 refused every position between a fork point and the fork's creation, and between a last commit and an undelete. It also changed the manual and the model.
+That broke the promise of retention in ordinary use, and `pagefork fault-test --duration 5` failed 5 of 5 runs. The rule above is restored, with two additions:
+
+- A generated name contains its fork's LSN, so only a client that chose such a name in advance can have released it. One more bound records those
+  releases. Branch jobs with generated names are therefore unaffected by the overflow.
+  `refuse_positions_of_a_generated_name_only_if_a_client_used_it` tests both sides.
+- The model also requires the refusal after an undelete into a reused name, and forbids it for a time between the fork point and the creation of an unused name.
+
+`resolve_positions_before_an_undelete_under_the_same_name` covers the plain undelete.
+
+## Still open
+
+A name that a client chose counts as reused before the upgrade from 0.1.0, which recorded no names, before a forced recovery, which loses the last
+ones, and before an overflow. So does a deleted branch's own name after 1,024 other releases. In the first two cases the information does not exist, and
+resolving the position could give a wrong answer. The others need memory for each name. The data stays readable at the fork point or the last commit.
+The `expect_failure_unused_name_*` tests show the upgrade and the overflow.

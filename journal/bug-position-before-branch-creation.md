@@ -12,11 +12,11 @@ The positions between a timeline's fork point and its creation were refused only
 
 ## Fix
 
-They give 410. The fork point stays readable.
+They give 410 if the name [may have had another timeline](bug-fork-positions-refused.md) then. The fork point stays readable.
 
 ## Rejected options
 
-Refusing them only under reused names [was unpredictable](bug-fork-positions-refused.md).
+Refusing them on every timeline broke forks between the entries of a history.
 
 ## Tests
 

@@ -13,7 +13,8 @@ An undeleted timeline resolved the positions at which it had been deleted. A for
 
 ## Fix
 
-A branch refuses [the positions at which it did not exist](bug-fork-positions-refused.md).
+An undelete into a name that another timeline had last refuses the LSNs after its head, and the times from its deletion on, up to
+[that name's release](bug-fork-positions-refused.md). No data becomes unreachable, because those positions equal the head.
 
 No fix exists for a successor's fork point, or for the history that an undeleted branch had under another name. A client of the former `preview` and a
 client of the new one send the same request for `/db/acme/preview/at/P/`, with the same tenant token. The first needs an error. The second needs the fork
@@ -31,4 +32,4 @@ Refusing those positions breaks that undo, and the purpose of an undelete. Movin
 
 ## Cost
 
-One range for each undelete.
+One range for each such undelete.

@@ -15,7 +15,6 @@ use pagefork_types::{
 
 use crate::{
     RulesVersion, Tenant,
-    absent_positions::NameRelease,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
     nested_names::NameRule,
     tenant::{ApplyContext, validate_duration},
@@ -111,7 +110,12 @@ impl Tenant {
             state,
         };
         self.attach_branch(timeline_id, branch);
-        self.record_ambiguous_range(timeline_id, Timestamp(0), Lsn(timeline_id.0));
+        self.record_ambiguous_range(
+            timeline_id,
+            Timestamp(0),
+            Lsn(timeline_id.0),
+            context.rules_version,
+        );
         self.usage.fork_count += 1;
         Ok(self.create_branch_outcome(timeline_id, true))
     }
@@ -219,7 +223,12 @@ impl Tenant {
         let timeline_id = self.create_timeline(fork_point, context);
         self.retire_branch(replaced_timeline_id, true, restorable_until, context);
         self.attach_branch(timeline_id, branch);
-        self.record_ambiguous_range(timeline_id, Timestamp(0), Lsn(timeline_id.0));
+        self.record_ambiguous_range(
+            timeline_id,
+            Timestamp(0),
+            Lsn(timeline_id.0),
+            context.rules_version,
+        );
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 
@@ -342,12 +351,7 @@ impl Tenant {
             branch.id = BranchId(lsn.0);
         }
         self.attach_branch(timeline_id, branch);
-        if context.rules_version >= RulesVersion::V3 {
-            let end = NameRelease { lsn: Lsn(lsn.0 - 1), time: context.now };
-            self.add_ambiguous_range(timeline_id, deleted_at, end);
-        } else {
-            self.record_ambiguous_range(timeline_id, deleted_at, lsn);
-        }
+        self.record_ambiguous_range(timeline_id, deleted_at, lsn, context.rules_version);
         Ok(self.create_branch_outcome(timeline_id, false))
     }
 

@@ -7,7 +7,6 @@
 //! - A [`RetentionSnapshot`](pagefork_protocol::retention::RetentionSnapshot) contains every position
 //!   that any later record or lookup accepts.
 
-mod absent_positions;
 mod access;
 mod backup_restore;
 mod branches;

@@ -194,7 +194,7 @@ impl Tenant {
                 lsn if lsn.0 < timeline_id.0 && rules_version >= RulesVersion::V2 => {
                     lsn.min(fork_lsn)
                 }
-                lsn => (self.find_ambiguous_range(timeline, Position::Lsn(lsn), rules_version))
+                lsn => (self.find_ambiguous_range(timeline, Position::Lsn(lsn)))
                     .filter(|_| rules_version >= RulesVersion::V2)
                     .map_or(lsn, |range| range.head_lsn),
             },
@@ -211,10 +211,10 @@ impl Tenant {
             "lsn={lsn} precedes the branch's fork_lsn={fork_lsn}"
         );
         ensure!(
-            self.find_ambiguous_range(timeline, position, rules_version).is_none(),
+            self.find_ambiguous_range(timeline, position).is_none(),
             PositionNotRetained,
-            "the position precedes the branch's reset, creation or undelete; use fork_lsn={fork_lsn} or an LSN \
-             from its history, or undelete the former timeline under a new name and use that branch"
+            "the position precedes the branch's reset, creation or undelete, and its name may have had other \
+             data then; use its parent, or undelete the replaced timeline under a new name and use that branch"
         );
         ensure!(
             timeline.is_retained(lsn),

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Tenant,
-    absent_positions::AmbiguousRange,
     access::{Permission, has_permission, require_permission},
     deadlines::Deadline,
+    name_history::AmbiguousRange,
     optional_id::OptionalId,
     tenant::ApplyContext,
 };

@@ -32,7 +32,7 @@ pub enum RulesVersion {
     /// - A branch records its parent's ID, and a reset from a descendant keeps the parent.
     /// - A fork with `if_not_exists` renews an existing branch whose parent is deleted.
     V2,
-    /// - A position before a fork's creation or an undelete is refused, whatever data the name had.
+    /// - A generated name does not count as reused because other names were released.
     /// - The partition keeps the outcomes of idempotency keys, final refusals too, within a memory limit.
     /// - The end of a deleted branch's retention period spares the timelines that its resets replaced.
     V3,
@@ -69,7 +69,8 @@ impl Catalog {
             });
         }
         if self.rules_version < RulesVersion::V3 && version >= RulesVersion::V3 {
-            self.modify_all_tenants(effects, |tenant, _| tenant.name_history = Default::default());
+            let time = self.get_time();
+            self.modify_all_tenants(effects, |tenant, _| tenant.invalidate_generatable_names(time));
             self.migrate_outcomes(effects);
         }
         self.rules_version = self.rules_version.max(version);

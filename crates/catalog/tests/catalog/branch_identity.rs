@@ -10,7 +10,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{ErrorCode, Lsn};
 
-use crate::fixture::*;
+use crate::{fixture::*, quotas::apply_record};
 
 const TTL_SECONDS: u64 = 5;
 
@@ -152,33 +152,8 @@ fn refuse_positions_of_a_former_branch_with_the_same_name() {
 }
 
 #[test]
-fn resolve_the_fork_point_and_each_position_since_the_creation_of_any_name() {
-    for rules_version in [RulesVersion::V1, RulesVersion::V2, RulesVersion::CURRENT] {
-        for name in ["unused", "reused"] {
-            let mut fixture = Fixture::with_rules(rules_version);
-            let fork_lsn = fixture.write_branch("main", 1).unwrap();
-            fixture.fork_branch("reused", "main").unwrap();
-            fixture.delete_branch("reused", true).unwrap();
-            fixture.set_rules(RulesVersion::CURRENT);
-            fixture.fork_branch("other", "main").unwrap();
-            let creation_lsn = Lsn(fixture.fork_branch(name, "main").unwrap().timeline_id.0);
-            fixture.write_branch("other", 2).unwrap();
-            let head_lsn = fixture.write_branch(name, 3).unwrap();
-            for lsn in (fork_lsn.0..head_lsn.0).map(Lsn) {
-                let result = fixture.open_snapshot(name, Position::Lsn(lsn));
-                if lsn == fork_lsn || lsn >= creation_lsn {
-                    assert_eq!(result.unwrap().attributes.page_count, 1);
-                } else {
-                    assert_eq!(get_error_code(result), ErrorCode::PositionNotRetained);
-                }
-            }
-        }
-    }
-}
-
-#[test]
-fn replay_version_2_positions_at_which_the_name_had_no_other_timeline() {
-    let mut fixture = Fixture::with_rules(RulesVersion::V2);
+fn resolve_positions_at_which_the_name_had_no_other_timeline() {
+    let mut fixture = Fixture::new();
     let fork_lsn = fixture.write_branch("main", 1).unwrap();
     for name in ["reused", "other"] {
         fixture.fork_branch(name, "main").unwrap();
@@ -200,6 +175,79 @@ fn replay_version_2_positions_at_which_the_name_had_no_other_timeline() {
             assert_eq!((branch.fork_lsn, branch.logical_bytes), (expected_lsn, 64));
         }
     }
+}
+
+#[test]
+fn resolve_positions_before_an_undelete_under_the_same_name() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    fixture.write_branch("a", 1).unwrap();
+    let live_lsn = fixture.write_branch("main", 2).unwrap();
+    fixture.delete_branch("a", false).unwrap();
+    let deleted_lsn = fixture.write_branch("main", 3).unwrap();
+    let time = fixture.catalog.get_time();
+    fixture.advance_time(Duration::from_secs(2));
+    undelete_branch(&mut fixture, "a");
+    for position in [Position::Lsn(live_lsn), Position::Lsn(deleted_lsn), Position::Timestamp(time)]
+    {
+        assert_eq!(fixture.open_snapshot("a", position).unwrap().attributes.page_count, 1);
+    }
+}
+
+/// More names than a tenant's history of names holds.
+const OVERFLOW_NAME_COUNT: u64 = 5200;
+
+/// Returns an LSN after the head of `main`.
+fn fork_and_purge_branches(fixture: &mut Fixture, branch_count: u64) -> Position {
+    let lsn = Lsn(fixture.get_tenant().get_info().last_lsn.0 + 1);
+    for name in (0..branch_count).map(|index| format!("other{index}")) {
+        apply_record(fixture, Record::Fork(create_fork(&name, "main")));
+        apply_record(fixture, Record::DeleteBranch { name, purge: true });
+    }
+    Position::Lsn(lsn)
+}
+
+#[test]
+fn refuse_positions_of_a_generated_name_only_if_a_client_used_it() {
+    let generate_name = |former_name: &str, rules_version| {
+        let mut fixture = Fixture::with_rules(rules_version);
+        fixture.fork_branch(former_name, "main").unwrap();
+        let position = Position::Lsn(fixture.write_branch(former_name, 1).unwrap());
+        fixture.delete_branch(former_name, true).unwrap();
+        fixture.set_rules(RulesVersion::CURRENT);
+        fork_and_purge_branches(&mut fixture, OVERFLOW_NAME_COUNT);
+        let fork = Record::Fork(Fork { name: None, ..create_fork("", "main") });
+        let name = fixture.change_branch(fork).unwrap().name;
+        (fixture.open_snapshot(&name, position), name)
+    };
+    let (result, name) = generate_name("a", RulesVersion::CURRENT);
+    result.unwrap();
+    for rules_version in [RulesVersion::V2, RulesVersion::CURRENT] {
+        let (result, reused_name) = generate_name(&name, rules_version);
+        assert_eq!((get_error_code(result), &reused_name), (ErrorCode::PositionNotRetained, &name));
+    }
+}
+
+fn read_before_creation_of_an_unused_name(rules_version: RulesVersion, purge_count: u64) {
+    let mut fixture = Fixture::with_rules(rules_version);
+    let position = fork_and_purge_branches(&mut fixture, purge_count);
+    fixture.set_rules(RulesVersion::CURRENT);
+    fixture.fork_branch("unused", "main").unwrap();
+    fixture.open_snapshot("unused", position).unwrap();
+}
+
+/// A known issue: `RulesVersion::V1` recorded no released names. A forced recovery has the same effect.
+#[test]
+#[should_panic(expected = "its name may have had other data")]
+fn expect_failure_unused_name_refuses_positions_before_an_upgrade() {
+    read_before_creation_of_an_unused_name(RulesVersion::V1, 1);
+}
+
+/// A known issue: the history of names is bounded.
+#[test]
+#[should_panic(expected = "its name may have had other data")]
+fn expect_failure_unused_name_refuses_positions_before_many_deletions() {
+    read_before_creation_of_an_unused_name(RulesVersion::CURRENT, OVERFLOW_NAME_COUNT);
 }
 
 #[test]
@@ -226,7 +274,7 @@ fn refuse_positions_of_an_expired_name_after_its_eviction_or_an_upgrade() {
 
 #[test]
 fn refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete() {
-    for new_name in ["a", "b"] {
+    for (new_name, expected_error) in [("a", Some(ErrorCode::PositionNotRetained)), ("b", None)] {
         let mut fixture = Fixture::new();
         fixture.fork_branch("a", "main").unwrap();
         let head_lsn = fixture.write_branch("a", 1).unwrap();
@@ -245,7 +293,7 @@ fn refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete() {
         fixture.apply_command(RecordCommand { undelete_lsn, ..command }).unwrap();
         for position in [Position::Lsn(lsn), Position::Timestamp(time)] {
             let error = fixture.open_snapshot(new_name, position).err();
-            assert_eq!(error.map(|error| error.code), Some(ErrorCode::PositionNotRetained));
+            assert_eq!(error.map(|error| error.code), expected_error);
         }
         for position in [Position::Lsn(head_lsn), Position::Timestamp(undelete_time)] {
             let snapshot = fixture.open_snapshot(new_name, position).unwrap();

@@ -17,7 +17,7 @@ fn set_quota(fixture: &mut Fixture, name: &str, value: u64) {
 }
 
 /// Skips the fixture's checks, whose time grows with the catalog.
-fn apply_record(fixture: &mut Fixture, record: Record) {
+pub fn apply_record(fixture: &mut Fixture, record: Record) {
     let command = Command::Record(fixture.create_command(record));
     fixture.catalog.apply_command(command, &mut fixture.effects).unwrap();
 }

@@ -175,7 +175,7 @@ impl TenantModel {
     fn apply_branch_outcome(&mut self, record: &Record, interval: Interval, branch: &BranchInfo) {
         if let Some((source, position)) = get_source(record) {
             let parent_id = self.find_binding(source).expect("the source exists").timeline_id;
-            self.add_timeline(branch, Some(parent_id));
+            self.add_timeline(branch, Some(parent_id), interval);
             let link = self.timelines[&parent_id].link;
             let result = Ok(ResolvedPosition { link, lsn: branch.fork_lsn, tag: None });
             self.lookups.push(Lookup { name: source.to_owned(), position, interval, result });
@@ -226,9 +226,14 @@ impl TenantModel {
         assert!(is_expected, "{branch:?} must expire in {expected:?}");
     }
 
-    pub fn add_timeline(&mut self, branch: &BranchInfo, parent_id: Option<TimelineId>) {
+    pub fn add_timeline(
+        &mut self,
+        branch: &BranchInfo,
+        parent_id: Option<TimelineId>,
+        creation: Interval,
+    ) {
         let link = TimelineLink { id: branch.timeline_id, parent_id, fork_lsn: branch.fork_lsn };
-        let previous = self.timelines.insert(link.id, TimelineModel { link });
+        let previous = self.timelines.insert(link.id, TimelineModel { link, creation });
         assert!(
             previous.is_none(),
             "tenant_id={}: {link:?} reuses the ID of {previous:?}",

@@ -181,32 +181,99 @@ impl<'a> History<'a> {
         lsn == fork_lsn || lsn > fork_lsn && time < superseded_at + self.model.retention
     }
 
-    /// Returns whether the timeline had no live branch at `position`, for a lookup in `interval`.
-    fn is_position_absent(
+    /// Pairs each binding of the timeline with each earlier binding of its name to another timeline.
+    fn list_name_reuses(
         &self,
         timeline_id: TimelineId,
-        position: Position,
-        interval: Interval,
-    ) -> Certainty {
-        let mut removal = Interval { start: Timestamp(0), end: Timestamp(0) };
-        let certainties = self.list_timeline_bindings(timeline_id).map(|binding| {
-            let (removal, creation) =
-                (std::mem::replace(&mut removal, binding.get_end()), binding.creation);
-            let certainty = match position {
-                _ if interval.end < creation.start => Certainty::No,
-                Position::Lsn(lsn) => binding.absent_lsns.contains(&lsn.0).into(),
-                Position::Timestamp(time) if (removal.end..creation.start).contains(&time) => {
-                    Certainty::Yes
-                }
-                Position::Timestamp(time) if (removal.start..creation.end).contains(&time) => {
-                    Certainty::Maybe
-                }
-                Position::Timestamp(_) | Position::Head => Certainty::No,
-            };
-            let may_use_previous_binding = interval.start <= removal.end;
-            if may_use_previous_binding { certainty.min(Certainty::Maybe) } else { certainty }
-        });
-        certainties.max().unwrap_or(Certainty::No)
+    ) -> impl Iterator<Item = (&Binding, &Binding)> {
+        let bindings = &self.model.bindings;
+        (bindings.iter().enumerate())
+            .filter(move |(_, binding)| binding.timeline_id == timeline_id)
+            .flat_map(|(index, binding)| {
+                bindings[..index].iter().map(move |earlier| (binding, earlier))
+            })
+            .filter(move |(binding, earlier)| {
+                earlier.name == binding.name && earlier.timeline_id != timeline_id
+            })
+    }
+
+    /// Returns whether the timeline may have had no commit from `lsn` until it got a name before `time`, and
+    /// either another timeline had that name, or the catalog may no longer know the names at `lsn`.
+    fn may_be_ambiguous(&self, timeline_id: TimelineId, lsn: Lsn, time: Timestamp) -> bool {
+        let (state_lsn, commit) = self.find_state(timeline_id, lsn);
+        let next_commit = self.find_next_commit(timeline_id, lsn);
+        let created_at = self.model.timelines[&timeline_id].creation.end;
+        let reusing_bindings = self.list_name_reuses(timeline_id).map(|(binding, _)| binding);
+        let mut bindings = (self.list_timeline_bindings(timeline_id))
+            .filter(|binding| self.may_release_be_evicted(&binding.name, lsn, binding.creation.end))
+            .chain(reusing_bindings);
+        lsn != state_lsn
+            && bindings.any(|&Binding { creation, .. }| {
+                let is_undelete = created_at < creation.end;
+                (lsn.0 < timeline_id.0 || is_undelete)
+                    && creation.start <= time
+                    && commit.is_none_or(|commit| commit.interval.start <= creation.end)
+                    && next_commit.is_none_or(|next| creation.start <= next.interval.end)
+            })
+    }
+
+    /// Returns whether the timeline was deleted by `time`, and was undeleted, before its next commit, into a
+    /// name that another timeline lost after `time`.
+    fn may_precede_ambiguous_undelete(&self, timeline_id: TimelineId, time: Timestamp) -> bool {
+        let removals = self.list_timeline_bindings(timeline_id).map(Binding::get_end);
+        let Some(removal) = removals.filter(|removal| removal.start <= time).last() else {
+            return false;
+        };
+        self.list_name_reuses(timeline_id).any(|(binding, earlier)| {
+            let mut commits = self.commits.range((timeline_id, Lsn::ZERO)..(timeline_id, Lsn::MAX));
+            time < earlier.get_end().end
+                && !commits.any(|(_, KnownCommit { interval, .. })| {
+                    removal.end < interval.start && interval.end < binding.creation.start
+                })
+        })
+    }
+
+    /// Returns whether a binding of `name` may have ended at or after `lsn`, and a retention period before `time`.
+    fn may_release_be_evicted(&self, name: &str, lsn: Lsn, time: Timestamp) -> bool {
+        let is_expired =
+            |event_time: Timestamp| event_time < time && event_time + self.model.retention < time;
+        self.model
+            .bindings
+            .iter()
+            .any(|binding| binding.name == name && is_expired(binding.get_end().start))
+            && (self.commits.iter()).all(|(&(_, commit_lsn), commit)| {
+                commit_lsn > lsn || is_expired(commit.interval.start)
+            })
+    }
+
+    /// Returns whether `time` may precede the timeline's creation, and either may precede its fork point too,
+    /// or another timeline had its name.
+    fn may_precede_history(&self, timeline_id: TimelineId, time: Timestamp) -> bool {
+        let timeline = &self.model.timelines[&timeline_id];
+        time < timeline.creation.end
+            && (self.list_name_reuses(timeline_id).next().is_some()
+                || !self.commits.iter().any(|(&(_, lsn), commit)| {
+                    lsn >= timeline.link.fork_lsn
+                        && commit.interval.end + TIMESTAMP_RESOLUTION < time
+                }))
+    }
+
+    /// Returns whether `lsn` lies between the timeline's head and its fork, reset or undelete before
+    /// `interval`, and another timeline certainly had its name at or after `lsn`.
+    fn must_be_ambiguous(&self, timeline_id: TimelineId, lsn: Lsn, interval: Interval) -> bool {
+        let created_at = self.model.timelines[&timeline_id].creation.end;
+        (self.list_name_reuses(timeline_id))
+            .filter(|(Binding { absent_lsns, creation, .. }, _)| {
+                absent_lsns.contains(&lsn.0)
+                    && (creation.end == created_at || creation.end < interval.start)
+            })
+            .any(|(binding, earlier)| {
+                let earlier_id = earlier.timeline_id;
+                let mut commits = self.commits.range((earlier_id, lsn)..(earlier_id, Lsn::MAX));
+                binding.name_created_at < binding.creation.end
+                    || lsn.0 <= earlier_id.0
+                    || commits.any(|(_, commit)| commit.interval.end < earlier.get_end().start)
+            })
     }
 
     /// Returns whether the cutoff must have passed the position before a lookup in `interval`.
@@ -285,13 +352,14 @@ impl<'a> History<'a> {
                 lsn != Lsn::MAX
                     && candidate_ids.any(|id| {
                         !self.is_retained(id, lsn, interval.end)
-                            || self.is_position_absent(id, position, interval) != Certainty::No
+                            || self.may_be_ambiguous(id, lsn, interval.end)
                     })
             }
             (ErrorCode::PositionNotRetained, Position::Timestamp(time)) => {
                 candidate_ids.any(|id| {
-                    time + self.model.retention < interval.end
-                        || self.is_position_absent(id, position, interval) != Certainty::No
+                    self.may_precede_history(id, time)
+                        || time + self.model.retention < interval.end
+                        || self.may_precede_ambiguous_undelete(id, time)
                 })
             }
             (ErrorCode::TenantNotFound, _) => self.is_tenant_deleted(interval) != Certainty::No,
@@ -309,9 +377,6 @@ impl<'a> History<'a> {
         let expected_link = self.model.timelines[&link.id].link;
         require(link == expected_link, || format!("expected {expected_link:?}"))?;
         require(lsn >= link.fork_lsn, || "the position precedes the fork point".to_owned())?;
-        require(self.is_position_absent(link.id, position, interval) != Certainty::Yes, || {
-            "the timeline had no live branch at the position".to_owned()
-        })?;
         let possible_tags = self.list_possible_tags(link.id, lsn);
         require(tag.is_none_or(|tag| possible_tags.contains(&tag)), || {
             format!("expected one of tags {possible_tags:?}")
@@ -321,6 +386,9 @@ impl<'a> History<'a> {
         let (must_precede, must_follow) = match position {
             Position::Lsn(expected_lsn) => {
                 require(lsn == expected_lsn, || "another LSN was requested".to_owned())?;
+                require(!self.must_be_ambiguous(link.id, lsn, interval), || {
+                    "the name had another timeline at the position".to_owned()
+                })?;
                 return require(!self.must_be_collected(link.id, lsn, interval), || {
                     "the retention cutoff has not advanced".to_owned()
                 });

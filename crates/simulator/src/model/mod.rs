@@ -70,6 +70,7 @@ pub struct TenantDeletion {
 #[derive(Debug)]
 pub struct TimelineModel {
     pub link: TimelineLink,
+    pub creation: Interval,
 }
 
 pub struct CommitAttempt {

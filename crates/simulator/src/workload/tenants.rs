@@ -58,7 +58,7 @@ impl Worker {
         if has_tight_quota {
             model.limited_rates = &[Rate::ReadPages, Rate::WriteBytes];
         }
-        model.add_timeline(&main, None);
+        model.add_timeline(&main, None, interval);
         model.add_binding(MAIN_BRANCH, &main, interval);
         let mut tenants = self.workload.tenants.lock();
         assert!(tenants.iter().all(|tenant| tenant.id != id), "tenant_id={id} was reused");
