@@ -12,3 +12,5 @@ that the controller has lost changes.
 **Test.** `founding::refuse_a_tenant_id_that_rolled_back_controllers_assign_again` in `crates/node/tests/faults`, which failed with a constant nonce.
 
 **Cost.** The catalog stores the nonce of each tenant. A creation that is in progress during the upgrade can fail in this way.
+It was never acknowledged, and leaves an empty tenant without a name in its partition. Accepting any nonce for a tenant without one would bring this bug
+back for every older tenant, so `delayed_requests::refuse_a_creation_with_the_id_of_a_tenant_without_a_nonce` in `crates/catalog` requires the refusal.

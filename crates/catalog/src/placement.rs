@@ -5,7 +5,7 @@
 //! partitions balance the storage nodes without coordination. Invariants:
 //! - A segment has at least `storage_replica_count` replicas at every step of a move.
 //! - Distinct failure domains take precedence over the cell.
-//! - A node that is merely unreachable causes no move.
+//! - A node that is merely unreachable causes no move, and loses no replica to a move.
 
 use std::collections::BTreeSet;
 
@@ -127,39 +127,58 @@ impl PartitionSettings {
         let replicas = segment.replicas.iter().filter_map(|&node_id| self.find_node(node_id));
         let live_nodes: NodeList = replicas.filter(|node| !node.is_lost()).collect();
         let is_repair = live_nodes.len() < segment.replicas.len();
-        let targets = self.choose_nodes(key, segment.is_local, &segment.replicas, is_repair);
+        let is_serving = |node: &StorageNode| segment.list_serving_replicas().contains(&node.id);
+        // The copy to a node that is draining or full may never complete.
+        let mut usable_nodes = live_nodes.clone();
+        usable_nodes.retain(|it| {
+            is_serving(it) || !(it.assignment.is_draining || it.assignment.is_disk_full)
+        });
+        let usable_ids: SmallVec<[NodeId; 4]> = usable_nodes.iter().map(|node| node.id).collect();
+        let targets = self.choose_nodes(key, segment.is_local, &usable_ids, is_repair);
         let is_target = |node: &StorageNode| targets.iter().any(|target| target.id == node.id);
 
         if live_nodes.is_empty() {
             // Nothing can be copied until one of its nodes returns.
             return None;
         }
-        if live_nodes.len() >= replica_count && segment.replicas.len() > replica_count {
+        let plan_removal = |nodes: &NodeList| {
+            if nodes.len() < replica_count || segment.replicas.len() <= replica_count {
+                return None;
+            }
+            // The move waits for an unreachable serving replica, until that returns or is lost.
             let kept_nodes =
-                select_nodes(live_nodes.iter().copied(), replica_count, |node, kept_nodes| {
-                    let conflict_count = node.count_domain_conflicts(kept_nodes);
+                select_nodes(nodes.iter().copied(), replica_count, |node, kept_nodes| {
                     (
-                        !node.is_healthy(),
+                        !node.is_healthy() && !is_serving(node),
                         !is_target(node),
-                        conflict_count,
+                        node.count_domain_conflicts(kept_nodes),
+                        !node.is_healthy(),
                         node.assignment.is_draining,
                     )
                 });
             let replicas = kept_nodes.iter().map(|node| node.id).collect();
-            let change =
-                PlacementChange::KeepReplicas { replicas, durable_lsn: segment.trimmed_lsn };
-            return Some(PlannedChange { change, is_repair });
-        }
-        if !is_repair && !live_nodes.iter().all(|node| node.is_healthy()) {
-            return None;
-        }
-        let staying_nodes: NodeList =
-            live_nodes.iter().copied().filter(|node| !node.assignment.is_draining).collect();
-        let new_node = (targets.iter())
-            .filter(|node| node.is_assignable() && !segment.replicas.contains(&node.id))
-            .filter(|node| is_repair || !node.assignment.is_disk_full)
-            .min_by_key(|node| node.count_domain_conflicts(&staying_nodes))?;
-        Some(PlannedChange { change: PlacementChange::AddReplica(new_node.id), is_repair })
+            Some(PlacementChange::KeepReplicas { replicas, durable_lsn: segment.trimmed_lsn })
+        };
+        let plan_addition = || {
+            let may_move = is_repair || live_nodes.iter().all(|node| node.is_healthy());
+            let adds_missing_domain = |node: &StorageNode| {
+                node.count_domain_conflicts(&live_nodes) == 0
+                    && live_nodes.iter().any(|it| it.count_domain_conflicts(&live_nodes) > 1)
+            };
+            let mut staying_nodes = usable_nodes.clone();
+            staying_nodes.retain(|node| !node.assignment.is_draining);
+            let new_node = (targets.iter())
+                .filter(|node| node.is_assignable() && !segment.replicas.contains(&node.id))
+                .filter(|node| {
+                    !node.assignment.is_disk_full && (may_move || adds_missing_domain(node))
+                })
+                .min_by_key(|node| node.count_domain_conflicts(&staying_nodes))?;
+            Some(PlacementChange::AddReplica(new_node.id))
+        };
+        let change = plan_removal(&usable_nodes)
+            .or_else(plan_addition)
+            .or_else(|| plan_removal(&live_nodes))?;
+        Some(PlannedChange { change, is_repair })
     }
 
     /// A node of `current_ids` stays eligible when its disk is full. An unreachable one stays eligible

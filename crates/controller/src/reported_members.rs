@@ -5,8 +5,12 @@
 //!
 //! Invariant: a controller is removed, after which its disk may be emptied, only once a majority of every
 //! log partition has stored its drain. A list therefore needs reports from a majority of one partition.
+//! If that majority has lost its disks, a report from every replica is all the evidence that remains.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, SendHeartbeat};
 use pagefork_types::{Result, ensure};
@@ -23,6 +27,8 @@ pub(crate) struct ReportedMembers {
     addresses: Vec<String>,
     /// By address.
     log_reports: BTreeMap<String, LogNodeReport>,
+    /// The addresses of the log nodes that have reported without a map. They get one only from a leader.
+    empty_log_nodes: BTreeSet<String>,
 }
 
 struct LogNodeReport {
@@ -41,6 +47,9 @@ impl ReportedMembers {
             };
             self.log_reports.insert(request.descriptor.address.clone(), report);
         }
+        if request.descriptor.role == NodeRole::Log && request.known_map_version == 0 {
+            self.empty_log_nodes.insert(request.descriptor.address.clone());
+        }
         if request.descriptor.role != NodeRole::Controller
             && request.known_map_version > self.map_version
         {
@@ -54,6 +63,12 @@ impl ReportedMembers {
         let reports = addresses.iter().filter_map(|address| self.log_reports.get(address));
         reports.filter(|it| it.stored_map_version >= min_stored_version).count()
             > addresses.len() / 2
+    }
+
+    fn has_every_report(&self, addresses: &[String]) -> bool {
+        addresses
+            .iter()
+            .all(|it| self.log_reports.contains_key(it) || self.empty_log_nodes.contains(it))
     }
 
     /// Fails unless a majority of every partition of `map` has stored the current entry of `node`.
@@ -74,10 +89,11 @@ impl ReportedMembers {
     /// The error is the reason to wait.
     pub fn list_addresses(&self) -> Result<Vec<String>, String> {
         let newest_version = self.log_reports.values().map(|report| report.map_version).max();
-        let has_partition_majority = (self.log_reports.values())
+        let has_enough_reports = (self.log_reports.values())
             .filter(|report| Some(report.map_version) == newest_version)
-            .any(|report| self.has_majority(&report.partition_replicas, 0));
-        if !has_partition_majority
+            .map(|report| &report.partition_replicas)
+            .any(|addresses| self.has_majority(addresses, 0) || self.has_every_report(addresses));
+        if !has_enough_reports
             || self.first_report_time.is_none_or(|time| time.elapsed() < COLLECTION_DURATION)
         {
             return Err(

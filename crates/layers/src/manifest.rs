@@ -66,6 +66,10 @@ impl SegmentManifest<()> {
 }
 
 impl SegmentManifest {
+    pub fn compute_object_bytes(&self) -> u64 {
+        self.list_locations().map(|location| location.length).fold(0, u64::saturating_add)
+    }
+
     pub(crate) fn list_locations(&self) -> impl Iterator<Item = Location> {
         let layers = self.layers.iter().map(|&(location, ..)| location);
         layers.chain(self.retained_set.map(|(location, _)| location))

@@ -187,6 +187,7 @@ impl PartitionOpener {
     async fn apply_map(&mut self) -> Result<()> {
         let context = &self.node.context;
         let map = context.cluster.get_map();
+        self.host.set_max_voter_count(map.log_replica_count as usize);
         let node_id = map.find_node(&context.address).map(|node| node.id);
         // The node may hold a partition from an earlier assignment, and drops it only while it is open.
         let mut stored_ids = self.host.list_unopened_groups();

@@ -129,8 +129,13 @@ fn count_replicas(
         for &node_id in &segment.replicas {
             let node_counts = counts.nodes.entry(node_id).or_default();
             node_counts.total_count += 1;
-            node_counts.required_count +=
-                u64::from(is_complete(node_id) && complete_count <= MIN_DURABLE_REPLICA_COUNT);
+            // A node that responds late, or misses its heartbeats, may still serve the segment.
+            let is_silent =
+                serving_ids.contains(&node_id) && !statuses.contains_key(&(node_id, key));
+            node_counts.required_count += u64::from(
+                (is_complete(node_id) && complete_count <= MIN_DURABLE_REPLICA_COUNT)
+                    || (is_silent && complete_count < MIN_DURABLE_REPLICA_COUNT),
+            );
         }
     }
     counts

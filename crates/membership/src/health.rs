@@ -204,7 +204,9 @@ impl NodeHealth {
         };
         self.replica_count +=
             u64::from(is_member || voters.contains(address) || learners.contains(address));
-        if ready_voters.contains(address) && (ready_voters.len() - 1) * 2 <= voters.len() {
+        // A voter that is not ready, as with a full disk, can still be part of the only quorum.
+        let other_ready_count = ready_voters.iter().filter(|it| *it != address).count();
+        if voters.contains(address) && other_ready_count * 2 <= voters.len() {
             self.stop_blocker.get_or_insert_with(|| format!("{name} would lose its quorum"));
         }
     }

@@ -169,6 +169,8 @@ pub struct RepairSegment {
     pub segment: SegmentKey,
     pub min_lsn: Lsn,
     pub sources: Vec<NodeId>,
+    /// The node is the target of a move, and declines a copy that would take the last tenth of its space.
+    pub is_move: bool,
 }
 define_request!(302, RepairSegment => ());
 

@@ -3,8 +3,8 @@
 //! One rule serves busy and idle groups: an entry that falls out of the window is purged, after a
 //! snapshot if none covers it. Each group thus takes at most one snapshot per window.
 //!
-//! A group with an empty member list may never have a quorum again, and cannot purge without one. Its
-//! expired entries are copied to the end of the WAL instead.
+//! A group with an empty member list may never have a quorum again, and a replica that waits to rejoin runs
+//! no Raft. Neither can purge, so their expired entries are copied to the end of the WAL instead.
 
 use std::{
     sync::{Arc, atomic::Ordering},
@@ -56,14 +56,18 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         }
         // On a full disk, only further compaction lets the copy finish.
         let _ =
-            tokio::time::timeout(RELOCATION_TIMEOUT, relocate_unlisted_logs(&node, &groups)).await;
+            tokio::time::timeout(RELOCATION_TIMEOUT, relocate_inactive_logs(&node, &groups)).await;
     }
 }
 
-async fn relocate_unlisted_logs(node: &Node, groups: &OpenGroups) {
+async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
     let replicas: Vec<_> = (groups.list_groups().iter())
-        .filter(|group| group.members.borrow().is_empty())
-        .filter_map(|group| group.get_replica().ok())
+        .filter_map(|group| {
+            let replica = group.get_replica().ok()?;
+            // Every replica waits after a restart, and its copies must not take the WAL's last space.
+            let is_waiting = replica.get_raft().is_err() && !node.is_space_low();
+            (is_waiting || group.members.borrow().is_empty()).then_some(replica)
+        })
         .collect();
     // The window grows with these logs, so that their copies never make each other expire.
     let entry_bytes: u64 = replicas.iter().map(|replica| replica.log.compute_entry_bytes()).sum();

@@ -4,6 +4,8 @@
 //! - A replica ID enters the membership once, as a learner, right after the replica was created
 //!   empty. An ID that a confirmed leader's membership lacks can therefore never vote again.
 //! - A learner becomes a voter only when it has caught up.
+//! - A move replaces a voter in one joint change. With both as voters, their failure domain would hold half
+//!   of the votes.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -13,6 +15,7 @@ use std::{
 
 use openraft::{BasicNode, ChangeMembers, Instant, async_runtime::WatchReceiver};
 use pagefork_types::{ErrorCode, Result, ensure, error};
+use parking_lot::Mutex;
 use tokio::time;
 
 use crate::{
@@ -62,11 +65,16 @@ struct Convergence<'a> {
     preferred_healthy_step_count: u32,
     /// Since when each voter has responded without a gap.
     responsive_since: BTreeMap<ReplicaId, time::Instant>,
+    /// The voters that should take over because this node is partly cut off.
+    successor_ids: &'a Mutex<BTreeSet<ReplicaId>>,
 }
 
 /// The leader's view at one step.
 struct View {
+    /// The members that should be voters.
     members: Vec<String>,
+    /// The members beyond `max_voter_count`, which a move replaces.
+    outgoing_members: Vec<String>,
     membership: Membership,
     /// The replicas that responded recently and hold what was committed at the previous step.
     current_ids: BTreeSet<ReplicaId>,
@@ -122,6 +130,7 @@ pub(crate) async fn converge_on_members(
     let mut leadership = group.leadership.subscribe();
     loop {
         let _ = leadership.wait_for(Option::is_some).await;
+        let successor_ids = &Mutex::default();
         let mut convergence = Convergence {
             group,
             replica,
@@ -129,12 +138,20 @@ pub(crate) async fn converge_on_members(
             previous_committed: None,
             preferred_healthy_step_count: 0,
             responsive_since: BTreeMap::new(),
+            successor_ids,
         };
-        while leadership.borrow().is_some() {
-            if let Err(error) = convergence.perform_step().await {
-                tracing::debug!(%error, group_id = group.id, "cannot change the membership yet");
+        let perform_steps = async {
+            while leadership.borrow().is_some() {
+                if let Err(error) = convergence.perform_step().await {
+                    tracing::debug!(%error, group_id = group.id, "cannot change the membership yet");
+                }
+                time::sleep_until(group.node.get_next_tick(STEP_INTERVAL)).await;
             }
-            time::sleep_until(group.node.get_next_tick(STEP_INTERVAL)).await;
+        };
+        tokio::select! {
+            biased;
+            () = perform_steps => {}
+            () = group.monitor_reachability(replica, successor_ids) => {}
         }
     }
 }
@@ -159,11 +176,14 @@ impl Convergence<'_> {
         for replica_id in membership.voter_ids().filter(has_responded) {
             self.responsive_since.entry(replica_id).or_insert_with(time::Instant::now);
         }
-        View { members: self.group.list_members(), membership, current_ids }
+        let mut members = self.group.list_members();
+        let voter_count = self.group.node.max_voter_count.load(Ordering::Relaxed);
+        let outgoing_members = members.split_off(voter_count.min(members.len()));
+        View { members, outgoing_members, membership, current_ids }
     }
 
     async fn perform_step(&mut self) -> Result<()> {
-        let view = self.capture_view();
+        let mut view = self.capture_view();
         if let [.., _, target_ids] = view.membership.get_joint_config().as_slice() {
             // A previous leader left a joint configuration.
             return self
@@ -180,7 +200,7 @@ impl Convergence<'_> {
         {
             return Ok(());
         }
-        if view.members.is_empty() {
+        if view.members.is_empty() || self.transfer_to_better_connected_voter(&view).await? {
             return Ok(());
         }
 
@@ -191,6 +211,7 @@ impl Convergence<'_> {
         if self.add_learners(&view, self.group.collect_statuses(lagging_addresses).await).await? {
             return Ok(());
         }
+        self.exclude_unhealthy_targets(&mut view).await;
         let target_ids = view.compute_target_voters();
         let current_count = target_ids.intersection(&view.current_ids).count();
         if !view.membership.voter_ids().eq(target_ids.iter().copied())
@@ -205,6 +226,29 @@ impl Convergence<'_> {
             return self.change_membership(ChangeMembers::RemoveNodes(obsolete_ids)).await;
         }
         self.transfer_to_preferred_member(&view).await
+    }
+
+    /// Keeps a move's target from replacing a healthy voter while it is not healthy itself, as when it is
+    /// low on space.
+    async fn exclude_unhealthy_targets(&self, view: &mut View) {
+        let Some(outgoing_address) = view.outgoing_members.first() else { return };
+        let mut addresses = view.members.clone();
+        addresses.retain(|address| {
+            view.find_id(view.membership.voter_ids(), address).is_none()
+                && view.find_id(view.current_ids.iter().copied(), address).is_some()
+        });
+        if addresses.is_empty() || self.find_successor(view, outgoing_address).await.is_none() {
+            return;
+        }
+        let statuses = self.group.collect_statuses(addresses.clone()).await;
+        for address in addresses {
+            if !statuses
+                .get(&address)
+                .is_some_and(|it| it.trust == Trust::Verified && it.is_healthy)
+            {
+                view.current_ids.retain(|id| get_address(&view.membership, *id) != Some(&address));
+            }
+        }
     }
 
     /// Replaces each replica that is stale or not in the membership. Returns whether it replaced any.
@@ -277,7 +321,30 @@ impl Convergence<'_> {
         if self.preferred_healthy_step_count < MIN_HEALTHY_STEP_COUNT {
             return Ok(());
         }
-        self.transfer_leadership(replica_id, address).await
+        // The probe can take a second, after which `view` is outdated.
+        let is_connected = self.group.reaches_required_peers(address).await;
+        let view = self.capture_view();
+        if !is_connected {
+            self.responsive_since.remove(&replica_id);
+        } else if view.members.first() == Some(address)
+            && self.find_successor(&view, address).await == Some(replica_id)
+        {
+            self.transfer_leadership(replica_id, address).await?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a voter could take over.
+    async fn transfer_to_better_connected_voter(&mut self, view: &View) -> Result<bool> {
+        let successor_ids = std::mem::take(&mut *self.successor_ids.lock());
+        for address in &view.members {
+            if view.find_id(successor_ids.iter().copied(), address).is_some()
+                && let Some(replica_id) = self.find_successor(view, address).await
+            {
+                return self.transfer_leadership(replica_id, address).await.map(|()| true);
+            }
+        }
+        Ok(false)
     }
 
     /// Returns whether a voter could take over.

@@ -13,7 +13,7 @@ use futures_util::future::join_all;
 use openraft::async_runtime::WatchReceiver;
 use pagefork_protocol::confirmation::Confirmation;
 use pagefork_types::{Error, ErrorCode, Result, Timestamp, error};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use crate::{
@@ -23,6 +23,7 @@ use crate::{
     messages::{GetReplicaStatus, RemovalProof, ReplicaStatus},
     proposals::Proposer,
     raft_types::{ReplicaId, get_address},
+    reachability::RequiredPeers,
     reads::ReadRounds,
     replica::Replica,
 };
@@ -75,6 +76,12 @@ impl<S: StateMachine> Group<S> {
         self.proposer.group.leadership.subscribe()
     }
 
+    /// Makes this node, while it leads, hand the group to a voter that reaches more of `peers`, and not
+    /// to a preferred member that reaches fewer.
+    pub fn set_required_peers(&self, peers: RequiredPeers) {
+        *self.proposer.group.required_peers.lock() = peers;
+    }
+
     /// Returns a time that has passed, unless a majority's wall clocks are wrong. It is zero while the
     /// node knows too few of them.
     pub fn get_quorum_time(&self) -> Timestamp {
@@ -121,6 +128,7 @@ pub(crate) struct GroupState {
     pub leadership: watch::Sender<Option<u64>>,
     /// The leader that last asked for this node's status.
     pub leader_hint: RwLock<Option<String>>,
+    pub required_peers: Mutex<RequiredPeers>,
     pub read_rounds: ReadRounds,
     pub reset_requests: mpsc::Sender<ResetRequest>,
     pub identity_writer: IdentityWriter,

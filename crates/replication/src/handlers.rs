@@ -13,9 +13,9 @@ use crate::{
     group::ResetRequest,
     host::OpenGroups,
     messages::{
-        AppendEntries, AppendResponse, CheckRemoval, GetReplicaStatus, GetTerm, GetTime,
-        RecordGeneration, ReplicaKey, RequestVote, ResetReplica, SendSnapshotChunk,
-        TransferLeadership, Trust,
+        AppendEntries, AppendResponse, CheckRemoval, CountReachablePeers, GetReplicaStatus,
+        GetTerm, GetTime, RecordGeneration, ReplicaKey, RequestVote, ResetReplica,
+        SendSnapshotChunk, TransferLeadership, Trust,
     },
     raft_types::{RaftTypes, ReplicaId},
     replica::{Replica, convert_raft_error},
@@ -39,6 +39,9 @@ pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
     });
     router.add_route(groups.clone(), async |groups, GetTime(target)| {
         Ok(get_replica(&groups, target)?.node.environment.clock.get_time())
+    });
+    router.add_route(groups.clone(), async |groups, request: CountReachablePeers| {
+        Ok(groups.get_group(request.group_id)?.node.count_reachable_peers(&request.addresses).await)
     });
     router.add_route(groups.clone(), async |groups, request: GetReplicaStatus| {
         let group = groups.request_group(request.group_id)?;

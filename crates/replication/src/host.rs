@@ -5,7 +5,7 @@ use std::{
     marker::PhantomData,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -69,6 +69,7 @@ pub(crate) struct Node {
     /// Present while the disk is low on space.
     pub low_space_start_time: Mutex<Option<Instant>>,
     pub is_stopping: AtomicBool,
+    pub max_voter_count: AtomicUsize,
     pub member_source: RwLock<Option<MemberSource>>,
     pub founding_check: RwLock<FoundingCheck>,
     start_time: Instant,
@@ -171,6 +172,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             snapshot_build_lock: tokio::sync::Mutex::default(),
             low_space_start_time: Mutex::default(),
             is_stopping: AtomicBool::new(false),
+            max_voter_count: AtomicUsize::new(usize::MAX),
             member_source: RwLock::default(),
             founding_check: RwLock::new(Box::new(|_| Ok(()))),
             start_time: Instant::now(),
@@ -211,6 +213,12 @@ impl<S: StateMachine> ReplicationHost<S> {
         list_members: impl Fn() -> Result<Vec<String>, String> + Send + Sync + 'static,
     ) {
         *self.node.member_source.write() = Some(Box::new(list_members));
+    }
+
+    /// Makes only the first `voter_count` members of each list voters. A later member stays a voter until
+    /// one joint change replaces it, and keeps its data until it leaves the list.
+    pub fn set_max_voter_count(&self, voter_count: usize) {
+        self.node.max_voter_count.store(voter_count, Ordering::Relaxed);
     }
 
     /// Makes this node hand over the groups that it leads, and accept no handover.
@@ -255,6 +263,7 @@ impl<S: StateMachine> ReplicationHost<S> {
             replica: RwLock::default(),
             leadership: watch::Sender::default(),
             leader_hint: RwLock::default(),
+            required_peers: Mutex::default(),
             read_rounds: Default::default(),
             reset_requests,
             identity_writer: Default::default(),

@@ -125,6 +125,14 @@ pub(crate) struct RecordGeneration {
 }
 define_request!(508, RecordGeneration => bool);
 
+/// Returns how many of `addresses` respond to the receiving node.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CountReachablePeers {
+    pub group_id: u32,
+    pub addresses: Vec<String>,
+}
+define_request!(509, CountReachablePeers => usize);
+
 /// Returns the wall clock of the replica's node.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetTime(pub ReplicaKey);
@@ -180,6 +188,7 @@ mod tests {
         fuzz_request::<ResetReplica>();
         fuzz_request::<CheckRemoval>();
         fuzz_request::<RecordGeneration>();
+        fuzz_request::<CountReachablePeers>();
         fuzz_request::<GetTime>();
     }
 }

@@ -1,8 +1,11 @@
 //! One run of a group's replica on this node, from loading its data until Raft stops.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, AtomicU64, Ordering},
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use openraft::{Instant, async_runtime::WatchReceiver};
@@ -185,11 +188,20 @@ impl Replica {
         let term = self.applied_term.load(Ordering::Acquire);
         let config = &self.node.config;
         let timeout = config.min_election_timeout + config.max_election_timeout;
+        (self.has_heard_from_quorum(raft, timeout) && self.is_elected_in(term)).then_some(term)
+    }
+
+    /// Returns whether a quorum has responded recently enough for `raft` to accept proposals.
+    pub fn has_leader_lease(&self, raft: &Raft) -> bool {
+        self.has_heard_from_quorum(raft, self.node.config.max_election_timeout)
+    }
+
+    fn has_heard_from_quorum(&self, raft: &Raft, timeout: Duration) -> bool {
         let metrics = raft.metrics();
         let metrics = metrics.borrow_watched();
-        let has_quorum = metrics.membership_config.voter_ids().eq([self.id])
-            || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout);
-        (metrics.state.is_leader() && has_quorum && self.is_elected_in(term)).then_some(term)
+        metrics.state.is_leader()
+            && (metrics.membership_config.voter_ids().eq([self.id])
+                || metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < timeout))
     }
 
     /// Restores the initial state if `content` is `None`.
@@ -203,6 +215,8 @@ impl Replica {
 
     /// Applies the committed entries after `applied`, and starts Raft with elections disabled.
     pub async fn start_raft(self: &Arc<Self>, applied: SnapshotMeta) -> Result<Raft> {
+        // `openraft` takes the log that it starts with as durable, but an earlier run's writes may be queued.
+        self.node.wal.flush().await;
         let adapter = StateMachineAdapter { replica: self.clone(), applied };
         let (config, network) = (self.node.raft_config.clone(), NetworkFactory(self.clone()));
         let start = Box::pin(Raft::new(self.id, config, network, self.log.clone(), adapter));

@@ -36,6 +36,13 @@ const VERIFICATION_WRITE_TIMEOUT: Duration = Duration::from_secs(1);
 /// How often a follower checks that its Raft instance is running.
 const FOLLOWER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
+/// A leader that has had no lease for this many heartbeat intervals skips the next heartbeats, because the
+/// followers that receive them refuse to elect another. `openraft`'s `quorum_loss_probe_interval` would do so
+/// at once, and turn every stall that outlasts the lease into an election.
+const MAX_HEARTBEATS_WITHOUT_LEASE: u32 = 30;
+/// Together they exceed two election timeouts.
+const SKIPPED_HEARTBEAT_COUNT: u32 = 15;
+
 /// A replica whose runs have ended with read errors for this long offers itself for replacement.
 const READ_ERROR_TIMEOUT: Duration = Duration::from_secs(30);
 /// It then waits for a leader for this long before it reads again.
@@ -338,6 +345,7 @@ impl Supervisor {
     /// message, so they are polled.
     async fn maintain_leadership(&self, replica: &Replica, raft: &Raft) -> Result<()> {
         let mut outdated_since = None;
+        let mut ticks_without_lease = 0;
         loop {
             raft.metrics().borrow_watched().running_state.clone().map_err(convert_raft_error)?;
             self.group.set_leader_term(replica.get_leader_term(raft));
@@ -356,7 +364,18 @@ impl Supervisor {
             }
             if replica.is_elected_in(term) {
                 interval = self.group.node.config.heartbeat_interval;
-                raft.trigger().heartbeat().await.map_err(convert_raft_error)?;
+                ticks_without_lease = match replica.has_leader_lease(raft) {
+                    true => 0,
+                    false => {
+                        (ticks_without_lease + 1)
+                            % (MAX_HEARTBEATS_WITHOUT_LEASE + SKIPPED_HEARTBEAT_COUNT)
+                    }
+                };
+                if ticks_without_lease < MAX_HEARTBEATS_WITHOUT_LEASE {
+                    raft.trigger().heartbeat().await.map_err(convert_raft_error)?;
+                }
+            } else {
+                ticks_without_lease = 0;
             }
             let next_tick = self.group.node.get_next_tick(interval);
             let _ = time::timeout_at(next_tick, replica.log.term_changed.notified()).await;

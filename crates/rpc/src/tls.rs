@@ -69,10 +69,10 @@ fn create_configs(
     let key_document =
         Ed25519KeyPair::from_seed_unchecked(&secret.derive_key("node TLS key"))?.to_pkcs8v1()?;
     let key = PrivatePkcs8KeyDer::from(key_document.as_ref().to_vec());
-    let certificate = rcgen::CertificateParams::new([CERTIFICATE_NAME.to_owned()])?
-        .self_signed(&rcgen::KeyPair::try_from(&key)?)?
-        .der()
-        .clone();
+    let mut parameters = rcgen::CertificateParams::new([CERTIFICATE_NAME.to_owned()])?;
+    // The certificate only carries the key, so it must be valid whatever a clock shows. It ends in 4096.
+    parameters.not_before = rcgen::date_time_ymd(1970, 1, 1);
+    let certificate = parameters.self_signed(&rcgen::KeyPair::try_from(&key)?)?.der().clone();
     let mut roots = RootCertStore::empty();
     roots.add(certificate.clone())?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -168,5 +168,38 @@ impl AsyncWrite for AcceptedStream {
 
     fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.get_mut().poll_stream(context))?.poll_shutdown(context)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rustls::{pki_types::UnixTime, time_provider::TimeProvider};
+
+    use super::*;
+
+    #[derive(Debug)]
+    struct EpochClock;
+
+    impl TimeProvider for EpochClock {
+        fn current_time(&self) -> Option<UnixTime> {
+            Some(UnixTime::since_unix_epoch(Duration::ZERO))
+        }
+    }
+
+    #[tokio::test]
+    async fn complete_a_handshake_with_clocks_at_the_epoch() {
+        let secret = JoinSecret::parse(&"a".repeat(MIN_SECRET_BYTES)).unwrap();
+        let (mut client_config, mut server_config) = create_configs(&secret).unwrap();
+        client_config.time_provider = Arc::new(EpochClock);
+        server_config.time_provider = Arc::new(EpochClock);
+        let (client_stream, server_stream) = tokio::io::duplex(1 << 16);
+        let server_name = ServerName::try_from(CERTIFICATE_NAME).unwrap();
+        tokio::try_join!(
+            TlsConnector::from(Arc::new(client_config)).connect(server_name, client_stream),
+            TlsAcceptor::from(Arc::new(server_config)).accept(server_stream),
+        )
+        .unwrap();
     }
 }

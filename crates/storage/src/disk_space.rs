@@ -4,11 +4,11 @@
 //! is still free. One tenant therefore takes at most about half of that tenth. Every tenant is
 //! refused when only the reserve is left.
 
-use std::{collections::BTreeMap, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagefork_layers::Store;
 use pagefork_protocol::storage::DiskSpaceStatus;
-use pagefork_types::TenantId;
+use pagefork_types::{Result, TenantId, ensure};
 use parking_lot::Mutex;
 use tokio::time;
 
@@ -55,18 +55,37 @@ impl Node {
         available_bytes.saturating_sub(self.store.get_unflushed_bytes() + reserve_bytes)
     }
 
+    /// Measures the disk, and fails if `added_bytes` would reach its last tenth.
+    pub async fn check_unrationed_space(&self, added_bytes: u64) -> Result<()> {
+        let (file_system, directory) =
+            (self.environment.file_system.clone(), self.data_directory.clone());
+        let measure = move || file_system.get_available_bytes(&directory);
+        let available_bytes = self.environment.run_blocking(measure).await?;
+        self.disk_space.0.lock().0 = available_bytes;
+        let free_bytes = self.get_free_disk_bytes();
+        let used_bytes = self.store.get_disk_bytes().saturating_add(added_bytes);
+        ensure!(
+            free_bytes >= added_bytes.saturating_add(used_bytes / RATIONED_SPACE_DIVISOR),
+            StorageFull,
+            "added_bytes={added_bytes} would reach the last tenth of the disk, with free_bytes={free_bytes}"
+        );
+        Ok(())
+    }
+
     pub fn get_disk_space_status(&self) -> DiskSpaceStatus {
         let is_low = self.get_free_disk_bytes() == 0;
         DiskSpaceStatus { is_low, refused_tenant_ids: self.disk_space.0.lock().1.clone() }
     }
 
-    pub async fn monitor_disk_space(self: Arc<Self>, directory: PathBuf) {
+    pub async fn monitor_disk_space(self: Arc<Self>) {
         let mut base_sizes = None;
         loop {
-            let (node, directory) = (self.clone(), directory.clone());
+            let node = self.clone();
             let measure = move || {
                 // A disk that fails here also fails the flushes, which report it.
-                if let Ok(bytes) = node.environment.file_system.get_available_bytes(&directory) {
+                if let Ok(bytes) =
+                    node.environment.file_system.get_available_bytes(&node.data_directory)
+                {
                     node.disk_space.0.lock().0 = bytes;
                 }
                 let tenant_ids = node.list_refused_tenants(&mut base_sizes);

@@ -2,6 +2,7 @@
 
 use std::{
     hash::BuildHasher,
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU64, Ordering},
@@ -64,6 +65,7 @@ pub(crate) struct Node {
     pub config: StorageConfig,
     pub max_unflushed_bytes: u64,
     pub store: Arc<Store>,
+    pub data_directory: PathBuf,
     pub disk_space: DiskSpace,
     pub counters: Counters,
     pub scheduler: WorkScheduler,
@@ -121,6 +123,7 @@ pub async fn start_storage_node(
     let node = Arc::new(Node {
         store: Arc::new(environment.run_blocking(open_store).await?),
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
+        data_directory,
         disk_space: DiskSpace::default(),
         counters: Counters::default(),
         scheduler: WorkScheduler::new(&config),
@@ -153,7 +156,7 @@ pub async fn start_storage_node(
     tokio::spawn(node.clone().run_sweeps());
     tokio::spawn(node.clone().run_scrubs());
     tokio::spawn(node.clone().run_cleanup());
-    tokio::spawn(node.clone().monitor_disk_space(data_directory));
+    tokio::spawn(node.clone().monitor_disk_space());
     Ok(StorageNode(node))
 }
 

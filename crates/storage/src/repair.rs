@@ -41,6 +41,8 @@ pub(crate) struct Repairs {
     pub pacer: Pacer,
     /// The segments whose repair is queued or running.
     active_segments: Mutex<BTreeSet<SegmentKey>>,
+    /// The size of each running copy for a move.
+    reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
     slots: Semaphore,
     manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
@@ -54,6 +56,7 @@ impl Repairs {
             min_copy_lsns: Mutex::default(),
             pacer: Pacer::new(config.repair_bytes_per_second),
             active_segments: Mutex::default(),
+            reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
             slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
@@ -82,7 +85,7 @@ impl Node {
     }
 
     pub fn start_repair(self: Arc<Self>, request: RepairSegment) -> Result<()> {
-        let RepairSegment { segment: key, min_lsn, sources } = request;
+        let RepairSegment { segment: key, min_lsn, sources, is_move } = request;
         self.removal_candidates.keep_segments([key]);
         let mut active_segments = self.repairs.active_segments.lock();
         ensure!(
@@ -98,7 +101,7 @@ impl Node {
             let _slot = node.repairs.slots.acquire().await;
             if node.get_applied_lsn(key) < min_lsn
                 && let Err(error) =
-                    Box::pin(node.copy_from_any_source(key, min_lsn, &sources)).await
+                    Box::pin(node.copy_from_any_source(key, min_lsn, &sources, is_move)).await
             {
                 tracing::warn!(%error, %key, "cannot repair a segment");
             }
@@ -134,7 +137,7 @@ impl Node {
         let (partition_id, request) =
             (key.tenant_id.get_partition_id(), ListReplicas { segment: key });
         let sources = self.cluster.query_partition(partition_id, &request).await?;
-        self.copy_from_any_source(key, segment.get_applied_lsn(), &sources).await
+        self.copy_from_any_source(key, segment.get_applied_lsn(), &sources, false).await
     }
 
     async fn copy_from_any_source(
@@ -142,6 +145,7 @@ impl Node {
         key: SegmentKey,
         min_lsn: Lsn,
         sources: &[NodeId],
+        is_move: bool,
     ) -> Result<()> {
         self.check_fence(key)?;
         let map = self.cluster.get_map();
@@ -158,7 +162,8 @@ impl Node {
             *copy_lsns.entry(key).or_insert(min_lsn.max(self.get_applied_lsn(key)))
         };
         for address in addresses {
-            result = self.copy_from_source(key, min_lsn, address).await;
+            result = self.copy_from_source(key, min_lsn, address, is_move).await;
+            self.repairs.reserved_bytes.lock().remove(&key);
             if result.is_ok() {
                 break;
             }
@@ -167,11 +172,23 @@ impl Node {
         result
     }
 
-    async fn copy_from_source(&self, key: SegmentKey, min_lsn: Lsn, address: &str) -> Result<()> {
+    async fn copy_from_source(
+        &self,
+        key: SegmentKey,
+        min_lsn: Lsn,
+        address: &str,
+        is_move: bool,
+    ) -> Result<()> {
         let (rpc, request) = (&self.repairs.rpc, BeginExport { segment: key, min_lsn });
         let (export_id, manifest) = rpc.call(address, &request, REQUEST_TIMEOUT).await?;
         let (layout, lsn) = (manifest.layout, manifest.lsn);
-        let import = self.download_export(address, export_id, manifest).await;
+        let download = async {
+            if is_move {
+                self.reserve_copy_space(key, manifest.compute_object_bytes()).await?;
+            }
+            self.download_export(address, export_id, manifest).await
+        };
+        let import = download.await;
         // The export expires by itself if this request is lost.
         drop(rpc.send_request(address, &EndExport { export_id }));
         let mut import = import?;
@@ -192,6 +209,16 @@ impl Node {
         self.signal_progress(key);
         self.counters.repair_count.fetch_add(1, Ordering::Relaxed);
         Ok(())
+    }
+
+    /// Fails if this copy and the running ones would leave the tenants too little space to write.
+    async fn reserve_copy_space(&self, key: SegmentKey, copy_bytes: u64) -> Result<()> {
+        let reserved_bytes = {
+            let mut reservations = self.repairs.reserved_bytes.lock();
+            reservations.insert(key, copy_bytes);
+            reservations.values().copied().fold(0, u64::saturating_add)
+        };
+        self.check_unrationed_space(reserved_bytes).await
     }
 
     async fn download_export(

@@ -11,7 +11,6 @@ import subprocess
 import sys
 import time
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
@@ -180,10 +179,6 @@ class NodeCluster(Cluster):
             return self.execute_sql(tenant, branch, *statements, **options)
         except (SqlError, OSError) as error:
             return str(error)
-
-    def read_tenants(self, tenants: list[str], statement: str) -> dict[str, list[list[Any]] | str]:
-        with ThreadPoolExecutor(32) as executor:
-            return dict(zip(tenants, executor.map(lambda tenant: self.try_sql(tenant, statement), tenants), strict=False))
 
 
 @contextmanager

@@ -75,3 +75,13 @@ fn refuse_another_tenant_with_an_existing_id() {
     let record = Record::CreateTenant { engine, layout: LAYOUT, settings, creation_nonce: 2 };
     assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::AlreadyExists);
 }
+
+/// Nothing tells a creation that an upgrade interrupted from a reuse of an older tenant's ID.
+#[test]
+fn refuse_a_creation_with_the_id_of_a_tenant_without_a_nonce() {
+    let mut fixture = Fixture::new();
+    fixture.tenant_id.0 += 1;
+    let (engine, settings) = (Engine::Sqlite, Default::default());
+    fixture.append_record(Record::LegacyCreateTenant { engine, layout: LAYOUT, settings }).unwrap();
+    assert_eq!(get_error_code(fixture.create_tenant()), ErrorCode::AlreadyExists);
+}

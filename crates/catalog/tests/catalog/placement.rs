@@ -157,3 +157,69 @@ fn fit_a_200_gb_tenant_on_110_disks_of_8_gb() {
         assert_eq!((replica_counts.len(), replica_counts.values().max()), (110, Some(&26)));
     }
 }
+
+impl Fixture {
+    /// Returns a segment on nodes 0 to 2, whose move from node 0 to node 3 has begun.
+    fn begin_move(source_state: NodeState) -> (Self, PartitionSettings) {
+        let mut fixture = Self::new();
+        fixture.write_branch("main", 1).unwrap();
+        fixture.finish_moves(&create_settings(3, 12));
+        let mut settings = create_settings(4, 12);
+        settings.storage_nodes[0].assignment.is_draining = true;
+        settings.storage_nodes[0].state = source_state;
+        let epoch = fixture.catalog.get_segment(SEGMENT).unwrap().placement_epoch;
+        fixture.change_placement(epoch, fixture.plan_change(&settings).unwrap());
+        assert_eq!(fixture.list_replicas()[3], 3);
+        (fixture, settings)
+    }
+
+    fn keep_replicas(&mut self, node_ids: [u32; 3]) {
+        let segment = self.catalog.get_segment(SEGMENT).unwrap();
+        let replicas = node_ids.into_iter().map(NodeId).collect();
+        let change = PlacementChange::KeepReplicas { replicas, durable_lsn: segment.trimmed_lsn };
+        self.change_placement(segment.placement_epoch, change);
+    }
+}
+
+#[test]
+fn keep_the_replica_of_a_domain_that_becomes_unreachable_during_a_move() {
+    let (mut fixture, mut settings) = Fixture::begin_move(NodeState::Healthy);
+    settings.storage_nodes[1].state = NodeState::Unreachable;
+    fixture.finish_moves(&settings);
+    assert_eq!(BTreeSet::from_iter(fixture.list_replicas()), [1, 2, 3].into());
+}
+
+#[test]
+fn add_a_missing_domain_while_a_replica_is_unreachable() {
+    let (mut fixture, mut settings) = Fixture::begin_move(NodeState::Healthy);
+    fixture.keep_replicas([0, 2, 3]);
+    settings.storage_nodes[2].state = NodeState::Unreachable;
+    assert_eq!(fixture.plan_change(&settings), Some(PlacementChange::AddReplica(NodeId(1))));
+}
+
+#[test]
+fn replace_a_target_that_is_draining_or_full() {
+    for source_state in [NodeState::Healthy, NodeState::Lost] {
+        for is_draining in [true, false] {
+            let (mut fixture, mut settings) = Fixture::begin_move(source_state);
+            let assignment = &mut settings.storage_nodes[3].assignment;
+            (assignment.is_draining, assignment.is_disk_full) = (is_draining, !is_draining);
+            settings.storage_nodes.extend(create_settings(7, 12).storage_nodes.pop());
+            if let Some(PlacementChange::KeepReplicas { replicas, .. }) =
+                fixture.plan_change(&settings)
+            {
+                assert!(!replicas.contains(&NodeId(3)), "replicas={replicas:?}");
+            }
+            fixture.finish_moves(&settings);
+            assert_eq!(BTreeSet::from_iter(fixture.list_replicas()), [1, 2, 6].into());
+        }
+    }
+}
+
+#[test]
+fn assign_no_repair_to_a_full_node() {
+    let (mut fixture, mut settings) = Fixture::begin_move(NodeState::Lost);
+    fixture.keep_replicas([0, 1, 2]);
+    settings.storage_nodes[3].assignment.is_disk_full = true;
+    assert_eq!(fixture.plan_change(&settings), None);
+}

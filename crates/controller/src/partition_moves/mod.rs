@@ -1,8 +1,8 @@
 //! Moves the replicas and leaders of log partitions: away from lost and draining nodes, and from
 //! nodes with more load to nodes with less.
 //!
-//! A move takes two changes of the map. The first lists the new node beside the old ones, and the
-//! second drops one node. Invariants:
+//! A move takes two changes of the map. The first lists the new node before the one that it replaces, which
+//! comes last. The partition's leader swaps the two voters, and the second change drops one node. Invariants:
 //! - A voter leaves the list only once the leader has confirmed that all the others are voters, and
 //!   that each of them with heartbeats has caught up.
 //! - A partition has one move at a time, fenced by the version of its entry.
@@ -199,12 +199,25 @@ fn approve_step(
     let has_converged =
         replicas.iter().filter(|node| is_voter(node)).count() == status.voters.len();
     match step {
-        Step::Replace(node_ids) => has_converged.then_some(node_ids),
+        Step::Replace(node_ids) => {
+            // If a move is cancelled just as its swap commits, a failed node never becomes a voter again.
+            let old_node = map.get_node(*node_ids.last()?)?;
+            (has_converged || (!is_voter(old_node) && old_node.state != NodeState::Healthy))
+                .then_some(node_ids)
+        }
         Step::Balance(node_ids) => {
             (has_converged && replicas.iter().all(|node| is_ready(node))).then_some(node_ids)
         }
         Step::Finish => {
-            let has_failed = |node: &NodeInfo| node.state != NodeState::Healthy && !is_ready(node);
+            let (old_node, new_nodes) = replicas.split_last()?;
+            if !is_voter(old_node) && new_nodes.iter().all(|node| is_voter(node)) {
+                return Some(new_nodes.iter().map(|node| node.id).collect());
+            }
+            let target_id = new_nodes.last()?.id;
+            let has_failed = |node: &NodeInfo| {
+                let is_drained_target = node.id == target_id && node.assignment.is_draining;
+                (node.state != NodeState::Healthy || is_drained_target) && !is_ready(node)
+            };
             // The last of several equal nodes is the one that the move set out to replace.
             let (index, _) = (replicas.iter().enumerate())
                 .max_by_key(|(_, node)| (has_failed(node), has_failed(node) && !is_voter(node)))?;

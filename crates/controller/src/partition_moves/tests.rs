@@ -126,3 +126,16 @@ fn keep_a_lost_replica_without_a_spare_failure_domain() {
         assert_eq!(fixture.list_replica_domains(), [expected_domains]);
     }
 }
+
+#[test]
+fn replace_a_lost_replica_that_a_cancelled_move_has_swapped_out() {
+    let mut fixture = Fixture::new(3, Some(1));
+    fixture.add_log_nodes(&["a", "b", "c", "d"]);
+    fixture.lose_nodes(&[1]);
+    let map = fixture.get_map();
+    let mut status = create_status(map, &map.partitions[0], &[1]);
+    status.voters.push("former-target:1".to_owned());
+    let (_, step) = plan_steps(map).pop().unwrap();
+    let replicas = approve_step(map, &map.partitions[0], step, &status);
+    assert_eq!(replicas, Some([2, 3, 4, 1].map(NodeId).to_vec()));
+}

@@ -16,14 +16,19 @@ mod trimmer;
 mod unlisted;
 
 use std::{
-    sync::{Arc, atomic::AtomicBool},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
+use pagefork_protocol::cluster::NodeState;
 use pagefork_protocol::storage::DiskSpaceStatus;
 use pagefork_protocol::storage::SegmentRecord;
+use pagefork_replication::RequiredPeers;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::{Mutex, RwLock};
@@ -39,6 +44,7 @@ use crate::{LogConfig, partition::Partition};
 /// Every replica of every segment is checked this often, so that a lost one is found and repaired
 /// even if its tenant is idle.
 const FULL_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const PEER_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Delivery {
@@ -63,6 +69,8 @@ pub(crate) struct Delivery {
 struct NodeQueue {
     cursors: Mutex<Cursors>,
     work_added: Notify,
+    /// Whether the last request to the node failed.
+    is_failing: AtomicBool,
 }
 
 impl Delivery {
@@ -91,11 +99,27 @@ impl Delivery {
         }
     }
 
+    /// Omits the nodes without heartbeats, which no other leader is likely to reach.
+    fn list_required_peers(&self, cluster: &Cluster) -> RequiredPeers {
+        let (map, mut peers) = (cluster.get_map(), RequiredPeers::default());
+        for (&node_id, queue) in self.queues.read().iter() {
+            if let Some(node) = map.get_node(node_id).filter(|it| it.state == NodeState::Healthy) {
+                peers.addresses.push(node.descriptor.address.clone());
+                peers.has_failure |= queue.is_failing.load(Ordering::Relaxed);
+            }
+        }
+        peers
+    }
+
     fn get_queue(&self, node_id: NodeId) -> Arc<NodeQueue> {
         let queue = self.queues.read().get(&node_id).cloned();
         queue.unwrap_or_else(|| {
             let cursors = Mutex::new(Cursors::new(self.isolation));
-            let queue = Arc::new(NodeQueue { cursors, work_added: Notify::new() });
+            let queue = Arc::new(NodeQueue {
+                cursors,
+                work_added: Notify::new(),
+                is_failing: false.into(),
+            });
             let queue = self.queues.write().entry(node_id).or_insert(queue).clone();
             self.queue_added.notify_one();
             queue
@@ -148,7 +172,13 @@ pub(crate) async fn run_delivery(
             track_all_segments().await;
         }
     };
-    tokio::join!(biased; check_all_segments, start_senders, divergence::run_fencing(partition, &delivery, cluster), trimmer::run_trimmer(partition, &delivery, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
+    let report_peers = async {
+        loop {
+            partition.group.set_required_peers(delivery.list_required_peers(cluster));
+            time::sleep(PEER_REPORT_INTERVAL).await;
+        }
+    };
+    tokio::join!(biased; check_all_segments, start_senders, report_peers, divergence::run_fencing(partition, &delivery, cluster), trimmer::run_trimmer(partition, &delivery, cluster, config), replacement::run_replacements(partition, &delivery, cluster, partition_id));
 }
 
 #[cfg(test)]

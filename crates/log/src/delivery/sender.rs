@@ -1,7 +1,10 @@
 //! The task that talks to one storage node. It has one request in flight, so the records that commit
 //! meanwhile form the next batch, and a status report never races with an ingest.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
@@ -87,6 +90,7 @@ impl Sender {
                 time::sleep(FAILURE_RETRY_DELAY).await;
             }
             is_failing = result.is_err();
+            self.queue.is_failing.store(is_failing, Ordering::Relaxed);
         }
     }
 
@@ -231,10 +235,11 @@ impl Sender {
                 .copied()
                 .filter(|&node_id| node_id != self.node_id)
                 .collect();
+            let is_move = !segment.list_serving_replicas().contains(&self.node_id);
             // The next report shows whether the repair succeeded.
             drop(self.cluster.send_to_node(
                 self.node_id,
-                &RepairSegment { segment: key, min_lsn: segment.trimmed_lsn, sources },
+                &RepairSegment { segment: key, min_lsn: segment.trimmed_lsn, sources, is_move },
             ));
         }
     }

@@ -1,9 +1,11 @@
 //! Decides how much of each segment's backlog can be dropped.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_catalog::{Command, TrimPoint};
-use pagefork_types::{Lsn, SegmentKey};
+use pagefork_membership::Cluster;
+use pagefork_protocol::cluster::ClusterMap;
+use pagefork_types::{Lsn, NodeId, SegmentKey};
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::time;
 
@@ -21,10 +23,15 @@ const PRESSURE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica's durable LSN, and how long it has made no progress.
 type ReplicaProgress = (Lsn, Duration);
 
-pub(super) async fn run_trimmer(partition: &Partition, delivery: &Delivery, config: &LogConfig) {
+pub(super) async fn run_trimmer(
+    partition: &Partition,
+    delivery: &Delivery,
+    cluster: &Cluster,
+    config: &LogConfig,
+) {
     loop {
         delivery.status_reported.notified().await;
-        let trim_points = list_trim_points(partition, delivery, config);
+        let trim_points = list_trim_points(partition, delivery, &cluster.get_map(), config);
         if !trim_points.is_empty() {
             // After a failure, the next report produces the same points again.
             let _ = partition.group.propose(Command::TrimBacklog(trim_points)).await;
@@ -36,11 +43,13 @@ pub(super) async fn run_trimmer(partition: &Partition, delivery: &Delivery, conf
 fn list_trim_points(
     partition: &Partition,
     delivery: &Delivery,
+    map: &ClusterMap,
     config: &LogConfig,
 ) -> Vec<TrimPoint> {
     let catalog = partition.machine.0.read().catalog.clone();
     let now = time::Instant::now();
-    let mut reports: FxHashMap<SegmentKey, Vec<ReplicaProgress>> = FxHashMap::default();
+    let mut reports: FxHashMap<SegmentKey, BTreeMap<NodeId, ReplicaProgress>> =
+        FxHashMap::default();
     let mut diverged_keys = FxHashSet::default();
     for (node_id, queue) in delivery.queues.read().iter() {
         for (&key, cursor) in &queue.cursors.lock().by_segment {
@@ -50,22 +59,34 @@ fn list_trim_points(
             };
             diverged_keys.extend(cursor.report.is_diverged.then_some(key));
             let status = cursor.report.get_current_status(segment).unwrap_or_default();
-            reports
-                .entry(key)
-                .or_default()
-                .push((status.durable_lsn, now.saturating_duration_since(cursor.progressed_at)));
+            reports.entry(key).or_default().insert(
+                *node_id,
+                (status.durable_lsn, now.saturating_duration_since(cursor.progressed_at)),
+            );
         }
     }
     reports.retain(|key, _| !diverged_keys.contains(key));
-    let find_trim_point = |(key, mut replicas): (SegmentKey, Vec<ReplicaProgress>)| {
+    let find_trim_point = |(key, reports): (SegmentKey, BTreeMap<NodeId, ReplicaProgress>)| {
         let segment = catalog
             .get_segment(key)
             .filter(|segment| segment.trimmed_lsn < segment.last_write_lsn)?;
-        replicas.resize(segment.replicas.len(), (Lsn::ZERO, Duration::ZERO));
+        let get_progress = |node_id| reports.get(node_id).copied().unwrap_or_default();
+        let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
         let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
         let stall_timeout =
             if is_under_pressure { PRESSURE_STALL_TIMEOUT } else { config.replica_stall_timeout };
-        let durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
+        let mut durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
+        if replicas.len() > segment.list_serving_replicas().len() {
+            let domain_lsns = segment.replicas.iter().filter_map(|node_id| {
+                let domain = &map.get_node(*node_id)?.descriptor.failure_domain;
+                Some((
+                    domain.as_str(),
+                    segment.list_serving_replicas().contains(node_id),
+                    get_progress(node_id).0,
+                ))
+            });
+            durable_lsn = durable_lsn.min(compute_domain_limit(domain_lsns));
+        }
         let point = TrimPoint { segment: key, epoch: segment.placement_epoch, durable_lsn };
         (durable_lsn > segment.trimmed_lsn).then_some(point)
     };
@@ -86,6 +107,23 @@ fn compute_trim_lsn(replicas: &mut [ReplicaProgress], stall_timeout: Duration) -
         .map(|&(durable_lsn, _)| durable_lsn)
         .min()
         .unwrap_or_default()
+}
+
+/// Takes each replica's failure domain, whether it serves, and its durable LSN. If the serving replicas have
+/// a domain each, returns the highest LSN that two domains hold: a move's target can share its source's.
+fn compute_domain_limit<'a>(replicas: impl Iterator<Item = (&'a str, bool, Lsn)>) -> Lsn {
+    let (mut serving_domains, mut domain_lsns) = (FxHashSet::default(), BTreeMap::<_, Lsn>::new());
+    for (domain, is_serving, durable_lsn) in replicas {
+        if is_serving && !serving_domains.insert(domain) {
+            return Lsn(u64::MAX);
+        }
+        let domain_lsn = domain_lsns.entry(domain).or_default();
+        *domain_lsn = durable_lsn.max(*domain_lsn);
+    }
+    let mut lsns = Vec::from_iter(domain_lsns.into_values());
+    lsns.sort();
+    let limit = lsns.into_iter().nth_back(MIN_DURABLE_REPLICA_COUNT - 1);
+    limit.filter(|_| serving_domains.len() >= MIN_DURABLE_REPLICA_COUNT).unwrap_or(Lsn(u64::MAX))
 }
 
 #[cfg(test)]

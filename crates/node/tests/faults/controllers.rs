@@ -365,3 +365,18 @@ fn remove_a_controller_only_after_the_log_nodes_have_stored_its_drain() {
         cluster.submit_request(&request).await.unwrap();
     });
 }
+
+#[test]
+fn elect_a_controller_beside_an_empty_one_when_most_log_disks_are_empty() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant_id = cluster.submit_request(&create_request(1, "acme")).await.unwrap().id;
+        time::sleep(Duration::from_secs(5)).await;
+        let (controllers, log_nodes) = (&cluster.controllers, &cluster.log_nodes);
+        controllers.iter().chain(log_nodes).for_each(|node| node.host.get_disk().lose_power());
+        controllers[2..].iter().chain(&log_nodes[1..]).for_each(TestNode::erase_and_restart);
+        controllers[..2].iter().chain(&log_nodes[..1]).for_each(|node| drop(node.start_process()));
+        let request = ResolveTenant { name: "acme".to_owned() };
+        assert_eq!(cluster.submit_request(&request).await.unwrap().id, tenant_id);
+    });
+}

@@ -207,3 +207,25 @@ fn keep_committing_while_the_preferred_leader_returns() {
         });
     }
 }
+
+#[test]
+fn move_leadership_off_a_node_while_it_is_cut_from_storage_nodes() {
+    for cut_count in [2, 3] {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..1, 1).await.unwrap();
+            let node = find_preferred_leader(&cluster, &tenant);
+            let hosts = Vec::from_iter(cluster.storage_nodes.iter().map(|it| it.host.clone()));
+            simulation.partition_network(slice::from_ref(&node.host), &hosts[..cut_count]);
+            time::sleep(Duration::from_secs(20)).await;
+            for _ in 0..30 {
+                assert!(!is_leader(&cluster, &tenant, node).await);
+                check_latency(&mut tenant, Duration::from_secs(1), Duration::from_secs(1)).await;
+            }
+            simulation.heal_network();
+            time::sleep(Duration::from_secs(30)).await;
+            assert!(is_leader(&cluster, &tenant, node).await);
+        });
+    }
+}

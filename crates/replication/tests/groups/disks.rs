@@ -212,6 +212,15 @@ fn trim_the_wal_while_the_disk_of_a_follower_is_stalled() {
 
 #[test]
 fn trim_the_wal_beside_a_waiting_group_without_members() {
+    check_trimming_beside_a_waiting_group(&[]);
+}
+
+#[test]
+fn trim_the_wal_beside_a_waiting_group_with_members() {
+    check_trimming_beside_a_waiting_group(&[0]);
+}
+
+fn check_trimming_beside_a_waiting_group(member_indexes: &[usize]) {
     run_seeds(4, (3, 3), async |cluster, seed| {
         cluster.group_count = 1;
         cluster.start_with_commits(if seed < 2 { 3 } else { 50 }).await;
@@ -223,7 +232,7 @@ fn trim_the_wal_beside_a_waiting_group_without_members() {
         let has_leader =
             |cluster: &Cluster| cluster.nodes[0].groups[1].0.check_leadership().is_ok();
         cluster.wait_until("a leader of group 1", has_leader).await;
-        cluster.set_members(&[]);
+        cluster.set_members(member_indexes);
         for _ in 0..200 {
             let command = (0, vec![1; SEGMENT_BYTES as usize / 4].into());
             cluster.nodes[0].groups[1].0.propose(command).await.unwrap();
@@ -238,6 +247,32 @@ fn trim_the_wal_beside_a_waiting_group_without_members() {
         cluster.nodes[2].wipe_directory();
         cluster.group_count = 1;
         cluster.set_members(&[0, 1, 2]);
+        cluster.start_with_commits(3).await;
+    });
+}
+
+#[test]
+fn acknowledge_no_unsynced_entry_after_a_restart_of_raft() {
+    run_seeds(4, (3, 3), async |cluster, _| {
+        cluster.start_with_commits(3).await;
+        cluster.nodes[2].host.crash_process();
+        time::sleep(Duration::from_secs(1)).await;
+        let (group, follower) = (cluster.nodes[0].get_group(), &cluster.nodes[1].host);
+        // This entry exceeds the cache, so the follower's Raft fails when it reads it back to apply it.
+        group.propose((1 << 32, vec![1; 9000].into())).await.unwrap();
+        follower.get_disk().set_error_probability(DiskOperation::Read, 1.0);
+        // Only the write of the next entry stalls.
+        follower.set_job_delay(STALL_DURATION..=STALL_DURATION);
+        let proposal = group.propose((2 << 32, Bytes::new()));
+        time::sleep(Duration::from_millis(20)).await;
+        follower.set_job_delay(Duration::ZERO..=Duration::from_millis(1));
+        assert!(time::timeout(Duration::from_millis(250), proposal).await.is_err());
+        follower.get_disk().clear_faults();
+
+        time::sleep(STALL_DURATION / 4).await;
+        assert!(!cluster.nodes[0].get_list().capture_snapshot().contains(&(2 << 32)));
+        assert_eq!(cluster.nodes[1].get_list().restored_lengths.lock().len(), 2);
+        time::sleep(STALL_DURATION).await;
         cluster.start_with_commits(3).await;
     });
 }

@@ -8,6 +8,7 @@ mod format_versions;
 mod membership;
 mod old_disks;
 mod random_faults;
+mod reachability;
 mod rejoin;
 mod removal;
 mod scrubbing;

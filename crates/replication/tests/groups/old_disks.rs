@@ -105,21 +105,19 @@ fn lose_no_commit_whose_quorum_includes_a_forgotten_acknowledgement() {
         time::sleep(Duration::from_secs(2)).await;
         cluster.nodes[2].host.get_disk().clear_faults();
         // The verification of node 1 ends the term, which leaves the proposal's outcome unknown.
-        match proposal.await {
-            Ok(index) => cluster.acknowledged.push((index, 0)),
-            Err(error) => assert_eq!(error.code, ErrorCode::OutcomeUnknown),
+        assert_eq!(proposal.await.unwrap_err().code, ErrorCode::OutcomeUnknown);
+        // Only nodes 0 and 2 can hold the entry, so no node may apply it.
+        time::sleep(Duration::from_secs(2)).await;
+        for node in &cluster.nodes {
+            assert!(!node.get_list().numbers.lock().contains(&0));
         }
 
         cluster.nodes[0].host.crash_process();
         cluster.nodes[2].host.crash_process();
         cluster.simulation.reset_connections(&cluster.nodes[0].host);
         cluster.nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
-        time::sleep(Duration::from_secs(10)).await;
-        cluster
-            .nodes
-            .iter()
-            .filter(|node| node.is_leader())
-            .for_each(|node| cluster.check_list(node));
+        // The fence of node 1 includes the entry, so it votes for no candidate that lacks it.
+        cluster.assert_no_leader(&[1, 3, 4]).await;
         cluster.simulation.heal_network();
         cluster.start_with_commits(3).await;
     });

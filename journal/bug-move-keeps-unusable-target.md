@@ -1,0 +1,14 @@
+# A move never left a target without disk space
+
+**Found by** a model tester of the core. A move's target had too little space. The operator added a spare and drained the target, and the drain never ended.
+
+**Cause.** The segment planner counted an incomplete target as a replica even if it was draining or full. The controller gave up a log target only without heartbeats.
+
+**Fix.** A segment's target that is draining or full is not counted, so the move is cancelled or gets another target. Without another it stays,
+and is kept if it completes. A log target that is draining and not ready counts as failed.
+
+**Left.** A target that is too small, but not above 85%, is left only when it is drained. The same holds for a log target that is low on space,
+because the map does not record that. Until then its partition begins no other move.
+
+**Tests.** `placement::replace_a_target_that_is_draining_or_full` in `crates/catalog`, and `moves::leave_a_drained_log_target_that_is_low_on_space`
+in `crates/node`. Both failed before the fix.
