@@ -12,4 +12,13 @@
 
 **Test.** `recovery::restore_small_changes_as_deltas` in the backup tests.
 
-**Cost.** Such pages take one more read, and their chunks are committed in sequence. The time was not measured. The backup itself is as large as before.
+**Cost.** Such pages take one more read, and their chunks are committed in sequence. The backup itself is as large as before.
+
+Overwritten pages are therefore restored at 256 KiB per round trip. A model tester restored 200 MB, half of it overwrites, on a loaded machine:
+
+| Delay per request | Before | After |
+|---|---|---|
+| 50 ms | 3.9 s | 31.0 and 28.0 s (control run: 4.5 s) |
+| None | 1.9 s | 2.8 s |
+
+Each figure is one run. Staging the pages that remain full images, and committing only the deltas, should remove most of that cost. It was not tried.

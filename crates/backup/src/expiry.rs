@@ -45,18 +45,17 @@ pub async fn list_expired_backups(
     let (mut expired, mut verified_ids) = (ExpiredBackups::default(), FxHashSet::default());
     let mut kept_by_selection = BTreeMap::<_, Vec<(String, Root)>>::new();
     let recent_ids = list_recent_ids(repository).await?;
-    let (mut newer_keys, mut grace_ids) = (FxHashSet::default(), FxHashSet::default());
-    let mut successor_id = None;
+    let mut grace_ids = FxHashSet::default();
+    let mut newer_by_selection = BTreeMap::<_, (FxHashSet<_>, Option<String>)>::new();
     'backups: for id in repository.list_backup_ids().await? {
         let root = repository.read_root(&id).await?;
-        // The first backup without a tenant whose last backup is `root`, if it is recent.
-        let mut omitting_id = None;
-        if root.selection.is_empty() {
-            let newer_count = newer_keys.len();
-            newer_keys.extend(root.tenants.iter().map(|tenant| tenant.key));
-            omitting_id = (successor_id.replace(id.clone()))
-                .filter(|id| newer_keys.len() > newer_count && recent_ids.contains(id));
-        }
+        let (newer_keys, successor_id) =
+            newer_by_selection.entry(root.selection.clone()).or_default();
+        let newer_count = newer_keys.len();
+        newer_keys.extend(root.tenants.iter().map(|tenant| tenant.key));
+        // The selection's first backup without a tenant whose last backup is `root`, if it is recent.
+        let omitting_id = (successor_id.replace(id.clone()))
+            .filter(|id| newer_keys.len() > newer_count && recent_ids.contains(id));
         let kept_backups = kept_by_selection.entry(root.selection.clone()).or_default();
         if kept_backups.len() >= kept_count {
             for (kept_id, kept_root) in &*kept_backups {

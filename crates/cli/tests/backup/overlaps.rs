@@ -45,18 +45,25 @@ pub async fn back_up_during_a_restore_under_a_reused_name() {
 }
 
 pub async fn keep_the_last_backup_of_a_purged_tenant_for_a_day() {
-    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
-    load_tenant(&cluster.client, "acme", 2).await;
-    load_tenant(&cluster.client, "other", 2).await;
-    location.run_command(&cluster, "create").await;
-    call_api(&cluster, Method::DELETE, "/v1/tenants/acme?purge=true").await;
-    for (elapsed_hours, expected_count) in [(100, 2), (10, 3), (10, 3), (10, 1)] {
-        location.run_command(&cluster, "verify --tenant acme").await;
-        location.backdate_roots(elapsed_hours);
-        location.run_command(&cluster, "create").await;
-        location.run_command(&cluster, "delete --keep 1 --yes").await;
-        let backups = location.run_command(&cluster, "list").await;
-        assert_eq!(backups.as_array().unwrap().len(), expected_count);
+    for (create_arguments, is_name_reused) in
+        [("create", false), ("create --tenant acme --tenant other", true)]
+    {
+        let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+        load_tenant(&cluster.client, "acme", 2).await;
+        load_tenant(&cluster.client, "other", 2).await;
+        location.run_command(&cluster, create_arguments).await;
+        call_api(&cluster, Method::DELETE, "/v1/tenants/acme?purge=true").await;
+        if is_name_reused {
+            load_tenant(&cluster.client, "acme", 2).await;
+        }
+        for (elapsed_hours, expected_count) in [(100, 2), (10, 3), (10, 3), (10, 1)] {
+            location.run_command(&cluster, "verify --tenant acme").await;
+            location.backdate_roots(elapsed_hours);
+            location.run_command(&cluster, create_arguments).await;
+            location.run_command(&cluster, "delete --keep 1 --yes").await;
+            let backups = location.run_command(&cluster, "list").await;
+            assert_eq!(backups.as_array().unwrap().len(), expected_count, "{create_arguments}");
+        }
     }
 }
 
