@@ -10,29 +10,27 @@ With a committing backend paused, a fork had the counter 151, and a later read o
 
 A fork has a transaction once the log has its WAL. PostgreSQL shows it only after its backend has returned from the flush.
 
-## Fix
+## Open: the attempted fix was undone
 
-A backend calls the node before its commit record and again once the transaction is visible. The node notes the first commit of WAL that can
-contain the record. If such a commit has begun when a request arrives, the proxy first confirms its ownership, which now returns the
-catalog's head, and then holds the request until every transaction that this head can contain is visible. `pagefork_lsn()` waits likewise.
+A backend called the node before its commit record and again once the transaction was visible. The proxy held each request until every
+transaction that the catalog's head could contain was visible. That included commits that had only begun, and
+[hung whole branches](bug-reads-wait-for-undurable-commits.md).
 
-## Options that lost
+## Other options
 
+- Waiting only for durable commit records would not hang. The server has no hook between a record's insertion and its flush, so the node
+  would have to decode the WAL of each major version. This was not tried.
+- The server's own state, `DELAY_CHKPT_START`, also covers the wait for the log. A write quota or a full log disk would block reads.
 - Making the fork wait. It would depend on the parent's owner, and a later fork at an earlier LSN shows the same.
-- Waiting for every commit that has begun. A write quota or a full log disk would then block reads.
 - Waiting inside the server. It has no hook before it takes a snapshot.
 
 ## Test
 
-`sessions::hold_reads_until_durable_commits_are_visible` in `crates/cli/tests/postgres`. The fault test's repeated reads and deferred
-transactions no longer take a table lock. A read that reports its position still does, because its `pagefork_lsn()` must match its rows exactly.
+`tests/known_issues/postgres_fork_ahead_of_parent.py` shows the bug. The fault test's readers wait for the writers' table lock to avoid it.
 
-## Cost and limits
+## Cost of the attempt
 
-Beside writers, a request can wait for one round trip to the log before it runs, where that overlapped its execution. A backend that stalls
-between its flush and its visibility delays the branch's other sessions, which end after 120 s.
-
-pgbench at scale 16 measured this fix together with the calls for [tokens](bug-paused-owner-commits-after-revocation.md) and for the
+pgbench at scale 16 measured it together with the calls for [tokens](bug-paused-owner-commits-after-revocation.md) and for the
 [quota](bug-postgres-hangs-at-storage-quota.md): version 15, a development build, 32 cores, alternating runs of 8 s.
 
 | Clients | Transactions per second before | After |

@@ -6,7 +6,7 @@ use pagefork_protocol::{
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
 };
-use pagefork_types::{Lsn, Result, TenantId, ensure, error};
+use pagefork_types::{Result, TenantId, ensure, error};
 
 use crate::{BranchAddress, Client, Snapshot, snapshot::SnapshotState};
 
@@ -60,9 +60,9 @@ impl Client {
         self.append_record(tenant_id, Principal::Admin, record, None).await.map(drop)
     }
 
-    /// Returns the head of each valid claim. Linearizable. There must be at least one claim, and all in one
+    /// Returns whether each claim is valid. Linearizable. There must be at least one claim, and all in one
     /// partition.
-    pub async fn check_ownership(&self, claims: Vec<OwnershipClaim>) -> Result<Vec<Option<Lsn>>> {
+    pub async fn check_ownership(&self, claims: Vec<OwnershipClaim>) -> Result<Vec<bool>> {
         let (partition_id, claim_count) = (claims[0].tenant_id.get_partition_id(), claims.len());
         let results =
             self.0.cluster.query_partition(partition_id, &CheckOwnership { claims }).await?;

@@ -1,8 +1,9 @@
 //! The schema, statements and sessions of a PostgreSQL tenant. Its list, counters and checksum are those
 //! of [`crate::database`]; a counter's second copy ends its padding, which PostgreSQL stores out of line.
 //!
-//! A read that reports its position excludes the writers, so that no commit separates its
-//! `pagefork_lsn()` from its snapshot. Other reads take no lock.
+//! PostgreSQL makes a commit durable, and so visible to a fork, shortly before it shows it to its own
+//! sessions. Invariant: a writer holds an exclusive lock until both have happened, and a reader waits for
+//! that lock. A reader's `pagefork_lsn()` is therefore a position of exactly the list that it read.
 
 use std::time::Duration;
 
@@ -144,7 +145,7 @@ impl OperationClient<'_> {
                 self.read_rows(&session, &sql).await?;
             }
             Request::RepeatRead { delay_ms } => {
-                let sql = format!("{BEGIN_SNAPSHOT};");
+                let sql = format!("BEGIN; {WAIT_FOR_WRITER}; COMMIT; {BEGIN_SNAPSHOT};");
                 self.read_rows(&session, &sql).await?;
                 time::sleep(Duration::from_millis(delay_ms)).await;
                 self.read_rows(&session, "").await?;
@@ -182,7 +183,7 @@ impl OperationClient<'_> {
             }
             TransactionMode::Immediate => format!("BEGIN; {LOCK_FOR_WRITING};"),
             TransactionMode::Deferred => {
-                format!("{BEGIN_SNAPSHOT};")
+                format!("BEGIN; {WAIT_FOR_WRITER}; COMMIT; {BEGIN_SNAPSHOT};")
             }
         };
         self.read_rows(session, &begin).await?;

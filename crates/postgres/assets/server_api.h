@@ -12,7 +12,7 @@ enum {
     DISK_FULL = 5 + (3 << 6) + (1 << 12),
 };
 /* access/xact.h */
-enum { XACT_EVENT_COMMIT = 0, XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
+enum { XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
 enum { SYNCHRONOUS_COMMIT_OFF = 0 };
 /* pg_config.h and access/xlog_internal.h */
 enum { WAL_PAGE_BYTES = 8192, WAL_PAGE_HEADER_BYTES = 24, WAL_SEGMENT_HEADER_BYTES = 40 };

@@ -39,7 +39,7 @@ static unsigned permanent_count, temporary_count;
 static uint32_t changed_relation_id;
 /* Of the current transaction. */
 static enum { SCHEMA_UNCHANGED, SCHEMA_CHANGED, SCHEMA_CHANGE_REPORTED } schema_state;
-static bool has_called_nextval, has_begun_commit;
+static bool has_called_nextval;
 /* A top-level definition is running. With CONCURRENTLY, it commits several transactions. */
 static bool is_definition_uncommitted;
 
@@ -53,7 +53,6 @@ static void begin_commit(void) {
         raise_error(INSUFFICIENT_PRIVILEGE, "cannot execute %s: the session or its token has ended",
                     "COMMIT");
     }
-    has_begun_commit = true;
 }
 
 static void flush_inserted_wal(void) {
@@ -88,11 +87,6 @@ static void handle_transaction_event(int event, void *argument) {
     } else if (is_commit && has_called_nextval) {
         /* One WAL record covers 32 values, and the transaction that wrote it may never commit. */
         flush_inserted_wal();
-    }
-    /* Both events follow the transaction's removal from the snapshots of other sessions. */
-    if ((event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) && has_begun_commit) {
-        call_node("end_commit");
-        has_begun_commit = false;
     }
     if (event == XACT_EVENT_ABORT) {
         is_definition_uncommitted = false;

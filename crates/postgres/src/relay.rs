@@ -3,9 +3,6 @@
 //! Invariant: no response leaves before the catalog has confirmed this node's ownership at a time after
 //! the last request arrived. This does not depend on clocks, and the confirmation runs while the
 //! statement does. The response to `BEGIN` is exempt, because it says nothing about the data.
-//!
-//! Invariant: a request reaches the backend only once the server shows every transaction that was durable
-//! at its arrival.
 
 use std::{
     convert::Infallible,
@@ -90,11 +87,9 @@ impl Relay<'_> {
         backend: &mut (impl AsyncWrite + Unpin),
         bytes: &[u8],
     ) -> Result<()> {
-        let arrival_time = Instant::now();
-        self.instance.server.volume.wait_for_visibility(arrival_time).await?;
         self.token.confirm_token().await?;
         self.protocol.record_request(bytes);
-        *self.required_time.lock() = Some(arrival_time);
+        *self.required_time.lock() = Some(Instant::now());
         self.new_request.notify_one();
         // A backend that has exited may have left an error for the client.
         let _ = send_bytes(backend, bytes).await;

@@ -39,10 +39,10 @@ pub struct OwnershipClaim {
     pub epoch: Lsn,
 }
 
-/// Returns for each claim its timeline's head, if that is a live branch that is owned with its epoch.
+/// Returns for each claim whether its timeline is a live branch that is owned with its epoch.
 /// Linearizable. The tenants must be in one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckOwnership {
     pub claims: Vec<OwnershipClaim>,
 }
-define_request!(271, CheckOwnership => Vec<Option<Lsn>>);
+define_request!(271, CheckOwnership => Vec<bool>);

@@ -89,7 +89,8 @@ impl Branch {
         let is_authorized =
             self.fenced.run_until_cancelled((backend.authorize_commit)()).await == Some(true);
         if is_authorized {
-            self.add_committing_backend(pid);
+            let state = &mut *self.state.lock();
+            state.transaction_commit_number = self.commits.get_frozen_wal_count(state) + 1;
         }
         is_authorized
     }

@@ -20,11 +20,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::{
     backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
-    visibility::CommittingBackends,
 };
 
 /// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
-pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A read of this size comes from the kernel's readahead, and so from a scan.
 const SCAN_READ_BYTES: u32 = 64 << 10;
@@ -42,7 +41,6 @@ pub(crate) struct Branch {
     pub state: Mutex<BranchState>,
     pub commits: Commits,
     pub backends: ClientBackends,
-    pub committing_backends: CommittingBackends,
     /// Held during an ownership check, so that concurrent callers share the next one.
     pub check_lock: tokio::sync::Mutex<()>,
     pub fenced: CancellationToken,
@@ -61,8 +59,6 @@ pub(crate) struct BranchState {
     pub operation_count: u64,
     /// This node was the owner at some later time.
     pub confirmed_time: Instant,
-    /// The catalog's head at the last ownership check. It can include a commit that is still in flight.
-    pub confirmed_lsn: Lsn,
 }
 
 /// The pages that one operation has fetched, each with the LSN at which it was read. The operation holds
@@ -163,7 +159,6 @@ impl Branch {
             state: Mutex::new(state),
             commits: Commits::default(),
             backends: ClientBackends::default(),
-            committing_backends: CommittingBackends::default(),
             check_lock: tokio::sync::Mutex::new(()),
             fenced: CancellationToken::new(),
             fence_cause: OnceLock::new(),

@@ -13,7 +13,6 @@ mod fuse;
 mod mount;
 mod ownership;
 mod policy;
-mod visibility;
 mod volume;
 
 pub use backends::{ClientBackend, CommitAuthorizer};

@@ -191,7 +191,6 @@ impl Mount {
             schema_change_count,
             transaction_commit_number: 0,
             operation_count: 0,
-            confirmed_lsn: claim.epoch,
             confirmed_time,
         };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));

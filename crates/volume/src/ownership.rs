@@ -8,7 +8,7 @@ use std::{
 };
 
 use pagefork_client::Client;
-use pagefork_types::{Error, Lsn, PartitionId, Result, error};
+use pagefork_types::{Error, PartitionId, Result, error};
 use tokio::{task::JoinHandle, time};
 
 use crate::{branch::Branch, mount::BranchTable};
@@ -44,11 +44,10 @@ impl Branch {
         self.check_is_unfenced()
     }
 
-    fn record_check(&self, start_time: Instant, head_lsn: Option<Lsn>) {
-        if let Some(head_lsn) = head_lsn {
+    fn record_check(&self, start_time: Instant, is_valid: bool) {
+        if is_valid {
             let mut state = self.state.lock();
             state.confirmed_time = state.confirmed_time.max(start_time);
-            state.confirmed_lsn = state.confirmed_lsn.max(head_lsn);
         } else {
             self.fence_branch(create_deposed_error());
         }
@@ -76,7 +75,7 @@ async fn check_branches(client: Client, branches: Vec<Arc<Branch>>) {
     let start_time = Instant::now();
     match client.check_ownership(branches.iter().map(|branch| branch.claim).collect()).await {
         Ok(results) => (branches.iter().zip(results))
-            .for_each(|(branch, head_lsn)| branch.record_check(start_time, head_lsn)),
+            .for_each(|(branch, is_valid)| branch.record_check(start_time, is_valid)),
         Err(error) => tracing::debug!(%error, "cannot check the ownership of branches"),
     }
 }

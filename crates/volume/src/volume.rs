@@ -111,11 +111,6 @@ impl Volume {
         self.0.branch.confirm_ownership(since).await
     }
 
-    /// Waits until PostgreSQL shows every transaction that a fork could have had at `since`.
-    pub async fn wait_for_visibility(&self, since: Instant) -> Result<()> {
-        self.0.branch.wait_for_visibility(since).await
-    }
-
     /// Marks a process as a client's backend. The caller keeps the result until the process has exited.
     pub fn add_client_backend(&self, pid: u32, authorizer: CommitAuthorizer) -> Arc<ClientBackend> {
         self.0.branch.backends.add_backend(pid, authorizer)

@@ -314,32 +314,23 @@ pub async fn notice_disconnect_behind_unread_requests(major_version: u8) -> Test
     Ok(())
 }
 
-/// The log applies a commit whose backend is stopped before it can make the transaction visible.
-pub async fn hold_reads_until_durable_commits_are_visible(major_version: u8) -> TestResult {
-    /// A read that does not wait has this long to return the outdated value.
-    const PAUSE_DURATION: Duration = Duration::from_secs(2);
+/// The truncation for `ON COMMIT DELETE ROWS` takes its lock after the commit has begun.
+pub async fn serve_requests_while_a_commit_waits_for_a_lock(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
-    let (reader, writer) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
-    run_query(&writer, "CREATE TABLE counter AS SELECT 0 AS value").await;
-    let [_, writer_pid] = find_processes(&fixture, &writer).await;
-    let sql = "DO 'BEGIN LOOP UPDATE counter SET value = value + 1; COMMIT; END LOOP; END'";
-    tokio::spawn(async move { writer.simple_query(sql).await });
-    let read_value =
-        async |session: &Client| run_query(session, "TABLE counter").await.parse::<u64>().unwrap();
-    let mut parent_value = 0;
-    for branch in ["a", "b", "c", "d"] {
-        wait_until(async || read_value(&reader).await > parent_value, TEST_TIMEOUT).await;
-        kill_process(writer_pid, Signal::STOP).unwrap();
-        let is_stopped = async || read_status_field(writer_pid, "State:").unwrap() == "(stopped)";
-        wait_until(is_stopped, TEST_TIMEOUT).await;
-        let head_lsn = fixture.admin.get_branch(TENANT, "main").await.unwrap().head_lsn;
-        fixture.fork_branch("main", branch, Some(head_lsn)).await;
-        (parent_value, ()) = tokio::join!(read_value(&reader), async {
-            time::sleep(PAUSE_DURATION).await;
-            kill_process(writer_pid, Signal::CONT).unwrap();
-        });
-        let fork_value = read_value(&fixture.connect(1, branch).await).await;
-        assert!(fork_value <= parent_value, "fork_value={fork_value}, parent_value={parent_value}");
-    }
+    let (loader, writer) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    let lock_holder = fixture.connect(0, "main").await;
+    let sql = "CREATE TABLE orders (id integer);
+        CREATE TEMPORARY TABLE staging () INHERITS (orders) ON COMMIT DELETE ROWS";
+    run_query(&loader, sql).await;
+    run_query(&lock_holder, "BEGIN; LOCK TABLE orders IN ACCESS SHARE MODE").await;
+    let release_lock = async {
+        wait_for_row_count(&writer, "pg_locks WHERE NOT granted", 1).await;
+        run_query(&writer, "INSERT INTO orders VALUES (2)").await;
+        run_query(&lock_holder, "COMMIT").await;
+    };
+    let sql = "INSERT INTO staging VALUES (1); INSERT INTO orders TABLE staging";
+    let requests = async { tokio::join!(run_query(&loader, sql), release_lock) };
+    time::timeout(TEST_TIMEOUT, requests).await.expect("the sessions are deadlocked");
+    assert_eq!(run_query(&writer, "SELECT sum(id) FROM orders").await, "3");
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use std::{
     sync::Arc,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Duration, UNIX_EPOCH},
 };
 
 use fuser::{Errno, FileAttr, FileType, INodeNo};
@@ -109,8 +109,6 @@ impl Target {
     ) -> Result<(FileAttr, Duration), Errno> {
         if parent == InodeId::ROOT && name == LSN_FILE_NAME.as_bytes() {
             let lsn = self.branch.commit_domain(Domain::Wal).await.or(Err(Errno::EIO))?;
-            // A later statement of the same request must see all that the position contains.
-            self.branch.wait_for_visibility(Instant::now()).await.or(Err(Errno::EIO))?;
             return Ok((self.get_attributes(Node::LsnFile(lsn)).await?, Duration::ZERO));
         }
         if parent == InodeId::ROOT
@@ -139,10 +137,6 @@ impl Target {
             },
             b"persist_data" => {
                 self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
-            }
-            b"end_commit" => {
-                self.branch.remove_committing_backend(pid);
-                CALL_SUCCEEDED
             }
             b"begin_write" | b"begin_freeing" => {
                 match self.branch.begin_backend_write(pid, method == b"begin_freeing") {
