@@ -1,5 +1,6 @@
 /* The server's types and symbols that session_hooks.c uses. A struct omits the fields after the last one used. */
 #pragma once
+#include <setjmp.h>
 #include <stdbool.h>
 #include <stddef.h>
 #include <stdint.h>
@@ -97,6 +98,12 @@ struct RangeTblEntry {
 
 typedef void AnalyzeQuery(void *parse_state, struct Query *query, void *jumble_state);
 typedef void StartExecutor(void *query, int flags);
+#if MAJOR_VERSION >= 18
+typedef void RunExecutor(void *query, int direction, uint64_t row_count);
+#else
+typedef void RunExecutor(void *query, int direction, uint64_t row_count, bool runs_once);
+#endif
+typedef void FinishExecutor(void *query);
 #if MAJOR_VERSION >= 16
 typedef bool CheckPermissions(struct List *range_table, struct List *permissions, bool must_raise);
 #else
@@ -111,6 +118,9 @@ extern bool errstart(int level, const char *domain);
 extern int errcode(int sqlstate);
 extern int errmsg_internal(const char *format, ...);
 extern void errfinish(const char *file_name, int line_number, const char *function_name);
+extern void pg_re_throw(void) __attribute__((noreturn));
+extern sigjmp_buf *PG_exception_stack;
+extern void *error_context_stack;
 extern void DefineCustomBoolVariable(const char *name, const char *summary, const char *description,
                                      bool *value, bool default_value, int context, int flags,
                                      void *check_hook, void (*assign_hook)(bool value, void *extra),
@@ -139,6 +149,8 @@ extern void XLogFlush(uint64_t position);
 extern AnalyzeQuery *post_parse_analyze_hook;
 extern CheckPermissions *ExecutorCheckPerms_hook;
 extern StartExecutor standard_ExecutorStart, *ExecutorStart_hook;
+extern RunExecutor standard_ExecutorRun, *ExecutorRun_hook;
+extern FinishExecutor standard_ExecutorFinish, *ExecutorFinish_hook;
 extern ProcessUtility standard_ProcessUtility, *ProcessUtility_hook;
 extern AccessObject *object_access_hook;
 extern int synchronous_commit, wal_segment_size;

@@ -181,8 +181,8 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
     /* Inside a transaction block it commits nothing, and its failure may abort only a savepoint. */
     bool may_commit = is_definition && context == PROCESS_UTILITY_TOPLEVEL && !IsTransactionBlock();
     is_definition_uncommitted |= may_commit;
-    standard_ProcessUtility(statement, text, is_tree_read_only, context, parameters, environment,
-                            receiver, completion);
+    run_utility(statement, text, is_tree_read_only, context, parameters, environment, receiver,
+                completion);
     finish_page_copies(copy_state);
     if (may_commit) {
         /* Only the statement's first commit is reported, so that its previous_lsn undoes all of it. */
@@ -234,6 +234,8 @@ void _PG_init(void) {
     pthread_atfork(NULL, NULL, raise_recovery_memory_limit);
     RegisterXactCallback(handle_transaction_event, NULL);
     ExecutorCheckPerms_hook = check_relations;
+    ExecutorRun_hook = run_executor;
+    ExecutorFinish_hook = finish_executor;
     shmem_request_hook = request_spare_shared_memory;
     install_message_hook();
     /* Only the startup packet can set it, and a parallel worker inherits it. */

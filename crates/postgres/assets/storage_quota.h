@@ -1,6 +1,8 @@
 /*
  * Refuses statements at the storage quota. The log accepts all that the server has written, because a
  * failed write of WAL is a crash. DROP and TRUNCATE are never refused.
+ *
+ * Invariant: a statement leaves `is_freeing_space` as it found it, also if it fails.
  */
 #pragma once
 #include <string.h>
@@ -22,8 +24,13 @@ static const char *const INSERTING_FUNCTIONS[] = {
     "lo_creat*", "lo_from_bytea", "lo_put", "lowrite", "pg_logical_emit_message", NULL,
 };
 
-/* Until the next call, the process can extend relations at the quota only if `is_freeing_space`. */
-static int fetch_storage_state(bool is_freeing_space) {
+/* Whether the process may extend relations at the quota. */
+static bool is_freeing_space;
+/* Whether a query has begun to write a permanent table since the last top-level command began. */
+static bool has_writing_query;
+
+/* Also reports `is_freeing_space` to the node. */
+static int fetch_storage_state(void) {
     static int state;
     static int64_t fetch_time;
     static bool was_freeing_space;
@@ -36,6 +43,33 @@ static int fetch_storage_state(bool is_freeing_space) {
     }
     return state;
 }
+
+static void set_freeing_space(bool new_value) {
+    if (is_freeing_space != new_value) {
+        is_freeing_space = new_value;
+        fetch_storage_state();
+    }
+}
+
+/* Runs `call` with `is_freeing_space` set to `value`. This is PG_TRY with PG_FINALLY. */
+#define RUN_WITH_FREEING_SPACE(value, call)                 \
+    do {                                                    \
+        const bool outer_value = is_freeing_space;          \
+        sigjmp_buf handler;                                 \
+        sigjmp_buf *outer_handler = PG_exception_stack;     \
+        void *outer_context = error_context_stack;          \
+        set_freeing_space(value);                           \
+        if (sigsetjmp(handler, 0) != 0) {                   \
+            PG_exception_stack = outer_handler;             \
+            error_context_stack = outer_context;            \
+            set_freeing_space(outer_value);                 \
+            pg_re_throw();                                  \
+        }                                                   \
+        PG_exception_stack = &handler;                      \
+        call;                                               \
+        PG_exception_stack = outer_handler;                 \
+        set_freeing_space(outer_value);                     \
+    } while (false)
 
 static void check_storage_state(int state, bool may_use_reserve, const char *operation) {
     if (state == RESERVE_EXHAUSTED) {
@@ -58,19 +92,18 @@ static void check_relation_quota(uint32_t relation_id, const struct RequiredAcce
         bool adds_rows = (access->privileges & ACL_INSERT) != 0 || access->updated_columns != NULL;
         /* A trigger, such as that of ON DELETE SET NULL, is a part of an accepted statement. */
         bool may_use_reserve = !adds_rows || pg_trigger_depth(NULL) > 0;
-        check_storage_state(fetch_storage_state(false), may_use_reserve, "a write");
+        check_storage_state(fetch_storage_state(), may_use_reserve, "a write");
+        has_writing_query = true;
     }
 }
 
 static void check_command_quota(void *statement) {
     const char *command = GetCommandTagName(CreateCommandTag(statement));
-    bool is_freeing_space = matches_any_pattern(command, FREEING_COMMANDS);
     if (matches_any_pattern(command, RESERVE_COMMANDS)) {
-        check_storage_state(fetch_storage_state(is_freeing_space), true, command);
-    } else if (is_freeing_space) {
-        fetch_storage_state(true);
-    } else if (GetCommandLogLevel(statement) == LOGSTMT_DDL) {
-        check_storage_state(fetch_storage_state(false), false, command);
+        check_storage_state(fetch_storage_state(), true, command);
+    } else if (!matches_any_pattern(command, FREEING_COMMANDS) &&
+               GetCommandLogLevel(statement) == LOGSTMT_DDL) {
+        check_storage_state(fetch_storage_state(), false, command);
     }
 }
 
@@ -79,8 +112,41 @@ static void check_function_quota(uint32_t function_id) {
         char *name = get_func_name(function_id);
         bool may_use_reserve = matches_any_pattern(name, RESERVE_FUNCTIONS);
         if (may_use_reserve || matches_any_pattern(name, INSERTING_FUNCTIONS)) {
-            check_storage_state(fetch_storage_state(false), may_use_reserve, name);
+            set_freeing_space(is_freeing_space && may_use_reserve);
+            check_storage_state(fetch_storage_state(), may_use_reserve, name);
         }
         pfree(name);
     }
+}
+
+static void run_utility(void *statement, const char *text, bool is_tree_read_only, int context,
+                        void *parameters, void *environment, void *receiver, void *completion) {
+    const char *command = GetCommandTagName(CreateCommandTag(statement));
+    has_writing_query &= context != PROCESS_UTILITY_TOPLEVEL;
+    RUN_WITH_FREEING_SPACE(context == PROCESS_UTILITY_SUBCOMMAND
+                               ? is_freeing_space
+                               : matches_any_pattern(command, FREEING_COMMANDS),
+                           standard_ProcessUtility(statement, text, is_tree_read_only, context,
+                                                   parameters, environment, receiver, completion));
+}
+
+/*
+ * The queries of a TRUNCATE trigger do not share its exemption. Without a writing query nothing
+ * changes, because VACUUM FULL can run an index function's query for each row.
+ */
+#if MAJOR_VERSION >= 18
+static void run_executor(void *query, int direction, uint64_t row_count) {
+    RUN_WITH_FREEING_SPACE(is_freeing_space && !has_writing_query,
+                           standard_ExecutorRun(query, direction, row_count));
+}
+#else
+static void run_executor(void *query, int direction, uint64_t row_count, bool runs_once) {
+    RUN_WITH_FREEING_SPACE(is_freeing_space && !has_writing_query,
+                           standard_ExecutorRun(query, direction, row_count, runs_once));
+}
+#endif
+
+/* Runs AFTER triggers and the rest of each data-modifying WITH query. */
+static void finish_executor(void *query) {
+    RUN_WITH_FREEING_SPACE(is_freeing_space && !has_writing_query, standard_ExecutorFinish(query));
 }

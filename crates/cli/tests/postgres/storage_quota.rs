@@ -32,17 +32,31 @@ pub async fn accept_only_statements_that_free_space(major_version: u8) -> TestRe
         CREATE INDEX ON items USING hash (id);
         CREATE TABLE links (id integer REFERENCES items ON DELETE SET NULL);
         CREATE TEMPORARY TABLE scratch (id integer);
+        CREATE TABLE totals (id serial); CREATE TABLE first_batch (); CREATE TABLE events ();
+        CREATE FUNCTION clear_totals() RETURNS trigger LANGUAGE plpgsql AS
+            $$ DECLARE id bigint := nextval('totals_id_seq'); BEGIN DELETE FROM totals; RETURN NULL; END $$;
+        CREATE TRIGGER clear_totals BEFORE TRUNCATE ON items EXECUTE FUNCTION clear_totals();
+        CREATE FUNCTION fill_totals() RETURNS trigger LANGUAGE plpgsql AS
+            'BEGIN INSERT INTO totals SELECT generate_series(1, 50000); RETURN NULL; END';
+        CREATE TRIGGER fill_totals BEFORE TRUNCATE ON events EXECUTE FUNCTION fill_totals();
+        CREATE FUNCTION drop_tables_and_wait() RETURNS void LANGUAGE plpgsql AS 'BEGIN
+            DROP TABLE first_batch;
+            BEGIN DROP TABLE second_batch; EXCEPTION WHEN undefined_table THEN END;
+            PERFORM pg_advisory_lock(1);
+        END';
         INSERT INTO items SELECT generate_series(1, 5000); INSERT INTO links VALUES (1)";
     let fixture = Fixture::start(major_version).await?;
     let (session, loader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
     run_query(&session, &format!("{SCHEMA}; SELECT pg_advisory_lock(1)")).await;
     run_query(&loader, "VACUUM links").await;
-    let sql = "INSERT INTO items SELECT generate_series(5001, 50000) FROM pg_advisory_lock(1)";
+    let sql = "INSERT INTO items SELECT generate_series(5001, 50000) FROM drop_tables_and_wait()";
     let (result, ()) = tokio::join!(try_query(&loader, sql), async {
         wait_for_row_count(&session, "pg_locks WHERE NOT granted", 1).await;
         exceed_storage_quota(&fixture, &session).await;
         run_query(&session, "SELECT pg_advisory_unlock(1)").await;
     });
+    assert_contains(&describe_error(result), "53100 could not extend");
+    let result = try_query(&session, "TRUNCATE events").await;
     assert_contains(&describe_error(result), "53100 could not extend");
 
     for sql in [
