@@ -407,4 +407,14 @@ mod tests {
         assert_eq!(measure_upload_seconds(&repository).await, 30 + 120 + 480 + 1000);
         assert_eq!(measure_upload_seconds(&repository).await, 1000);
     }
+
+    /// A known issue: the last attempt ends only at the HTTP client's timeout of an hour.
+    #[tokio::test(start_paused = true)]
+    #[should_panic(expected = "the upload is still pending")]
+    async fn expect_failure_silent_server_delays_the_upload_error() {
+        let ((repository, _), path) = (create_repository(86_400), "pack".into());
+        let upload = repository.write_bytes(&path, vec![1]);
+        let result = time::timeout(Duration::from_secs(1800), upload).await;
+        assert!(result.expect("the upload is still pending after 1800 s").is_err());
+    }
 }

@@ -1,4 +1,5 @@
 mod behavior;
 mod fixture;
 mod fuzzing;
+mod known_issues;
 mod model;
