@@ -27,3 +27,6 @@ A transaction counter in the attributes. Retention records each change of them, 
 
 One more field for each written timeline in the catalog's snapshot. Transactions of earlier releases are unmarked, and older `commit`
 entries can still be background writes. A transaction that writes only temporary tables counts as one.
+So do `SELECT ... FOR UPDATE` and `VACUUM ANALYZE`, which take a transaction ID; a plain `VACUUM` of a small table did not.
+`tests/known_issues/row_lock_hides_last_transaction.py` shows it. Size changes after the last transaction, as by a checkpoint or an aborted
+insert, have no entries of their own until the next one. The head's entry has the current size.
