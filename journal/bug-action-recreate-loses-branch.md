@@ -14,8 +14,7 @@ The action deleted before it validated. The catalog looked up the parent before 
 ## Fix
 
 `recreate` first makes and deletes a trial fork with the same inputs. `if_not_exists` compares the parent's recorded name, and does not
-need the parent. The replacement is still not atomic: an outage or the parent's deletion after the trial leaves no branch until the
-next run.
+need the parent. [An atomic replacement](bug-action-recreate-loses-branch-at-quota.md) later superseded the trial fork.
 
 ## Rejected options
 

@@ -57,37 +57,21 @@ find_branch() {
   send_request GET "branches/$(encode_segment "$PAGEFORK_BRANCH")" && require_ttl
 }
 
-# Takes a name and a precondition.
 delete_branch() {
-  send_request DELETE "branches/$(encode_segment "$1")" "" "$2" || return 0
-}
-
-# Takes a name. The server generates one in place of an empty name.
-fork_parent() {
-  local body
-  [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
-    exit_with_error "the input ttl-seconds must be a positive integer"
-  body=$(jq --null-input --arg name "$1" --arg parent "$PAGEFORK_PARENT" \
-    --argjson ttl "$PAGEFORK_TTL_SECONDS" \
-    '{$parent, ttl_seconds: $ttl} + if $name == "" then {} else {$name, if_not_exists: true} end')
-  send_request POST branches "$body" || exit_with_error "$(read_field message)"
-  require_ttl
-}
-
-# The deletion is permanent, so a trial fork first shows that the server accepts the inputs.
-delete_replaceable_branch() {
   find_branch || return 0
-  local branch_precondition=$precondition
-  [[ $PAGEFORK_BRANCH != "$PAGEFORK_PARENT" ]] ||
-    exit_with_error "the inputs branch and parent must differ"
-  fork_parent ""
-  delete_branch "$(read_field name)" "$precondition"
-  delete_branch "$PAGEFORK_BRANCH" "$branch_precondition"
+  send_request DELETE "branches/$(encode_segment "$PAGEFORK_BRANCH")" "" "$precondition" || return 0
 }
 
+# Takes the field that applies to an existing branch: if_not_exists or replace.
 create_branch() {
   local body url token
-  fork_parent "$PAGEFORK_BRANCH"
+  [[ $PAGEFORK_TTL_SECONDS =~ ^[1-9][0-9]*$ ]] ||
+    exit_with_error "the input ttl-seconds must be a positive integer"
+  body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "$PAGEFORK_PARENT" \
+    --argjson ttl "$PAGEFORK_TTL_SECONDS" --arg field "$1" \
+    '{$name, $parent, ttl_seconds: $ttl, ($field): true}')
+  send_request POST branches "$body" || exit_with_error "$(read_field message)"
+  require_ttl
   url=$(read_field url)
 
   body=$(jq --null-input --arg branch "$PAGEFORK_BRANCH" '{access: "write", branch: $branch}')
@@ -100,11 +84,8 @@ create_branch() {
 }
 
 case $PAGEFORK_OPERATION in
-create) create_branch ;;
-delete) if find_branch; then delete_branch "$PAGEFORK_BRANCH" "$precondition"; fi ;;
-recreate)
-  delete_replaceable_branch
-  create_branch
-  ;;
+create) create_branch if_not_exists ;;
+delete) delete_branch ;;
+recreate) create_branch replace ;;
 *) exit_with_error "the input operation must be create, recreate or delete" ;;
 esac

@@ -25,6 +25,10 @@ pub struct CreateBranchRequest {
     /// Returns an existing branch with this name and parent, and renews its TTL.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub if_not_exists: bool,
+    /// Permanently deletes an existing branch with this name, which must have a TTL, if and only if the fork
+    /// succeeds. Excludes `if_not_exists`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub replace: bool,
 }
 
 impl CreateBranchRequest {

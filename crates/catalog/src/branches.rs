@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arcstr::ArcStr;
 use pagefork_protocol::{
-    record::{Fork, RecordOutcome},
+    record::{Fork, RecordOutcome, check_has_ttl},
     tenant::{Position, Principal},
 };
 use pagefork_types::{
@@ -63,6 +63,7 @@ impl Tenant {
         principal: Principal,
         fork: Fork,
         name_rule: NameRule,
+        is_replacement: bool,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
@@ -85,7 +86,7 @@ impl Tenant {
             .name
             .as_deref()
             .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
-        if let Some(&timeline_id) = self.live_branches.get(&name) {
+        if !is_replacement && let Some(&timeline_id) = self.live_branches.get(&name) {
             return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
         }
 
@@ -98,6 +99,9 @@ impl Tenant {
         )?;
         let parent_name = Some(parent.name.clone());
         let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id.0).into();
+        if is_replacement {
+            self.delete_branch(principal, &name, true, context)?;
+        }
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
         let branch = Branch {
@@ -118,6 +122,36 @@ impl Tenant {
         );
         self.usage.fork_count += 1;
         Ok(self.create_branch_outcome(timeline_id, true))
+    }
+
+    /// Deletes a branch with a TTL and forks under its name, or fails and changes nothing.
+    pub(crate) fn replace_branch(
+        &mut self,
+        principal: Principal,
+        fork: Fork,
+        name_rule: NameRule,
+        context: &mut ApplyContext,
+    ) -> Result<RecordOutcome> {
+        let name = (fork.name.as_deref())
+            .filter(|&name| name != fork.parent && !fork.if_not_exists)
+            .ok_or_else(|| {
+                error!(
+                    InvalidArgument,
+                    "replace requires a name other than parent, and excludes if_not_exists"
+                )
+            })?;
+        let Some(&timeline_id) = self.live_branches.get(name) else {
+            return self.fork_branch(principal, fork, name_rule, false, context);
+        };
+        let (_, branch) = self.get_named_timeline(timeline_id);
+        ensure!(
+            has_permission(principal, branch, Permission::Delete),
+            AlreadyExists,
+            "branch {name:?} already exists"
+        );
+        check_has_ttl(name, branch.state.get_purge_time())?;
+        // The set of names stays the same, so no nesting arises.
+        self.fork_branch(principal, fork, NameRule::AllowNesting, true, context)
     }
 
     fn generate_branch_name(&self, name_rule: NameRule) -> String {

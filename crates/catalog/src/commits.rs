@@ -86,8 +86,8 @@ impl Tenant {
             attributes.page_count
         );
 
-        if !may_use_storage_reserve {
-            self.check_database_size(base_attributes, attributes)?;
+        if !may_use_storage_reserve || context.rules_version >= RulesVersion::V3 {
+            self.check_database_size(base_attributes, attributes, may_use_storage_reserve)?;
         }
         let written_bytes = pages.as_bytes().len() as u64;
         let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
@@ -126,8 +126,8 @@ impl Tenant {
             ranges.push(page_numbers[0]..page_numbers[page_numbers.len() - 1] + 1);
             page_numbers = SmallVec::new();
         }
+        self.add_written_pages(timeline_id, &page_numbers, &ranges, context.rules_version);
         let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
-        commits.add_written_pages(&page_numbers, &ranges);
         if has_transaction {
             commits.transaction_lsn = Some(lsn);
         }

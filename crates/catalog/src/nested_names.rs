@@ -27,7 +27,10 @@ impl NameRule {
     /// A PostgreSQL URL is never shortened, and a replayed record must have its original outcome.
     pub fn select(engine: Engine, record: &Record) -> Self {
         match (engine, record) {
-            (Engine::Sqlite, Record::Fork(_) | Record::RestoreBranch { .. }) => Self::RefuseNesting,
+            (
+                Engine::Sqlite,
+                Record::Fork(_) | Record::ReplaceBranch(_) | Record::RestoreBranch { .. },
+            ) => Self::RefuseNesting,
             _ => Self::AllowNesting,
         }
     }

@@ -17,7 +17,7 @@ impl Tenant {
     ) -> Result<()> {
         let record = record.strip_precondition();
         let (changed_name, source_name) = match record {
-            Record::Fork(fork) => (None, Some(&fork.parent)),
+            Record::Fork(fork) | Record::ReplaceBranch(fork) => (None, Some(&fork.parent)),
             Record::ResetBranch { name, source, .. } => (Some(name), Some(source)),
             Record::UpdateBranch { name, .. }
             | Record::DeleteBranch { name, .. }

@@ -110,10 +110,10 @@ impl Tenant {
     /// Fails if `record` would add a live branch, a timeline or a revocation beyond its limit.
     pub(crate) fn check_catalog_limits(&self, principal: Principal, record: &Record) -> Result<()> {
         let (adds_branch, adds_timeline) = match record {
-            Record::Fork(fork) | Record::LegacyFork(fork) => {
+            Record::Fork(fork) | Record::LegacyFork(fork) | Record::ReplaceBranch(fork) => {
                 let is_new =
                     fork.name.as_deref().is_none_or(|name| !self.live_branches.contains_key(name));
-                (is_new, is_new)
+                (is_new, is_new || matches!(record, Record::ReplaceBranch(_)))
             }
             Record::ResetBranch { .. } => (false, true),
             Record::RestoreBranch { .. } | Record::LegacyRestoreBranch { .. } => (true, false),
@@ -149,13 +149,16 @@ impl Tenant {
         &self,
         base_attributes: TimelineAttributes,
         attributes: TimelineAttributes,
+        may_use_reserve: bool,
     ) -> Result<()> {
+        // A deletion can add pages, as in a full-text index.
+        let reserve_bytes = if may_use_reserve { self.get_reserve_bytes() } else { 0 };
         let max_bytes = self.settings.quota.max_storage_bytes;
         let logical_bytes = self.get_logical_bytes(attributes);
         ensure!(
             self.engine != Engine::Sqlite
                 || attributes.page_count <= base_attributes.page_count
-                || logical_bytes <= max_bytes,
+                || logical_bytes <= max_bytes.saturating_add(reserve_bytes),
             StorageQuotaExceeded,
             "a database of {logical_bytes} bytes would exceed the tenant's quota \
              max_storage_bytes={max_bytes}"

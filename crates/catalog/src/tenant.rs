@@ -95,6 +95,9 @@ pub struct Tenant {
     pub(crate) confirmed_lsn: Lsn,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) pin_history: PinHistory,
+    /// At least the sum of `CommitState::count_charged_pages`. It is 0 before `RulesVersion::V3`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
+    pub(crate) charged_page_count: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -160,6 +163,7 @@ impl Tenant {
             idempotent_outcomes: OrdMap::new(),
             pins: OrdMap::new(),
             pin_history: PinHistory::default(),
+            charged_page_count: 0,
             last_restore: None,
             replaced_timelines: OrdSet::new(),
             creation_nonce: None,
@@ -266,8 +270,9 @@ impl Tenant {
                 Ok(self.restore_tenant(directory_version))
             }
             Record::Fork(fork) | Record::LegacyFork(fork) => {
-                self.fork_branch(principal, fork, name_rule, context)
+                self.fork_branch(principal, fork, name_rule, false, context)
             }
+            Record::ReplaceBranch(fork) => self.replace_branch(principal, fork, name_rule, context),
             Record::UpdateBranch { name, ttl_seconds, protected } => {
                 self.update_branch(principal, &name, ttl_seconds, protected, context.now)
             }

@@ -381,6 +381,8 @@ impl Tenant {
             };
             let parent_id = link.parent_id;
             self.storage.release_bytes(commits.as_ref().map_or(0, |commits| commits.written_bytes));
+            let page_count = commits.as_deref().map_or(0, CommitState::count_charged_pages);
+            self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
             self.timelines.remove(&timeline_id);
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
             let Some(parent_id) = parent_id else { return };

@@ -35,6 +35,8 @@ pub enum RulesVersion {
     /// - A generated name does not count as reused because other names were released.
     /// - The partition keeps the outcomes of idempotency keys, final refusals too, within a memory limit.
     /// - The end of a deleted branch's retention period spares the timelines that its resets replaced.
+    /// - A tenant's lists of written pages have a limit on their total length.
+    /// - A commit that may use the storage reserve has a limit on the database's size.
     V3,
 }
 
@@ -70,7 +72,10 @@ impl Catalog {
         }
         if self.rules_version < RulesVersion::V3 && version >= RulesVersion::V3 {
             let time = self.get_time();
-            self.modify_all_tenants(effects, |tenant, _| tenant.invalidate_generatable_names(time));
+            self.modify_all_tenants(effects, |tenant, _| {
+                tenant.invalidate_generatable_names(time);
+                tenant.charge_all_page_lists();
+            });
             self.migrate_outcomes(effects);
         }
         self.rules_version = self.rules_version.max(version);

@@ -5,7 +5,7 @@ use pagefork_protocol::lookup::WrittenPages;
 use pagefork_types::{PageNumber, PageRange, TimelineId};
 
 use crate::{
-    Tenant,
+    RulesVersion, Tenant,
     timelines::{CommitState, list_ancestors},
 };
 
@@ -13,9 +13,17 @@ use crate::{
 const MAX_PAGE_COUNT: usize = 65_536;
 const MAX_LISTED_TIMELINE_COUNT: usize = 64;
 const MAX_LISTED_PAGE_COUNT: usize = 16 * MAX_PAGE_COUNT;
+/// A list of this length is about as large as its timeline, which `max_branches` limits.
+const UNCHARGED_PAGE_COUNT: usize = 64;
+/// The limit on a tenant's further entries. A list that would exceed it is dropped.
+const MAX_CHARGED_PAGE_COUNT: usize = 32 * MAX_PAGE_COUNT;
 
 impl CommitState {
-    pub(crate) fn add_written_pages(&mut self, page_numbers: &[PageNumber], ranges: &[PageRange]) {
+    pub(crate) fn count_charged_pages(&self) -> usize {
+        self.written_pages.as_ref().map_or(0, Vec::len).saturating_sub(UNCHARGED_PAGE_COUNT)
+    }
+
+    fn add_written_pages(&mut self, page_numbers: &[PageNumber], ranges: &[PageRange]) {
         let Some(written_pages) = &mut self.written_pages else { return };
         let range_page_count: usize = ranges.iter().map(PageRange::len).sum();
         if written_pages.len() + page_numbers.len() + range_page_count > MAX_PAGE_COUNT {
@@ -36,6 +44,40 @@ impl CommitState {
 }
 
 impl Tenant {
+    pub(crate) fn add_written_pages(
+        &mut self,
+        timeline_id: TimelineId,
+        page_numbers: &[PageNumber],
+        ranges: &[PageRange],
+        rules_version: RulesVersion,
+    ) {
+        let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+        let previous_count = commits.count_charged_pages();
+        commits.add_written_pages(page_numbers, ranges);
+        let page_count = commits.count_charged_pages();
+        if rules_version >= RulesVersion::V3 {
+            self.charged_page_count = self.charged_page_count.saturating_sub(previous_count);
+            self.charge_page_list(timeline_id, page_count);
+        }
+    }
+
+    /// Recomputes `charged_page_count`, and drops the lists that exceed its limit.
+    pub(crate) fn charge_all_page_lists(&mut self) {
+        self.charged_page_count = 0;
+        for (&timeline_id, timeline) in &self.timelines.clone() {
+            let page_count = timeline.get_written_pages().map_or(0, <[_]>::len);
+            self.charge_page_list(timeline_id, page_count.saturating_sub(UNCHARGED_PAGE_COUNT));
+        }
+    }
+
+    fn charge_page_list(&mut self, timeline_id: TimelineId, page_count: usize) {
+        if self.charged_page_count + page_count <= MAX_CHARGED_PAGE_COUNT {
+            self.charged_page_count += page_count;
+        } else {
+            self.get_timeline_mut(timeline_id).get_commits_mut().written_pages = None;
+        }
+    }
+
     pub fn list_written_pages(&self, timeline_id: TimelineId) -> Vec<WrittenPages> {
         let mut page_count = 0;
         list_ancestors(&self.timelines, timeline_id)

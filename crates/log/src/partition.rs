@@ -109,6 +109,7 @@ impl StateMachine for PartitionMachine {
                 | Record::BeginStage { .. }
                 | Record::AddStageChunk { .. }
                 | Record::Fork(_)
+                | Record::ReplaceBranch(_)
                 | Record::ResetBranch { .. }
         )
     }

@@ -222,6 +222,7 @@ impl PostgresService {
     /// For a SQLite tenant that the node has seen before, it costs one lookup in memory.
     pub async fn prepare_record(&self, tenant_id: TenantId, record: &Record) {
         if let Record::Fork(Fork { parent, position: Position::Head, .. })
+        | Record::ReplaceBranch(Fork { parent, position: Position::Head, .. })
         | Record::ResetBranch { source: parent, position: Position::Head, .. } = record
             && !self.0.sqlite_tenants.contains_key(&tenant_id)
         {

@@ -179,7 +179,7 @@ pub enum Record {
     /// See [`RestoreStep`] for the outcomes.
     RestoreBackup(RestoreStep),
 
-    /// Applies a `Fork`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
+    /// Applies a `Fork`, `ReplaceBranch`, `UpdateBranch`, `ResetBranch`, `DeleteBranch` or `PurgeBranch` if the
     /// precondition holds, and is otherwise rejected with `PreconditionFailed`. Nesting combines
     /// several preconditions.
     Conditional(Box<(BranchPrecondition, Record)>),
@@ -207,6 +207,8 @@ pub enum Record {
     /// A `RevokeToken` for the first token of a generation. Rejected if tokens that were created from it
     /// may not record that.
     RevokeInitialToken { token_id: TokenId },
+    /// A `Fork` that also purges a live branch of its name, which must have a TTL. Outcome: `Branch`.
+    ReplaceBranch(Fork),
 }
 
 /// What a client saw of the branches that its record names.
@@ -265,6 +267,7 @@ impl Record {
         matches!(
             self,
             Self::Fork(_)
+                | Self::ReplaceBranch(_)
                 | Self::UpdateBranch { .. }
                 | Self::ResetBranch { .. }
                 | Self::DeleteBranch { .. }

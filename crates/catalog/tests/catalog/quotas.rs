@@ -1,12 +1,12 @@
 use std::time::Duration;
 
-use pagefork_catalog::{Command, UsageUpdate};
+use pagefork_catalog::{Command, RulesVersion, UsageUpdate};
 use pagefork_protocol::{
     quota::Quota,
     record::{Commit, Fork, Record, RecordOutcome},
-    tenant::{Engine, Position, TenantSettingsUpdate},
+    tenant::{Engine, Position, Principal, TenantSettingsUpdate, TokenScope},
 };
-use pagefork_types::{ErrorCode, TenantId, TenantLayout};
+use pagefork_types::{ErrorCode, Lsn, TenantId, TenantLayout, TokenId};
 
 use crate::fixture::{Fixture, create_fork, create_pages, get_error_code};
 
@@ -36,6 +36,92 @@ fn limit_live_branches_on_fork_and_restore() {
     fixture.fork_branch("b", "main").unwrap();
     let restore = Record::RestoreBranch { name: "a".into(), timeline_id: None, new_name: None };
     assert_eq!(get_error_code(fixture.append_record(restore)), ErrorCode::QuotaExceeded);
+}
+
+#[test]
+fn replace_a_branch_atomically_at_max_branches() {
+    let mut fixture = Fixture::new();
+    set_quota(&mut fixture, "max_branches", 3);
+    let fork = Fork { ttl_seconds: Some(60), ..create_fork("a", "main") };
+    let foreign_fork = Fork { name: Some("foreign".into()), ..fork.clone() };
+    fixture.change_branch(Record::Fork(foreign_fork.clone())).unwrap();
+    let record = Record::ReplaceBranch(create_fork("main", "foreign"));
+    assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::PreconditionFailed);
+    let record = Record::ReplaceBranch(Fork { name: None, ..fork.clone() });
+    assert_eq!(get_error_code(fixture.append_record(record)), ErrorCode::InvalidArgument);
+
+    fixture.principal =
+        Principal::from_token(TokenId(1), TokenScope::Fork(None), Default::default());
+    let original = fixture.change_branch(Record::ReplaceBranch(fork.clone())).unwrap();
+    let lsn = fixture.write_branch("a", 1).unwrap();
+    // The fixture checks that a refused record changes nothing.
+    for (fork, expected_code) in [
+        (foreign_fork, ErrorCode::AlreadyExists),
+        (create_fork("b", "main"), ErrorCode::QuotaExceeded),
+        (create_fork("a", "missing"), ErrorCode::BranchNotFound),
+        (create_fork("a", "a"), ErrorCode::InvalidArgument),
+        (Fork { if_not_exists: true, ..fork.clone() }, ErrorCode::InvalidArgument),
+        (Fork { ttl_seconds: Some(0), ..fork.clone() }, ErrorCode::InvalidArgument),
+        (Fork { position: Position::Lsn(Lsn::MAX), ..fork.clone() }, ErrorCode::InvalidArgument),
+    ] {
+        assert_eq!(
+            get_error_code(fixture.append_record(Record::ReplaceBranch(fork))),
+            expected_code
+        );
+    }
+    let successor = fixture.change_branch(Record::ReplaceBranch(fork)).unwrap();
+    assert!(successor.id != original.id && successor.logical_bytes == 0);
+    assert_eq!(
+        get_error_code(fixture.open_snapshot("a", Position::Lsn(lsn))),
+        ErrorCode::PositionNotRetained
+    );
+}
+
+#[test]
+fn limit_the_written_page_lists_of_a_tenant() {
+    const PAGE_COUNT: u32 = 60_000;
+    let truncate_fork = |fixture: &mut Fixture, name: &str, page_count| {
+        apply_record(fixture, Record::Fork(create_fork(name, "main")));
+        let commit = fixture.create_commit(name, page_count);
+        apply_record(fixture, Record::Commit(commit));
+    };
+    let get_list_length = |fixture: &Fixture, name: &str| {
+        let timeline_id = fixture.open_snapshot(name, Position::Head).unwrap().timeline.id;
+        fixture.get_tenant().list_written_pages(timeline_id)[0].page_numbers.as_ref().map(Vec::len)
+    };
+    for rules_version in [RulesVersion::V2, RulesVersion::CURRENT] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        fixture.write_branch("main", PAGE_COUNT).unwrap();
+        let names = Vec::from_iter((0..50).map(|index| format!("job{index}")));
+        names.iter().for_each(|name| truncate_fork(&mut fixture, name, 1));
+        fixture.set_rules(RulesVersion::CURRENT);
+        let page_count: usize =
+            names.iter().filter_map(|name| get_list_length(&fixture, name)).sum();
+        assert!((1 << 20..=1 << 21).contains(&page_count), "page_count={page_count}");
+        truncate_fork(&mut fixture, "small", PAGE_COUNT - 1);
+        assert_eq!(get_list_length(&fixture, "small"), Some(2));
+
+        apply_record(&mut fixture, Record::DeleteBranch { name: "job0".into(), purge: true });
+        truncate_fork(&mut fixture, "large", 1);
+        assert_eq!(get_list_length(&fixture, "large"), Some(PAGE_COUNT as usize));
+    }
+}
+
+#[test]
+fn limit_the_database_size_of_a_commit_that_may_use_the_reserve() {
+    for (rules_version, expected_code) in
+        [(RulesVersion::V2, None), (RulesVersion::CURRENT, Some(ErrorCode::StorageQuotaExceeded))]
+    {
+        let mut fixture = Fixture::with_rules(rules_version);
+        set_quota(&mut fixture, "max_storage_bytes", 1 << 20);
+        let page_size = fixture.get_tenant().get_info().layout.page_size;
+        let mut resize_database = |logical_bytes: u32| {
+            let commit = fixture.create_commit("main", logical_bytes / page_size);
+            fixture.apply_commit(Commit { may_use_storage_reserve: true, ..commit })
+        };
+        resize_database(60 << 20).unwrap();
+        assert_eq!(resize_database(70 << 20).err().map(|error| error.code), expected_code);
+    }
 }
 
 #[test]

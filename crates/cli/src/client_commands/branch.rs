@@ -176,6 +176,7 @@ impl SingleBranchCommand {
                     timestamp: position.timestamp,
                     ttl_seconds: ttl,
                     if_not_exists,
+                    replace: false,
                 };
                 client.create_branch(&tenant, &request).await?
             }

@@ -127,7 +127,9 @@ async fn refuse_permanent_branch_and_report_errors() {
 #[tokio::test]
 async fn refuse_a_permanent_successor_of_the_branch() {
     let fixture = &Fixture::start().await;
-    for (operation, suffix) in [("delete", "/pr-1"), ("recreate", "/pr-1"), ("create", "/tokens")] {
+    for (operation, suffix) in
+        [("delete", "/pr-1"), ("recreate", "/branches"), ("create", "/tokens")]
+    {
         run_action_with_inputs(fixture, &[]).await.unwrap();
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let (url, _server) = start_proxy(fixture, ProxyFault::ReplaceBranch(suffix), listener);
@@ -157,4 +159,21 @@ async fn keep_the_branch_when_its_replacement_is_refused() {
     }
     run_action_with_inputs(fixture, &[("parent", "base"), ("ttl-seconds", "7200")]).await.unwrap();
     assert!(get_branch().await.expires_at > original_branch.expires_at);
+}
+
+#[tokio::test]
+async fn recreate_a_branch_at_max_branches() {
+    let fixture = &Fixture::start().await;
+    let body = r#"{"quota": {"max_branches": 2}}"#;
+    let response =
+        fixture.admin.send_raw(Method::PATCH, "/v1/tenants/acme", &[], body).await.unwrap();
+    assert!(response.status.is_success());
+    let recreate_branch =
+        async |name| run_action(fixture, &fixture.fork_token, "recreate", name).await;
+    let outputs = recreate_branch("pr-1").await.unwrap();
+    let former_client = fixture.admin.with_token(&outputs["token"]).unwrap();
+    former_client.get_branch("acme", "pr-1").await.unwrap();
+    recreate_branch("pr-1").await.unwrap();
+    former_client.get_branch("acme", "pr-1").await.unwrap_err();
+    assert_eq!(fixture.list_branch_names(false).await, ["main", "pr-1"]);
 }

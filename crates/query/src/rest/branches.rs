@@ -49,7 +49,8 @@ pub(super) async fn create_branch(
         ttl_seconds: body.ttl_seconds,
         if_not_exists: body.if_not_exists,
     };
-    append_branch_record(&context, &tenant, Record::Fork(fork)).await
+    let record = if body.replace { Record::ReplaceBranch(fork) } else { Record::Fork(fork) };
+    append_branch_record(&context, &tenant, record).await
 }
 
 /// List the branches that the token can see, or the restorable ones
