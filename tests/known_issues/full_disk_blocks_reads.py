@@ -1,7 +1,7 @@
 """Reads work while the storage nodes' disks are full.
 
 The disks fill while the storage nodes are 160 MB behind the log. A pause stands in for disks that are slower than the load.
-The control fills the disks after the nodes have caught up.
+The storage nodes have a quarter of the log nodes' memory budget. The control fills the disks after the nodes have caught up.
 Needs root: each storage node gets a small ext4 file system on a loop device.
 """
 
@@ -11,13 +11,15 @@ import time
 from contextlib import ExitStack
 
 from harness import IS_CONTROL, SqlError, Violation, check_promise, create_temporary_directory, run_script, start_cluster
-from storage_support import create_insert_statement, fill_file_system, move_to_small_disk
+from storage_support import create_insert_statement, fill_file_system, move_to_small_disk, restart_node
 
 
 def main() -> None:
     with create_temporary_directory() as root_directory, ExitStack() as mounts, start_cluster("--query-nodes", "2") as cluster:
         nodes = cluster.list_nodes("storage")
         mount_directories = [move_to_small_disk(cluster, node, root_directory, mounts, 400) for node in nodes]
+        for node in nodes:
+            restart_node(cluster, node, "--memory-budget", "256MiB")
         cluster.call_api("POST", "/v1/tenants", {"name": "acme"})
         cluster.execute_sql("acme", "main", "CREATE TABLE t (v)", "CREATE TABLE small (v)", "INSERT INTO small VALUES (1)")
 

@@ -26,6 +26,7 @@ use crate::{
     StoreOptions,
     block_cache::{BlockCache, BlockKey},
     memory::{MemoryAccount, TenantAccounts},
+    retained_set_cache::RetainedSetCache,
 };
 
 const FILE_SUFFIX: &str = ".layers";
@@ -120,6 +121,7 @@ pub(crate) struct DataFiles {
     pub directory: PathBuf,
     pub options: StoreOptions,
     pub cache: BlockCache,
+    pub retained_sets: RetainedSetCache,
     pub counters: IoCounters,
     pub is_walk_naive: AtomicBool,
     /// In-memory layers and staged chunks.
@@ -144,6 +146,7 @@ impl DataFiles {
             environment,
             directory,
             cache: BlockCache::new(&options),
+            retained_sets: RetainedSetCache::new(&options),
             options,
             counters: IoCounters::default(),
             is_walk_naive: AtomicBool::new(false),
@@ -154,7 +157,7 @@ impl DataFiles {
         }
     }
 
-    fn get_path(&self, file_id: FileId) -> PathBuf {
+    pub fn get_path(&self, file_id: FileId) -> PathBuf {
         self.directory.join(format!("{:016x}{FILE_SUFFIX}", file_id.0))
     }
 
@@ -171,12 +174,14 @@ impl DataFiles {
         Ok(handle)
     }
 
-    /// Adds a file from an earlier run.
+    /// Adds a file from an earlier run. After an error, it is registered with a length of zero.
     pub fn register_file(&self, file_id: FileId) -> Result<()> {
-        let length = self.open_file(file_id)?.get_length()?;
-        let file = DataFile { length: length.into(), is_published: true.into() };
+        let length =
+            self.open_file(file_id).and_then(|file| file.get_length().map_err(convert_read_error));
+        let file =
+            DataFile { length: length.clone().unwrap_or(0).into(), is_published: true.into() };
         self.files.lock().insert(file_id, Arc::new(file));
-        Ok(())
+        length.map(drop)
     }
 
     pub fn open_object(&self, location: Location) -> Result<Object> {
@@ -231,7 +236,10 @@ impl DataFiles {
             match self.environment.file_system.remove_file(&self.get_path(file_id)) {
                 Err(error) if error.kind() != io::ErrorKind::NotFound => {
                     tracing::warn!(%error, "cannot remove a data file");
-                    self.files.lock().insert(file_id, file);
+                    // A file with a corrupt inode stays until the file system is repaired.
+                    if error.kind() != io::ErrorKind::InvalidData {
+                        self.files.lock().insert(file_id, file);
+                    }
                 }
                 _ => {}
             }
@@ -242,7 +250,7 @@ impl DataFiles {
 /// Appends objects to a new data file, which is created by the first write.
 pub(crate) struct FileWriter {
     files: Arc<DataFiles>,
-    file_id: FileId,
+    pub file_id: FileId,
     file: Arc<DataFile>,
     handle: Option<Arc<dyn File>>,
     buffer: AlignedBuffer,

@@ -159,7 +159,15 @@ impl Job for DetachedMerge {
         let rules = self.rules.as_ref().filter(|_| merge.has_dropped_garbage);
         let previous = self.stack.retained_set.as_ref();
         self.result.retained_set = rules
-            .map(|rules| StoredRetainedSet::write_set(files, file, previous, rules))
+            .map(|rules| {
+                StoredRetainedSet::write_set(
+                    files,
+                    self.result.input.segment.key.tenant_id,
+                    file,
+                    previous,
+                    rules,
+                )
+            })
             .transpose()?;
         let cost_bytes = merge.get_cost_bytes() + file.get_length() - start_cost;
         file.sync_file()?;

@@ -8,12 +8,13 @@
 //!
 //! Invariant: after a restart or a failed write, the files may hold changes that a power loss would
 //! undo, or that memory lacks. Nothing is appended, and no published data file is removed, until a
-//! new snapshot is durable.
+//! new snapshot is durable. The exceptions, for full disks, require that the loaded state was synced in
+//! place: files that it does not refer to, and those of purged tenants (see `purge_marker`).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     path::PathBuf,
-    sync::{Arc, OnceLock, atomic::Ordering},
+    sync::{Arc, atomic::Ordering},
 };
 
 use pagefork_platform::{IoMode, MetadataFormat};
@@ -29,6 +30,7 @@ use crate::{
     file_layer::{FileLayer, LayerSummary},
     lookup::Layer,
     manifest_log::{LogWriter, StoredLog, parse_log_id},
+    purge_marker::parse_marker_name,
     retained_set::StoredRetainedSet,
     segment::{LayerStack, SegmentState},
 };
@@ -66,10 +68,6 @@ impl SegmentManifest<()> {
 }
 
 impl SegmentManifest {
-    pub fn compute_object_bytes(&self) -> u64 {
-        self.list_locations().map(|location| location.length).fold(0, u64::saturating_add)
-    }
-
     pub(crate) fn list_locations(&self) -> impl Iterator<Item = Location> {
         let layers = self.layers.iter().map(|&(location, ..)| location);
         layers.chain(self.retained_set.map(|(location, _)| location))
@@ -108,7 +106,7 @@ impl SegmentManifest {
         }
         if let Some((location, version)) = self.retained_set {
             let object = files.open_object(location)?;
-            stack.retained_set = Some(StoredRetainedSet { object, version, set: OnceLock::new() });
+            stack.retained_set = Some(StoredRetainedSet { object, version, set: Arc::default() });
         }
         (state.applied_lsn, state.durable_lsn, state.stack) = (self.lsn, self.lsn, Arc::new(stack));
         state.applied_checksum = self.applied_checksum;
@@ -123,12 +121,14 @@ pub(crate) enum ManifestChange<Checksum = Option<u32>> {
 }
 
 pub(crate) struct Manifest {
-    files: Arc<DataFiles>,
+    pub files: Arc<DataFiles>,
     pub segments: BTreeMap<SegmentKey, SegmentManifest>,
     /// The bytes of each data file that `segments` refers to.
     pub live_bytes: FxHashMap<FileId, u64>,
     /// The segments that a power loss or a restart could remove or set back. Readable during a write.
     pub unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
+    /// Whether a power loss or a restart could load an earlier state than `segments`.
+    pub may_revert_state: bool,
     /// Data files whose segments were dropped because of damage. They may hold the last copy of
     /// something, so they stay, and so do the earlier logs and snapshots that describe them.
     pub quarantined_files: BTreeSet<FileId>,
@@ -148,6 +148,7 @@ impl Manifest {
             segments: BTreeMap::new(),
             live_bytes: FxHashMap::default(),
             unsynced_keys: Arc::default(),
+            may_revert_state: true,
             quarantined_files: BTreeSet::new(),
             quarantined_snapshot: None,
             log: None,
@@ -250,7 +251,7 @@ impl Manifest {
             Err(cause) => error!(Corrupt, "cannot load the manifest: {cause}"),
         };
         self.unsynced_keys.lock().extend(self.segments.keys());
-        self.log = None;
+        (self.log, self.may_revert_state) = (None, true);
         self.remove_unused_files();
         Err(error)
     }
@@ -265,6 +266,15 @@ impl Manifest {
             }
         }
         (self.quarantined_snapshot, self.log) = (None, None);
+    }
+
+    /// Records that the loaded files are durable, although no new snapshot could be written.
+    pub fn confirm_loaded_state(&mut self) {
+        self.unsynced_keys.lock().clear();
+        self.may_revert_state = false;
+        for (file_id, file) in self.files.files.lock().iter() {
+            file.is_published.store(self.live_bytes.contains_key(file_id), Ordering::Relaxed);
+        }
     }
 
     /// Changes only the state in memory.
@@ -311,8 +321,14 @@ impl Manifest {
         let snapshot = (log_id, Vec::from_iter(self.segments.values()), &self.quarantined_files);
         FORMAT.write_file(file_system, &self.get_snapshot_path(), &snapshot)?;
         self.unsynced_keys.lock().clear();
+        self.may_revert_state = false;
+        let file_names = file_system.list_directory(directory)?;
+        for name in file_names.iter().filter(|name| parse_marker_name(name).is_some()) {
+            file_system.remove_file(&directory.join(name))?;
+            file_system.sync_directory(directory)?;
+        }
         if self.quarantined_files.is_empty() {
-            for name in file_system.list_directory(directory)? {
+            for name in file_names {
                 if parse_log_id(&name).is_some_and(|id| id != log_id)
                     || name.ends_with(QUARANTINE_SUFFIX)
                 {

@@ -69,8 +69,10 @@ impl<'a> PageRead<'a> {
         if !*is_retained {
             let ReadPages { timeline, lsn, ref fork_point_pages, .. } = *self.request;
             let stored_set = stack.retained_set.as_ref();
-            let set = stored_set.map(|set| set.load_set(files, reader)).transpose()?;
-            let check_position = |lsn| set.map_or(Ok(()), |set| set.check_read(ancestry, lsn));
+            let tenant_id = self.segment.key.tenant_id;
+            let set = stored_set.map(|set| set.load_set(files, tenant_id, reader)).transpose()?;
+            let check_position =
+                |lsn| set.as_ref().map_or(Ok(()), |set| set.check_read(ancestry, lsn));
             check_position(lsn)?;
             if !fork_point_pages.is_empty() && check_position(timeline.fork_lsn).is_ok() {
                 let max_delta_bytes = self.segment.layout.page_size as usize / 2;

@@ -5,7 +5,7 @@
 use std::sync::{Arc, OnceLock};
 
 use pagefork_protocol::storage::MIN_RECOVERED_LSN;
-use pagefork_types::{Lsn, Result, TimelineId, codec, ensure};
+use pagefork_types::{Lsn, Result, TenantId, TimelineId, codec, ensure};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,7 @@ use crate::{
     has_fault,
     lineage::Ancestry,
     memory::{MemoryAccount, MemoryCharge},
+    retained_set_cache::SetKey,
     search::find_partition_point,
 };
 
@@ -90,19 +91,26 @@ impl RetainedSet {
     }
 }
 
-/// A retained set in a data file. It stays in memory once a read has needed it.
+/// A decoded set of up to this size stays with its segment. Larger ones are in the evicting cache.
+const MAX_PINNED_SET_BYTES: usize = 1024;
+
+/// Holds a set of at most `MAX_PINNED_SET_BYTES` once a read has needed it.
+pub(crate) type LoadedSet = OnceLock<Arc<RetainedSet>>;
+
+/// A retained set in a data file.
 #[derive(Clone)]
 pub(crate) struct StoredRetainedSet {
     pub object: Object,
     /// The version of the catalog's snapshot.
     pub version: u64,
-    pub set: OnceLock<Arc<RetainedSet>>,
+    pub set: Arc<LoadedSet>,
 }
 
 impl StoredRetainedSet {
     /// Writes the successor of `previous`. It admits no position that `previous` refuses.
     pub fn write_set(
         files: &DataFiles,
+        tenant_id: TenantId,
         file: &mut FileWriter,
         previous: Option<&Self>,
         rules: &RetentionRules,
@@ -111,13 +119,32 @@ impl StoredRetainedSet {
         let set = match previous.filter(|_| rules.retained_set.lsn >= MIN_RECOVERED_LSN) {
             None => rules.retained_set.clone(),
             Some(previous) => previous
-                .load_set(files, &mut BlockReader::new(files, ReadPurpose::Scan))?
+                .load_set(files, tenant_id, &mut BlockReader::new(files, ReadPurpose::Scan))?
                 .intersect_rules(rules)
                 .share(&files.metadata_memory),
         };
         file.begin_object();
         let root = file.append_block(&codec::encode(&*set));
-        Ok(Self { object: file.finish_object(root), version: rules.get_version(), set: set.into() })
+        let stored_set = Self {
+            object: file.finish_object(root),
+            version: rules.get_version(),
+            set: Arc::default(),
+        };
+        stored_set.cache_set(files, tenant_id, set);
+        Ok(stored_set)
+    }
+
+    fn get_cache_key(&self, tenant_id: TenantId) -> SetKey {
+        let root = self.object.location.root;
+        (tenant_id, self.version, root.length, root.checksum)
+    }
+
+    fn cache_set(&self, files: &DataFiles, tenant_id: TenantId, set: Arc<RetainedSet>) {
+        if set.get_size_bytes() <= MAX_PINNED_SET_BYTES {
+            self.set.get_or_init(|| set);
+        } else {
+            files.retained_sets.insert_set(self.get_cache_key(tenant_id), set, &self.set);
+        }
     }
 
     /// Returns whether the set mostly lists positions that `rules` no longer retains.
@@ -130,13 +157,19 @@ impl StoredRetainedSet {
     pub fn load_set(
         &self,
         files: &DataFiles,
+        tenant_id: TenantId,
         reader: &mut BlockReader,
-    ) -> ReadResult<&RetainedSet> {
-        if let Some(set) = self.set.get() {
+    ) -> ReadResult<Arc<RetainedSet>> {
+        let get_cached_set = || files.retained_sets.get_set(self.get_cache_key(tenant_id));
+        if let Some(set) = self.set.get().cloned().or_else(get_cached_set) {
             return Ok(set);
         }
         let block = reader.read_block(files, &self.object, self.object.location.root)?;
-        let set: RetainedSet = codec::decode(block)?;
-        Ok(self.set.get_or_init(|| set.share(&files.metadata_memory)))
+        let mut set: RetainedSet = codec::decode(block)?;
+        set.intervals.shrink_to_fit();
+        set.points.shrink_to_fit();
+        let set = set.share(&files.metadata_memory);
+        self.cache_set(files, tenant_id, set.clone());
+        Ok(set)
     }
 }

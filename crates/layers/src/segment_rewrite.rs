@@ -170,7 +170,13 @@ impl SegmentRewrite {
                 let previous = self.stack.retained_set.as_ref();
                 self.new_retained_set = rules
                     .map(|rules| {
-                        StoredRetainedSet::write_set(&segment.files, file, previous, rules)
+                        StoredRetainedSet::write_set(
+                            &segment.files,
+                            segment.key.tenant_id,
+                            file,
+                            previous,
+                            rules,
+                        )
                     })
                     .transpose()?;
             }

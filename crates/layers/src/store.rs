@@ -8,7 +8,7 @@ use std::{
 
 use pagefork_platform::{DIRECT_IO_ALIGNMENT, Environment, File};
 use pagefork_protocol::storage::SegmentStatus;
-use pagefork_types::{ErrorCode, Lsn, Result, SegmentKey, TenantLayout};
+use pagefork_types::{Error, ErrorCode, Lsn, Result, SegmentKey, TenantLayout};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
@@ -55,6 +55,7 @@ pub struct Store {
     /// Shared with `manifest`.
     unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
     segments: RwLock<FxHashMap<SegmentKey, Arc<Segment>>>,
+    startup_errors: Vec<(SegmentKey, Error)>,
 }
 
 impl Store {
@@ -62,7 +63,8 @@ impl Store {
     ///
     /// A segment whose data file is missing is dropped, and so is whatever follows damage in the
     /// manifest. Their files are quarantined. Unless `has_replicas`, the data cannot be replaced, so
-    /// either case is an error instead.
+    /// either case is an error instead. A segment with an unreadable data file is kept, because the error
+    /// may be transient; see [`Self::list_startup_errors`].
     pub fn open(
         environment: Environment,
         directory: PathBuf,
@@ -72,8 +74,14 @@ impl Store {
         environment.file_system.create_directory(&directory)?;
         let file_names = environment.file_system.list_directory(&directory)?;
         let files = Arc::new(DataFiles::new(environment, directory, options));
+        let mut file_errors = FxHashMap::default();
         for file_id in file_names.iter().filter_map(|name| FileId::parse_file_name(name)) {
-            files.register_file(file_id)?;
+            match files.register_file(file_id) {
+                Err(error) if error.code == ErrorCode::Corrupt => {
+                    drop(file_errors.insert(file_id, error))
+                }
+                result => result?,
+            }
         }
         let mut manifest = Manifest::new(files.clone());
         let mut orphaned_files = Vec::new();
@@ -85,9 +93,20 @@ impl Store {
             }
             result => result.map_err(|error| error.add_context("cannot load the manifest"))?,
         };
+        manifest.apply_purge_markers(&file_names);
 
+        let mut startup_errors = Vec::new();
         let (mut segments, mut removals) = (FxHashMap::default(), Vec::new());
         for (&key, segment) in &manifest.segments {
+            for location in segment.list_locations() {
+                if let Some(error) = file_errors.get(&location.file_id) {
+                    let end_offset = location.offset.saturating_add(location.length);
+                    files.files.lock()[&location.file_id]
+                        .length
+                        .fetch_max(end_offset, Ordering::Relaxed);
+                    startup_errors.push((key, error.clone()));
+                }
+            }
             match segment.open_state(&files) {
                 Ok(state) => {
                     let segment = Segment::new(files.clone(), key, segment.layout, state);
@@ -110,11 +129,16 @@ impl Store {
         if let Err(error) = manifest.prepare_log() {
             tracing::warn!(%error, "cannot write the manifest; it will be retried");
             if stored_log.is_some_and(|log| log.sync_in_place(&files).is_ok()) {
-                unsynced_keys.lock().clear();
+                manifest.confirm_loaded_state();
             }
         }
         let (manifest, segments) = (Mutex::new(manifest), RwLock::new(segments));
-        Ok(Self { files, manifest, unsynced_keys, segments })
+        Ok(Self { files, manifest, unsynced_keys, segments, startup_errors })
+    }
+
+    /// Returns the segments with a data file that [`Self::open`] could not open, and the `Corrupt` errors.
+    pub fn list_startup_errors(&self) -> &[(SegmentKey, Error)] {
+        &self.startup_errors
     }
 
     /// Returns what other nodes may rely on. A segment that is being removed, or whose manifest entry
@@ -191,19 +215,55 @@ impl Store {
     pub fn remove_segments(&self, guards: Vec<SegmentGuard>) -> Result<()> {
         let changes = guards.iter().map(|guard| ManifestChange::Remove(guard.key)).collect();
         self.manifest.lock().commit_changes(changes)?;
-        for guard in guards {
-            self.segments.write().remove(&guard.key);
-            guard.lock_permanently();
-        }
+        guards.into_iter().for_each(|guard| self.unregister_segment(guard));
         Ok(())
     }
 
-    /// Removes the data files that nothing refers to, and fits the cache to the memory that the
-    /// metadata leaves. Blocks.
+    /// Like [`Self::remove_segments`], for segments of purged tenants, in key order. If the manifest is
+    /// unwritable, it fails, but still removes each tenant that has data files of its own. Blocks.
+    pub fn purge_segments(&self, guards: Vec<SegmentGuard>) -> Result<()> {
+        let mut keys: Vec<_> = guards.iter().map(|guard| guard.key).collect();
+        let mut manifest = self.manifest.lock();
+        let result =
+            manifest.commit_changes(keys.iter().copied().map(ManifestChange::Remove).collect());
+        if result.is_err() {
+            let tenants = keys.chunk_by(|left, right| left.tenant_id == right.tenant_id);
+            keys = tenants
+                .filter(|keys| manifest.purge_with_marker(keys))
+                .flatten()
+                .copied()
+                .collect();
+        }
+        drop(manifest);
+        let removed_guards =
+            guards.into_iter().filter(|guard| keys.binary_search(&guard.key).is_ok());
+        removed_guards.for_each(|guard| self.unregister_segment(guard));
+        result
+    }
+
+    fn unregister_segment(&self, guard: SegmentGuard) {
+        self.segments.write().remove(&guard.key);
+        guard.lock_permanently();
+    }
+
+    /// Removes the data files and cached retained sets that nothing refers to. Blocks.
     pub fn release_resources(&self) {
         self.manifest.lock().remove_unused_files();
+        self.files.retained_sets.remove_replaced_sets();
+    }
+
+    /// Returns the largest `reclaimed_bytes` that [`Self::resize_cache`] can provide.
+    pub fn get_reclaimable_cache_bytes(&self) -> u64 {
+        let cache_bytes = self.files.options.cache_bytes;
+        (cache_bytes - cache_bytes / MIN_CACHE_DIVISOR)
+            .saturating_sub(self.files.metadata_memory.get_bytes())
+    }
+
+    /// Fits the cache to the memory that the metadata and `reclaimed_bytes` leave.
+    pub fn resize_cache(&self, reclaimed_bytes: u64) {
         let (cache_bytes, cache) = (self.files.options.cache_bytes, &self.files.cache);
-        let capacity = cache_bytes.saturating_sub(self.files.metadata_memory.get_bytes());
+        let capacity =
+            cache_bytes.saturating_sub(self.files.metadata_memory.get_bytes() + reclaimed_bytes);
         cache.set_capacity(capacity.max(cache_bytes / MIN_CACHE_DIVISOR));
     }
 

@@ -7,7 +7,7 @@ use pagefork_types::{Result, SegmentKey, ensure, error};
 
 use crate::{
     Scrub, Segment, SegmentGuard, SegmentManifest, Store,
-    data_file::{DataFiles, FileWriter, Object},
+    data_file::{DataFiles, FileWriter, Location, Object},
     manifest::ManifestChange,
 };
 
@@ -43,18 +43,67 @@ pub struct SegmentImport {
     /// Has the source's locations until [`Self::finish_file`].
     manifest: SegmentManifest,
     file: FileWriter,
-    objects: Vec<Object>,
+    /// The received objects, each with its location on the source.
+    objects: Vec<(Location, Object)>,
+    /// For an increment, the size of the first import.
+    first_import_bytes: Option<u64>,
+}
+
+fn find_object(objects: &[(Location, Object)], source_location: Location) -> Option<&Object> {
+    objects.iter().find(|(location, _)| *location == source_location).map(|(_, object)| object)
 }
 
 impl SegmentImport {
     pub fn new(store: Arc<Store>, manifest: SegmentManifest) -> Self {
-        Self { file: FileWriter::new(store.files.clone()), store, manifest, objects: Vec::new() }
+        Self {
+            file: FileWriter::new(store.files.clone()),
+            store,
+            manifest,
+            objects: Vec::new(),
+            first_import_bytes: None,
+        }
+    }
+
+    /// Begins to import a later export of the same source, without the objects that `self` has received
+    /// and verified. Fails if the increment is empty, or at least as large as the first import.
+    pub fn create_increment(&self, manifest: SegmentManifest) -> Result<Self> {
+        let mut objects = self.objects.clone();
+        objects.retain(|(location, _)| manifest.list_locations().any(|other| other == *location));
+        let max_bytes = self.first_import_bytes.unwrap_or(self.file.get_length());
+        let import = Self {
+            objects,
+            first_import_bytes: Some(max_bytes),
+            ..Self::new(self.store.clone(), manifest)
+        };
+        let missing_bytes = import.compute_missing_bytes();
+        ensure!(
+            (1..max_bytes).contains(&missing_bytes),
+            Unavailable,
+            "the increment has missing_bytes={missing_bytes}, expected 1..{max_bytes}"
+        );
+        Ok(import)
+    }
+
+    pub fn compute_missing_bytes(&self) -> u64 {
+        self.list_missing_objects()
+            .map(|(_, location)| location.length)
+            .fold(0, u64::saturating_add)
+    }
+
+    pub fn get_manifest(&self) -> &SegmentManifest {
+        &self.manifest
+    }
+
+    /// Returns the index and source location of each object that has not been received.
+    fn list_missing_objects(&self) -> impl Iterator<Item = (usize, Location)> {
+        let locations = self.manifest.list_locations().enumerate();
+        locations.filter(|&(_, location)| find_object(&self.objects, location).is_none())
     }
 
     /// Returns the object index and offset of the next part, or `None` if all have been appended.
     pub fn get_next_position(&self) -> Option<(usize, u64)> {
-        self.manifest.list_locations().nth(self.objects.len())?;
-        Some((self.objects.len(), self.file.get_object_length()))
+        let (object_index, _) = self.list_missing_objects().next()?;
+        Some((object_index, self.file.get_object_length()))
     }
 
     /// Blocks.
@@ -63,8 +112,7 @@ impl SegmentImport {
             // A data file beside no manifest would count as damage at the next start.
             self.store.manifest.lock().prepare_log()?;
         }
-        let location = self.manifest.list_locations().nth(self.objects.len());
-        let location = location.expect("a part is missing");
+        let (_, location) = self.list_missing_objects().next().expect("a part is missing");
         let remaining_bytes = location.length - self.file.get_object_length();
         ensure!(
             (1..=remaining_bytes).contains(&(part.len() as u64)),
@@ -74,21 +122,24 @@ impl SegmentImport {
         );
         self.file.append_bytes(part);
         if part.len() as u64 == remaining_bytes {
-            self.objects.push(self.file.finish_object(location.root));
+            self.objects.push((location, self.file.finish_object(location.root)));
             self.file.begin_object();
         }
         self.file.check_status()
     }
 
-    /// Syncs the copy, and returns the job that verifies it. Blocks.
+    /// Syncs the copy, and returns the job that verifies its new objects. Blocks.
     pub fn finish_file(&mut self) -> Result<Scrub> {
         assert!(self.get_next_position().is_none(), "every part must have been appended");
         self.file.sync_file()?;
-        for (location, object) in self.manifest.list_locations_mut().zip(&self.objects) {
-            *location = object.location;
+        for location in self.manifest.list_locations_mut() {
+            *location = find_object(&self.objects, *location).expect("it was received").location;
         }
+        let (mut new_objects, file_id) = (self.manifest.clone(), self.file.file_id);
+        new_objects.layers.retain(|(location, ..)| location.file_id == file_id);
+        new_objects.retained_set.take_if(|(location, _)| location.file_id != file_id);
         let (files, SegmentManifest { key, layout, .. }) = (&self.store.files, &self.manifest);
-        let state = self.manifest.open_state(files)?;
+        let state = new_objects.open_state(files)?;
         Ok(Segment::new(files.clone(), *key, *layout, state).create_scrub())
     }
 

@@ -156,7 +156,7 @@ pub(crate) async fn append_record(
             "the record has {page_bytes} bytes of pages, limit {MAX_RECORD_PAGE_BYTES}"
         );
         partition.machine.check_divergence()?;
-        partition.machine.check_disk_space(tenant_id, pages).await?;
+        partition.machine.check_disk_space(tenant_id, &record).await?;
         // Only the catalog may refuse the record for good: an earlier attempt of it may still be applied.
         let deadline = Instant::now() + BACKLOG_WAIT_TIMEOUT;
         while partition.machine.0.read().catalog.get_backlog_share(tenant_id)

@@ -110,10 +110,12 @@ pub struct SegmentStatusResponse {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpaceStatus {
-    /// The disk has little more space than the records in memory need.
+    /// The disk has little more space than the records in memory need, or a flush has failed and awaits its retry.
     pub is_low: bool,
     /// The tenants that would fill the disk if they kept growing.
     pub refused_tenant_ids: Vec<TenantId>,
+    /// Those of `refused_tenant_ids` that have also used up their share for commits that delete rows.
+    pub read_only_tenant_ids: Vec<TenantId>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,6 +61,7 @@ struct DiskState {
     mutation_count: u64,
     crash_mutation_count: Option<u64>,
     error_probabilities: BTreeMap<DiskOperation, f64>,
+    unreadable_paths: BTreeSet<PathBuf>,
 }
 
 /// A create, rename or remove. It is atomic in a power loss.
@@ -97,6 +98,7 @@ impl SimulatedDisk {
             mutation_count: 0,
             crash_mutation_count: None,
             error_probabilities: BTreeMap::new(),
+            unreadable_paths: BTreeSet::new(),
         })))
     }
 
@@ -197,15 +199,21 @@ impl SimulatedDisk {
         self.0.lock().error_probabilities.insert(operation, probability);
     }
 
+    /// Makes opening `path` fail with `InvalidData`, as a corrupt inode does.
+    pub fn mark_file_unreadable(&self, path: &Path) {
+        self.0.lock().unreadable_paths.insert(path.to_owned());
+    }
+
     /// Growing a file past a total of `capacity_bytes` fails with `StorageFull`.
     pub fn set_capacity(&self, capacity_bytes: u64) {
         self.0.lock().capacity_bytes = capacity_bytes;
     }
 
-    /// Removes error probabilities, the capacity limit and any scheduled crash.
+    /// Removes error probabilities, marks of unreadable files, the capacity limit and any scheduled crash.
     pub fn clear_faults(&self) {
         let mut state = self.0.lock();
         state.error_probabilities.clear();
+        state.unreadable_paths.clear();
         state.capacity_bytes = DEFAULT_CAPACITY_BYTES;
         state.crash_mutation_count = None;
     }
@@ -347,7 +355,14 @@ impl FileSystem for ProcessDisk {
     }
 
     fn open_file(&self, path: &Path, mode: IoMode) -> io::Result<Arc<dyn File>> {
-        let inode = self.lock_state()?.get_inode(path)?;
+        let state = self.lock_state()?;
+        if state.unreadable_paths.contains(path) {
+            return Err(io::Error::new(
+                ErrorKind::InvalidData,
+                format!("path={path:?} is unreadable"),
+            ));
+        }
+        let inode = state.get_inode(path)?;
         Ok(Arc::new(SimulatedFile { disk: self.clone(), inode, mode }))
     }
 

@@ -23,9 +23,14 @@ use tokio::time;
 /// With `REPAIR_BYTES_PER_SECOND`, copying and verifying this many pages takes about two minutes.
 const PAGE_COUNT: u32 = 1024;
 const REPAIR_BYTES_PER_SECOND: u64 = 64 << 10;
+const MEMORY_BUDGET_BYTES: u64 = 256 << 20;
 
 /// Returns the context of a query node.
-async fn start_process(host: &Host, role: NodeRole) -> Option<NodeContext> {
+async fn start_process(
+    host: &Host,
+    role: NodeRole,
+    memory_budget_bytes: u64,
+) -> Option<NodeContext> {
     let (environment, name) = (host.start_process(), host.get_name().to_owned());
     let address = format!("{name}:1");
     let listener = environment.network.listen(&address).await.unwrap();
@@ -34,7 +39,7 @@ async fn start_process(host: &Host, role: NodeRole) -> Option<NodeContext> {
         join_addresses: vec!["controller:1".into()],
         cluster_id: 1,
         data_directory: "/data".into(),
-        memory_budget_bytes: 256 << 20,
+        memory_budget_bytes,
         isolation: Default::default(),
     };
     let start = async move {
@@ -83,16 +88,38 @@ async fn write_pages(client: &Client, branch: &BranchAddress, page_count: u32) {
 
 #[test]
 fn finish_a_slow_repair_while_the_segment_is_written() {
+    check_repair(MEMORY_BUDGET_BYTES, 1);
+}
+
+#[test]
+fn finish_a_repair_during_which_the_backlog_reaches_its_limit() {
+    check_repair(2 << 20, 4);
+}
+
+/// A known issue: with compaction, the source writes new layers faster than they are copied.
+#[test]
+#[should_panic = "the repair did not finish"]
+fn finish_a_repair_while_writes_reach_two_fifths_of_the_copy_rate() {
+    check_repair(2 << 20, 10);
+}
+
+/// Commits every 5 s during the repair of an emptied storage node.
+fn check_repair(log_memory_bytes: u64, pages_per_commit: u32) {
     run_simulation(1, async |simulation| {
-        start_process(&simulation.add_host("controller"), NodeRole::Controller).await;
-        start_process(&simulation.add_host("log"), NodeRole::Log).await;
+        start_process(
+            &simulation.add_host("controller"),
+            NodeRole::Controller,
+            MEMORY_BUDGET_BYTES,
+        )
+        .await;
+        start_process(&simulation.add_host("log"), NodeRole::Log, log_memory_bytes).await;
         let storage_hosts = [0, 1, 2].map(|index| simulation.add_host(&format!("storage{index}")));
         for host in &storage_hosts {
-            start_process(host, NodeRole::Storage).await;
+            start_process(host, NodeRole::Storage, MEMORY_BUDGET_BYTES).await;
         }
         let query_host = simulation.add_host("query");
         let NodeContext { environment, cluster, .. } =
-            start_process(&query_host, NodeRole::Query).await.unwrap();
+            start_process(&query_host, NodeRole::Query, MEMORY_BUDGET_BYTES).await.unwrap();
         let request = CreateTenant {
             request_key: 1,
             name: "tenant".into(),
@@ -108,7 +135,7 @@ fn finish_a_slow_repair_while_the_segment_is_written() {
         let partition_id = tenant_id.get_partition_id();
         let write_and_count_degraded = async |duration_seconds| {
             for _ in 0..duration_seconds / 5 {
-                write_pages(&client, &branch, 1).await;
+                write_pages(&client, &branch, pages_per_commit).await;
                 time::sleep(Duration::from_secs(5)).await;
             }
             let counts =
@@ -118,8 +145,8 @@ fn finish_a_slow_repair_while_the_segment_is_written() {
         assert_eq!(write_and_count_degraded(30).await, 0);
         storage_hosts[0].crash_process();
         storage_hosts[0].get_disk().wipe_content();
-        start_process(&storage_hosts[0], NodeRole::Storage).await;
+        start_process(&storage_hosts[0], NodeRole::Storage, MEMORY_BUDGET_BYTES).await;
         assert_eq!(write_and_count_degraded(60).await, 1);
-        assert_eq!(write_and_count_degraded(900).await, 0);
+        assert_eq!(write_and_count_degraded(900).await, 0, "the repair did not finish");
     });
 }

@@ -138,10 +138,10 @@ impl Node {
 
     async fn run_segment_job(&self, segment: Arc<Segment>, job: SegmentJob) -> Result<()> {
         let (key, tenant_id) = (segment.key, segment.key.tenant_id);
-        // The output of a compaction that does not fit would take the space of every tenant.
+        // The outputs of concurrent compactions that do not fit would take the space of every tenant.
         let plan_compaction = || {
             let plan = self.plan_merge(&segment, segment.count_leading_file_layers());
-            plan.filter(|plan| plan.size_bytes < self.get_free_disk_bytes())
+            plan.filter(|plan| plan.size_bytes < self.get_free_disk_bytes() / MERGE_SLOT_COUNT)
         };
         let (kind, plan) = match job {
             SegmentJob::Compaction => (RewriteKind::Compaction, plan_compaction()),

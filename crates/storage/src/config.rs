@@ -40,7 +40,7 @@ pub struct StorageConfig {
     pub idle_duration: Duration,
     /// Shared files are emptied when their dead space exceeds this fraction of the live bytes.
     pub max_dead_ratio: f64,
-    /// A flush or sweep continues with older snapshots if the log takes longer to answer.
+    /// A flush or merge continues with older snapshots if the log takes longer to answer.
     pub retention_timeout: Duration,
 
     /// The steps of bulk work that run at once. `None` selects one for each thread of the runtime, from

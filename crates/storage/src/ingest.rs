@@ -14,6 +14,8 @@ use crate::node::Node;
 
 /// Other tasks get the thread after this many bytes of records.
 const SLICE_BYTES: usize = 256 << 10;
+/// While flushes fail, a tenant may hold this multiple of the free memory.
+const OVERFLOW_SHARE_FACTOR: u64 = 4;
 
 impl Node {
     pub async fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
@@ -43,7 +45,17 @@ impl Node {
                 rejected_keys.insert(key);
             }
         }
+        if self.disk_space.has_failed_flushes() {
+            self.resize_cache();
+        }
         IngestResponse { incarnation, rejected }
+    }
+
+    /// Takes the unflushed bytes above `max_unflushed_bytes` from the block cache.
+    pub fn resize_cache(&self) {
+        self.store.resize_cache(
+            self.store.get_unflushed_bytes().saturating_sub(self.max_unflushed_bytes),
+        );
     }
 
     /// Returns whether the segment now contains the record.
@@ -90,8 +102,17 @@ impl Node {
 
     /// A tenant is rejected once it holds as much memory as is still free, so that the largest tenants
     /// stop first, over however many segments they write.
+    ///
+    /// While flushes fail, a rejected record stays unreadable although the log has acknowledged it, so
+    /// records may also displace the block cache.
     fn is_memory_exhausted(&self, summary: &SegmentSummary) -> bool {
-        let free_bytes = self.max_unflushed_bytes.saturating_sub(self.store.get_unflushed_bytes());
+        let unflushed_bytes = self.store.get_unflushed_bytes();
+        let free_bytes = if self.disk_space.has_failed_flushes() {
+            let max_bytes = self.max_unflushed_bytes + self.store.get_reclaimable_cache_bytes();
+            OVERFLOW_SHARE_FACTOR * max_bytes.saturating_sub(unflushed_bytes)
+        } else {
+            self.max_unflushed_bytes.saturating_sub(unflushed_bytes)
+        };
         let is_isolating = self.config.store.isolation.is_enabled();
         free_bytes <= if is_isolating { summary.tenant_memory_bytes } else { 0 }
     }

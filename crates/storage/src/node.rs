@@ -146,6 +146,7 @@ pub async fn start_storage_node(
         config,
     });
     node.store.set_naive_ancestor_walk(node.config.baselines.naive_ancestor_walk);
+    node.store.list_startup_errors().iter().for_each(|(key, error)| node.report_error(*key, error));
     add_routes(&node, router);
     node.start_load_reports();
     if node.store.has_quarantined_files() {
@@ -244,6 +245,7 @@ impl Node {
     pub async fn release_resources(&self) {
         let store = self.store.clone();
         self.environment.run_blocking(move || store.release_resources()).await;
+        self.resize_cache();
     }
 
     async fn run_cleanup(self: Arc<Self>) {

@@ -8,7 +8,7 @@ use pagefork_layers::GarbageEstimate;
 use crate::StorageConfig;
 
 const MIN_FLUSH_DELAY: Duration = Duration::from_millis(50);
-/// The longest delay stays below the time after which the log leaves a stalled replica behind.
+/// The longest delay stays below the log's `replica_stall_timeout`.
 const MAX_FLUSH_DELAY_DOUBLINGS: usize = 5;
 
 /// Returns the least time between two flushes of a segment with `layer_count` layers.

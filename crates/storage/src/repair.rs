@@ -12,7 +12,7 @@ use std::{
 
 use pagefork_layers::{Job, SegmentImport, SegmentManifest};
 use pagefork_platform::Environment;
-use pagefork_protocol::{retention::ListReplicas, storage::RepairSegment};
+use pagefork_protocol::{cluster::NodeState, retention::ListReplicas, storage::RepairSegment};
 use pagefork_rpc::RpcClient;
 use pagefork_types::{Error, ErrorCode, Lsn, NodeId, Result, SegmentKey, ensure, error};
 use parking_lot::Mutex;
@@ -31,6 +31,9 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(20);
 const DAMAGE_RETRY_FACTOR: u32 = 10;
 /// The manifest describes every segment, so it is not read again for each one that is scrubbed.
 const MIN_MANIFEST_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
+/// A copy that took this long is followed by a copy of the objects that the source has added since.
+const MIN_CATCH_UP_DURATION: Duration = Duration::from_millis(250);
+const MAX_CATCH_UP_COUNT: usize = 16;
 
 pub(crate) struct Repairs {
     pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
@@ -149,20 +152,22 @@ impl Node {
     ) -> Result<()> {
         self.check_fence(key)?;
         let map = self.cluster.get_map();
-        let mut addresses: Vec<_> = (sources.iter())
-            .filter_map(|&node_id| Some(&map.get_node(node_id)?.descriptor.address))
-            .filter(|&address| *address != self.address)
+        let mut nodes: Vec<_> = (sources.iter())
+            .filter_map(|&node_id| map.get_node(node_id))
+            .filter(|node| node.descriptor.address != self.address)
             .collect();
         // A random first choice spreads the copies of a whole node over its peers.
-        let first_index = self.environment.random.generate_u64() as usize % addresses.len().max(1);
-        addresses.rotate_left(first_index);
+        let first_index = self.environment.random.generate_u64() as usize % nodes.len().max(1);
+        nodes.rotate_left(first_index);
+        // An unreachable source occupies a repair slot until the connect timeout.
+        nodes.sort_by_key(|node| node.state != NodeState::Healthy);
         let mut result = Err(error!(Unavailable, "segment {key} has no other known replica"));
         let min_lsn = {
             let mut copy_lsns = self.repairs.min_copy_lsns.lock();
             *copy_lsns.entry(key).or_insert(min_lsn.max(self.get_applied_lsn(key)))
         };
-        for address in addresses {
-            result = self.copy_from_source(key, min_lsn, address, is_move).await;
+        for node in nodes {
+            result = self.copy_from_source(key, min_lsn, &node.descriptor.address, is_move).await;
             self.repairs.reserved_bytes.lock().remove(&key);
             if result.is_ok() {
                 break;
@@ -179,23 +184,26 @@ impl Node {
         address: &str,
         is_move: bool,
     ) -> Result<()> {
-        let (rpc, request) = (&self.repairs.rpc, BeginExport { segment: key, min_lsn });
-        let (export_id, manifest) = rpc.call(address, &request, REQUEST_TIMEOUT).await?;
-        let (layout, lsn) = (manifest.layout, manifest.lsn);
-        let download = async {
-            if is_move {
-                self.reserve_copy_space(key, manifest.compute_object_bytes()).await?;
+        let mut start_time = time::Instant::now();
+        let mut import = self.copy_export(key, min_lsn, address, is_move, None).await?;
+        // The log retains only a bounded backlog, which must reach back to the copy's LSN.
+        for _ in 0..MAX_CATCH_UP_COUNT {
+            if start_time.elapsed() < MIN_CATCH_UP_DURATION {
+                break;
             }
-            self.download_export(address, export_id, manifest).await
-        };
-        let import = download.await;
-        // The export expires by itself if this request is lost.
-        drop(rpc.send_request(address, &EndExport { export_id }));
-        let mut import = import?;
-
-        let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
-        let (import, scrub) = self.environment.run_blocking(finish_file).await?;
-        self.run_repair_job(key, scrub).await?;
+            start_time = time::Instant::now();
+            match self
+                .copy_export(key, import.get_manifest().lsn, address, is_move, Some(&import))
+                .await
+            {
+                Ok(next_import) => import = next_import,
+                Err(error) => {
+                    tracing::debug!(%error, %key, "installing a copy without the newest layers");
+                    break;
+                }
+            }
+        }
+        let SegmentManifest { layout, lsn, .. } = *import.get_manifest();
 
         self.store.get_or_create_segment(key, layout)?;
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
@@ -221,14 +229,46 @@ impl Node {
         self.check_unrationed_space(reserved_bytes).await
     }
 
+    /// Returns a synced and verified copy of the source's durable state. It reuses the objects of
+    /// `previous_import`; see [`SegmentImport::create_increment`].
+    async fn copy_export(
+        &self,
+        key: SegmentKey,
+        min_lsn: Lsn,
+        address: &str,
+        is_move: bool,
+        previous_import: Option<&SegmentImport>,
+    ) -> Result<SegmentImport> {
+        let (rpc, request) = (&self.repairs.rpc, BeginExport { segment: key, min_lsn });
+        let (export_id, manifest) = rpc.call(address, &request, REQUEST_TIMEOUT).await?;
+        let download = async {
+            let import = match previous_import {
+                Some(import) => import.create_increment(manifest)?,
+                None => SegmentImport::new(self.store.clone(), manifest),
+            };
+            if is_move {
+                self.reserve_copy_space(key, import.compute_missing_bytes()).await?;
+            }
+            self.download_export(address, export_id, import).await
+        };
+        let import = download.await;
+        // The export expires by itself if this request is lost.
+        drop(rpc.send_request(address, &EndExport { export_id }));
+        let mut import = import?;
+
+        let finish_file = move || import.finish_file().map(|scrub| (import, scrub));
+        let (import, scrub) = self.environment.run_blocking(finish_file).await?;
+        self.run_repair_job(key, scrub).await?;
+        Ok(import)
+    }
+
     async fn download_export(
         &self,
         address: &str,
         export_id: u64,
-        manifest: SegmentManifest,
+        mut import: SegmentImport,
     ) -> Result<SegmentImport> {
-        let tenant_id = Some(manifest.key.tenant_id);
-        let mut import = SegmentImport::new(self.store.clone(), manifest);
+        let tenant_id = Some(import.get_manifest().key.tenant_id);
         while let Some((object_index, offset)) = import.get_next_position() {
             let request = ReadExport { export_id, object_index, offset };
             let part = self.repairs.rpc.call(address, &request, REQUEST_TIMEOUT).await?;

@@ -72,15 +72,23 @@ impl Node {
 
     /// Refreshes the snapshots that are due, within `retention_timeout`. Keeps the old ones on failure.
     pub async fn refresh_retention(&self, tenant_ids: impl Iterator<Item = TenantId>) {
-        let now = Instant::now();
-        let due_ids = tenant_ids.filter(|&tenant_id| !self.retention.is_reusable(tenant_id, now));
         let timeout = self.config.retention_timeout;
-        let result = time::timeout(timeout, self.fetch_retention(due_ids.collect())).await;
+        let result = time::timeout(timeout, self.fetch_due_retention(tenant_ids)).await;
         let result =
             result.unwrap_or_else(|_| Err(error!(Unavailable, "no response in {timeout:?}")));
         if let Err(error) = result {
             tracing::warn!(%error, "continuing with older retention snapshots");
         }
+    }
+
+    /// Fetches the snapshots that are due, without `retention_timeout`.
+    pub async fn fetch_due_retention(
+        &self,
+        tenant_ids: impl Iterator<Item = TenantId>,
+    ) -> Result<()> {
+        let now = Instant::now();
+        let due_ids = tenant_ids.filter(|&tenant_id| !self.retention.is_reusable(tenant_id, now));
+        self.fetch_retention(due_ids.collect()).await
     }
 
     /// Fetches the current snapshots. An unavailable partition does not delay the others.

@@ -134,10 +134,14 @@ impl Node {
             RewriteKind::Compaction => (&self.compaction_pacer, &self.counters.compaction_count),
             RewriteKind::Collection => (&self.compaction_pacer, &self.counters.collection_count),
         };
+        let keys = requests.iter().map(|request| request.segment.key).collect();
         let rewrite = Rewrite::new(self.store.clone(), requests, sparse_files);
         let outcomes = (self.run_job(pacer, tenant_id, rewrite).await)
             .inspect_err(|error| self.report_rewrite_error(kind, None, error))
             .map(Rewrite::into_outcomes);
+        if kind == RewriteKind::Flush && outcomes.is_err() {
+            self.disk_space.add_failed_flushes(keys, self.get_free_disk_bytes() > 0);
+        }
         self.release_resources().await;
 
         let mut result = Ok(());
@@ -145,6 +149,7 @@ impl Node {
             match &outcome {
                 Ok(()) => {
                     counter.fetch_add(1, Ordering::Relaxed);
+                    self.disk_space.remove_failed_flush(key);
                     self.signal_progress(key);
                     self.store.get_segment(key).inspect(|segment| self.queue_compaction(segment));
                 }

@@ -81,7 +81,10 @@ impl Node {
         if !self.is_collection_enabled() {
             return Ok(());
         }
-        self.refresh_retention(segments.iter().map(|segment| segment.key.tenant_id)).await;
+        let tenant_ids = segments.iter().map(|segment| segment.key.tenant_id);
+        if let Err(error) = self.fetch_due_retention(tenant_ids).await {
+            tracing::warn!(%error, "sweeping with older retention snapshots");
+        }
         let mut small_plans = Vec::new();
         for segment in self.remove_purged_segments(segments.to_vec()).await? {
             if segment.get_summary().file_bytes < self.config.small_rewrite_bytes {
@@ -180,7 +183,7 @@ impl Node {
         }
         if !guards.is_empty() {
             let store = self.store.clone();
-            self.environment.run_blocking(move || store.remove_segments(guards)).await?;
+            self.environment.run_blocking(move || store.purge_segments(guards)).await?;
         }
         for segment in purged_segments {
             self.retention.remove_tenant(segment.key.tenant_id);

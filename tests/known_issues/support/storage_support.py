@@ -5,11 +5,10 @@ import shutil
 import socket
 import subprocess
 import time
-from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from harness import Cluster, Node, SqlError, create_temporary_directory, start_cluster, wait_until
+from harness import Cluster, Node, wait_until
 
 
 def is_listening(node: Node) -> bool:
@@ -30,13 +29,6 @@ def restart_node(cluster: Cluster, node: Node, *flags: str) -> None:
     stop_node(cluster, node)
     cluster.start_node(node, *flags)
     wait_until(lambda: is_listening(node), 30, f"start of node {node['id']}")
-
-
-def configure_controllers(cluster: Cluster, *flags: str) -> None:
-    for node in cluster.list_nodes("controller"):
-        restart_node(cluster, node, *flags)
-    time.sleep(3)
-    cluster.run_command("cluster", "status", "--wait")
 
 
 def create_insert_statement(row_count: int, value_bytes: int) -> str:
@@ -63,25 +55,3 @@ def fill_file_system(directory: Path) -> None:
             with suppress(OSError):
                 for _ in range(1000):
                     os.posix_fallocate(file.fileno(), os.fstat(file.fileno()).st_size, step_bytes)
-
-
-@contextmanager
-def start_cluster_on_small_disk(size_mebibytes: int) -> Iterator[Cluster]:
-    """All nodes share one file system. Needs root."""
-    with create_temporary_directory() as directory, ExitStack() as stack:
-        subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={size_mebibytes}m", "tmpfs", directory], check=True)
-        stack.callback(subprocess.run, ["umount", "--lazy", directory])
-        yield stack.enter_context(start_cluster(data_directory=directory / "data"))
-
-
-def get_sql_error(cluster: Cluster, tenant: str, statement: str) -> str | None:
-    try:
-        cluster.execute_sql(tenant, "main", statement)
-    except SqlError as error:
-        return str(error)
-    return None
-
-
-def get_anonymous_mib(node: Node) -> int:
-    lines = Path(f"/proc/{node['pid']}/status").read_text().splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith("RssAnon:")) // 1024

@@ -6,8 +6,8 @@
 use std::time::Duration;
 
 use pagefork_catalog::Catalog;
-use pagefork_protocol::storage::DiskSpaceStatus;
-use pagefork_types::{NodeId, PageBatch, Result, SegmentKey, TenantId, ensure};
+use pagefork_protocol::{record::Record, storage::DiskSpaceStatus, tenant::Engine};
+use pagefork_types::{NodeId, Result, SegmentKey, TenantId, ensure};
 use tokio::time::{self, Instant};
 
 use super::{Delivery, trimmer::MIN_DURABLE_REPLICA_COUNT};
@@ -20,11 +20,11 @@ impl PartitionMachine {
     /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
     ///
     /// A refusal that depends on a new report waits, because the other nodes may have freed space before it.
-    pub async fn check_disk_space(&self, tenant_id: TenantId, pages: &PageBatch) -> Result<()> {
+    pub async fn check_disk_space(&self, tenant_id: TenantId, record: &Record) -> Result<()> {
         let check_reports = |min_low_duration| {
             let state = self.0.read();
             state.leader.as_ref().map_or(Ok(()), |leader| {
-                leader.delivery.check_reports(&state.catalog, tenant_id, pages, min_low_duration)
+                leader.delivery.check_reports(&state.catalog, tenant_id, record, min_low_duration)
             })
         };
         if check_reports(Duration::ZERO).is_ok() {
@@ -53,21 +53,31 @@ impl Delivery {
         &self,
         catalog: &Catalog,
         tenant_id: TenantId,
-        pages: &PageBatch,
+        record: &Record,
         min_low_duration: Duration,
     ) -> Result<()> {
         let low_nodes = self.low_space_nodes.read();
         if low_nodes.is_empty() {
             return Ok(());
         }
+        let Some((tenant, pages)) = catalog.get_tenant(tenant_id).zip(record.get_pages()) else {
+            return Ok(());
+        };
+        // PostgreSQL sets `may_use_storage_reserve` on every commit.
+        let is_deletion = tenant.get_info().engine == Engine::Sqlite
+            && matches!(record, Record::Commit(commit) if commit.may_use_storage_reserve);
         let is_writable = |node_id: &&NodeId| {
             let status =
                 low_nodes.get(node_id).filter(|(_, time)| time.elapsed() >= min_low_duration);
             status.is_none_or(|(status, _)| {
-                !status.is_low && !status.refused_tenant_ids.contains(&tenant_id)
+                let tenant_ids = if is_deletion {
+                    &status.read_only_tenant_ids
+                } else {
+                    &status.refused_tenant_ids
+                };
+                !status.is_low && !tenant_ids.contains(&tenant_id)
             })
         };
-        let Some(tenant) = catalog.get_tenant(tenant_id) else { return Ok(()) };
         for (index, _) in pages.split_by_segment(tenant.get_info().layout) {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {

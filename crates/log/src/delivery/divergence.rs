@@ -76,10 +76,17 @@ fn has_lost_entries(
 }
 
 impl Delivery {
-    /// Does nothing after the first call for `node_id`. `cursors` has a report for each of its replicas.
+    /// `cursors` has a report for each replica of `node_id`. A later call only removes the replicas that
+    /// are no longer diverged.
     pub(super) fn complete_initial_check(&self, node_id: NodeId, cursors: &Cursors) {
         let mut checks = self.initial_checks.write();
         if checks.completion_times.contains_key(&node_id) {
+            checks.diverged_replicas.retain(|key, node_ids| {
+                let cursor = cursors.by_segment.get(key);
+                let is_diverged = cursor.is_some_and(|cursor| cursor.report.is_diverged);
+                node_ids.retain(|&id| id != node_id || is_diverged);
+                !node_ids.is_empty()
+            });
             return;
         }
         checks.completion_times.insert(node_id, Instant::now());

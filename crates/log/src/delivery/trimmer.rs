@@ -15,13 +15,17 @@ use crate::{LogConfig, partition::Partition};
 const MIN_TRIM_INTERVAL: Duration = Duration::from_millis(20);
 /// A record is never dropped before this many replicas, or all if there are fewer, hold it durably.
 pub(crate) const MIN_DURABLE_REPLICA_COUNT: usize = 2;
-/// From this backlog share on, a stalled replica is left behind after `PRESSURE_STALL_TIMEOUT`, so
-/// that it does not stop the tenant's writes.
+/// From this backlog share on, only `MIN_DURABLE_REPLICA_COUNT` replicas are awaited, so that a slow or
+/// restarting replica does not limit the tenant's writes.
 pub(super) const PRESSURE_BACKLOG_SHARE: f64 = 0.75;
-const PRESSURE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// A replica's durable LSN, and how long it has made no progress.
-type ReplicaProgress = (Lsn, Duration);
+#[derive(Clone, Copy, Default)]
+struct ReplicaProgress {
+    durable_lsn: Lsn,
+    /// The time since the replica's last progress.
+    stall_duration: Duration,
+    is_damaged: bool,
+}
 
 pub(super) async fn run_trimmer(
     partition: &Partition,
@@ -61,7 +65,11 @@ fn list_trim_points(
             let status = cursor.report.get_current_status(segment).unwrap_or_default();
             reports.entry(key).or_default().insert(
                 *node_id,
-                (status.durable_lsn, now.saturating_duration_since(cursor.progressed_at)),
+                ReplicaProgress {
+                    durable_lsn: status.durable_lsn,
+                    stall_duration: now.saturating_duration_since(cursor.progressed_at),
+                    is_damaged: status.is_damaged,
+                },
             );
         }
     }
@@ -74,15 +82,18 @@ fn list_trim_points(
         let mut replicas: Vec<_> = segment.replicas.iter().map(get_progress).collect();
         let is_under_pressure = catalog.get_backlog_share(key.tenant_id) >= PRESSURE_BACKLOG_SHARE;
         let stall_timeout =
-            if is_under_pressure { PRESSURE_STALL_TIMEOUT } else { config.replica_stall_timeout };
+            if is_under_pressure { Duration::ZERO } else { config.replica_stall_timeout };
         let mut durable_lsn = compute_trim_lsn(&mut replicas, stall_timeout);
         if replicas.len() > segment.list_serving_replicas().len() {
+            // As in `compute_trim_lsn`, a damaged replica counts only for what every replica holds.
+            let common_lsn = replicas.iter().map(|replica| replica.durable_lsn).min()?;
             let domain_lsns = segment.replicas.iter().filter_map(|node_id| {
                 let domain = &map.get_node(*node_id)?.descriptor.failure_domain;
+                let progress = get_progress(node_id);
                 Some((
                     domain.as_str(),
                     segment.list_serving_replicas().contains(node_id),
-                    get_progress(node_id).0,
+                    if progress.is_damaged { common_lsn } else { progress.durable_lsn },
                 ))
             });
             durable_lsn = durable_lsn.min(compute_domain_limit(domain_lsns));
@@ -94,19 +105,21 @@ fn list_trim_points(
 }
 
 /// Returns the highest LSN that is durable on every replica that has not stalled, and on at least
-/// `MIN_DURABLE_REPLICA_COUNT` replicas.
+/// `MIN_DURABLE_REPLICA_COUNT` intact replicas. With fewer intact replicas, it must be durable on every
+/// replica: none of them can then need the backlog.
 fn compute_trim_lsn(replicas: &mut [ReplicaProgress], stall_timeout: Duration) -> Lsn {
-    replicas.sort_by_key(|&(durable_lsn, _)| std::cmp::Reverse(durable_lsn));
-    let (required_replicas, other_replicas) =
-        replicas.split_at(MIN_DURABLE_REPLICA_COUNT.min(replicas.len()));
+    replicas.sort_by_key(|replica| (replica.is_damaged, std::cmp::Reverse(replica.durable_lsn)));
+    let intact_count = replicas.partition_point(|replica| !replica.is_damaged);
+    let required_count = if intact_count >= MIN_DURABLE_REPLICA_COUNT {
+        MIN_DURABLE_REPLICA_COUNT
+    } else {
+        replicas.len()
+    };
+    let (required_replicas, other_replicas) = replicas.split_at(required_count);
     let healthy_replicas =
-        other_replicas.iter().filter(|(_, stall_duration)| *stall_duration < stall_timeout);
-    required_replicas
-        .iter()
-        .chain(healthy_replicas)
-        .map(|&(durable_lsn, _)| durable_lsn)
-        .min()
-        .unwrap_or_default()
+        other_replicas.iter().filter(|replica| replica.stall_duration < stall_timeout);
+    let awaited_replicas = required_replicas.iter().chain(healthy_replicas);
+    awaited_replicas.map(|replica| replica.durable_lsn).min().unwrap_or_default()
 }
 
 /// Takes each replica's failure domain, whether it serves, and its durable LSN. If the serving replicas have
@@ -135,7 +148,11 @@ mod tests {
         let compute = |replicas: &[(u64, u64)]| {
             let mut replicas: Vec<_> = replicas
                 .iter()
-                .map(|&(lsn, seconds)| (Lsn(lsn), Duration::from_secs(seconds)))
+                .map(|&(lsn, seconds)| ReplicaProgress {
+                    durable_lsn: Lsn(lsn),
+                    stall_duration: Duration::from_secs(seconds),
+                    is_damaged: false,
+                })
                 .collect();
             compute_trim_lsn(&mut replicas, Duration::from_secs(10)).0
         };
@@ -144,5 +161,20 @@ mod tests {
         assert_eq!(compute(&[(9, 0), (3, 99), (0, 99)]), 3);
         assert_eq!(compute(&[(9, 0), (0, 99)]), 0);
         assert_eq!(compute(&[(9, 0)]), 9);
+    }
+
+    #[test]
+    fn wait_for_two_intact_replicas_or_for_all_replicas() {
+        let compute_lsn = |damage_flags: [bool; 3]| {
+            let mut replicas = [0, 1, 2].map(|index| ReplicaProgress {
+                durable_lsn: Lsn([9, 7, 3][index]),
+                is_damaged: damage_flags[index],
+                ..ReplicaProgress::default()
+            });
+            compute_trim_lsn(&mut replicas, Duration::ZERO).0
+        };
+        assert_eq!(compute_lsn([false, false, true]), 7);
+        assert_eq!(compute_lsn([true, false, false]), 3);
+        assert_eq!(compute_lsn([true, true, true]), 3);
     }
 }

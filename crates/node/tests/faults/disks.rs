@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pagefork_client::CommitBuilder;
+use pagefork_protocol::tenant::{Principal, TimelineAttributes};
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
 use pagefork_types::ErrorCode;
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
-    tenant::TestTenant,
+    tenant::{TestTenant, generate_page},
 };
 
 const MIB: u64 = 1 << 20;
@@ -228,4 +230,87 @@ fn serve_every_commit_from_a_storage_node_whose_writes_or_syncs_failed() {
             tenant.verify_pages().await;
         });
     }
+}
+
+#[test]
+fn read_a_backlog_that_was_acknowledged_before_the_storage_disks_filled() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenants =
+            join_all((0..TENANT_COUNT).map(|index| TestTenant::create(&cluster, index))).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.pause_process());
+        // 21 MiB in all. A storage node's `max_unflushed_bytes` is 16 MiB.
+        for tenant in &mut tenants {
+            for start in (0..896).step_by(128) {
+                tenant.write_pages(start..start + 128, 1).await.unwrap();
+            }
+        }
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_capacity(0);
+            node.host.resume_process();
+        }
+        join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+    });
+}
+
+#[test]
+fn refuse_only_writes_while_flushes_fail_with_free_space() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
+        }
+        write_until_storage_is_full(&mut tenant, COMMIT_INTERVAL).await;
+        tenant.verify_pages().await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+        time::sleep(MAX_RESUMPTION_DELAY).await;
+        tenant.write_pages(0..1, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn leave_space_for_other_tenants_after_a_fast_load() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut loader = TestTenant::create(&cluster, 1).await;
+        let mut other_tenant = TestTenant::create(&cluster, 2).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(80 * MIB));
+        write_until_storage_is_full(&mut loader, COMMIT_INTERVAL / 4).await;
+        for version in 0..30 {
+            time::sleep(Duration::from_secs(1)).await;
+            other_tenant.write_pages(0..PAGES_PER_COMMIT, version).await.unwrap();
+        }
+
+        let commit_deletion = async |version| {
+            let mut commit =
+                CommitBuilder::new(loader.open_head().await?, Principal::Admin, Vec::new());
+            commit.allow_storage_reserve();
+            for page_number in 0..PAGES_PER_COMMIT {
+                commit.write_page(page_number, generate_page(page_number, version)).await?;
+            }
+            commit
+                .commit(TimelineAttributes { page_count: loader.page_count, engine_tag: 0 }, None)
+                .await
+        };
+        commit_deletion(2).await.unwrap();
+        for version in 3.. {
+            if let Err(error) = commit_deletion(version).await {
+                assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+                break;
+            }
+            time::sleep(COMMIT_INTERVAL).await;
+        }
+        other_tenant.write_pages(0..1, 0).await.unwrap();
+    });
+}
+
+async fn write_until_storage_is_full(tenant: &mut TestTenant, commit_interval: Duration) {
+    for start in (0..tenant.page_count).step_by(128) {
+        if let Err(error) = tenant.write_pages(start..start + 128, 1).await {
+            return assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+        }
+        time::sleep(commit_interval).await;
+    }
+    panic!("no write was refused");
 }

@@ -345,10 +345,14 @@ fn deliver_no_record_of_a_log_that_has_lost_entries() {
         time::sleep(SETTLING_DURATION).await;
 
         fixture.restore_log_disks(&current_disks).await;
+        // The last leader receives its first reports while the replicas are still fenced.
+        time::sleep(SETTLING_DURATION).await;
         fixture.nodes.storage_nodes.iter().for_each(|node| drop(node.start_process()));
         time::sleep(SETTLING_DURATION).await;
         assert_eq!(fixture.count_segments().await.diverged_count, 0);
         fixture.check_versions("main", &[0]).await;
+        fixture.tenant.write_pages(0..1, 3).await.unwrap();
+        fixture.tenant.verify_pages().await;
     });
 }
 
@@ -571,6 +575,124 @@ fn count_no_damaged_replica_as_complete() {
         simulation.heal_network();
         let is_repaired = async || fixture.count_segments().await.degraded_count == 0;
         wait_until("the replica is repaired", is_repaired).await;
+    });
+}
+
+#[test]
+fn retain_the_backlog_while_only_one_intact_replica_holds_it() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let nodes = fixture.nodes.storage_nodes.clone();
+        let [damaged_node, intact_node, stopped_node] = [0, 1, 2].map(|index| &nodes[index]);
+        stopped_node.host.crash_process();
+        simulation.block_link(&damaged_node.host, &intact_node.host);
+        damaged_node.host.get_disk().flip_bit(&list_layer_files(damaged_node)[0], 800);
+        let (node_id, segment) = (fixture.find_node_id(damaged_node).await, fixture.segment);
+        fixture.nodes.cluster.send_to_node(node_id, &ScrubSegment { segment }).await.unwrap_err();
+        fixture.tenant.write_pages(16..32, 1).await.unwrap();
+        time::sleep(2 * SETTLING_DURATION).await;
+
+        intact_node.erase_and_restart();
+        stopped_node.start_process();
+        simulation.heal_network();
+        time::sleep(SETTLING_DURATION).await;
+        assert_eq!(fixture.count_segments().await.degraded_count, 0);
+        damaged_node.host.crash_process();
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn repair_a_layer_file_that_is_unreadable_at_startup() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let (node, peers) = fixture.nodes.storage_nodes.split_first().unwrap();
+        node.host.get_disk().mark_file_unreadable(&list_layer_files(node)[0]);
+        node.start_process().await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        peers.iter().for_each(|peer| peer.host.crash_process());
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn retain_a_segment_that_is_temporarily_unreadable_on_every_node() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        for node in &fixture.nodes.storage_nodes {
+            node.host.get_disk().mark_file_unreadable(&list_layer_files(node)[0]);
+            node.start_process().await.unwrap();
+        }
+        time::sleep(SETTLING_DURATION).await;
+        assert_eq!(fixture.count_segments().await.critical_count, 1);
+        fixture.nodes.storage_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+        time::sleep(SETTLING_DURATION).await;
+        assert_eq!(fixture.count_segments().await.degraded_count, 0);
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+/// Writes twice the backlog's limit while one storage node restarts repeatedly, or else responds slowly.
+fn check_commits_with_faulty_replica(is_restarting: bool) {
+    /// In virtual time, and shorter than one response of the slow node.
+    const MAX_COMMIT_DELAY: Duration = Duration::from_millis(450);
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let node = fixture.nodes.storage_nodes[0].clone();
+        // The node never flushes, so the load ends only if the log trims without it.
+        node.host.get_disk().set_capacity(node.host.get_disk().get_used_bytes() + (64 << 10));
+        if !is_restarting {
+            for log_node in &fixture.nodes.log_nodes {
+                simulation.delay_responses(&log_node.host, &node.host, Duration::from_millis(500));
+            }
+        }
+        let restart_repeatedly = async {
+            loop {
+                time::sleep(Duration::from_secs(1)).await;
+                if is_restarting {
+                    node.start_process();
+                }
+            }
+        };
+        let write_load = async {
+            for version in 0..64 {
+                let commit = fixture.tenant.write_pages(0..200, version);
+                let result = time::timeout(MAX_COMMIT_DELAY, commit).await;
+                assert_eq!(result, Ok(Ok(())), "is_restarting={is_restarting} version={version}");
+                time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::select! { biased; () = write_load => {}, () = restart_repeatedly => {} }
+        fixture.tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn commit_without_waiting_for_a_slow_replica() {
+    check_commits_with_faulty_replica(false);
+}
+
+#[test]
+fn commit_without_waiting_for_a_restarting_replica() {
+    check_commits_with_faulty_replica(true);
+}
+
+#[test]
+fn repair_from_a_healthy_source_before_an_unreachable_one() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let node = &fixture.nodes.storage_nodes[0];
+        fixture.nodes.storage_nodes[1].host.pause_process();
+        time::sleep(SETTLING_DURATION).await;
+        for attempt_index in 0..8 {
+            node.host.crash_process();
+            let file_system = node.host.get_disk().get_file_system();
+            list_layer_files(node).iter().for_each(|path| file_system.remove_file(path).unwrap());
+            node.start_process().await.unwrap();
+            // In virtual time, and shorter than the connect timeout.
+            time::sleep(Duration::from_millis(2500)).await;
+            assert!(!list_layer_files(node).is_empty(), "attempt_index={attempt_index}");
+        }
     });
 }
 

@@ -48,6 +48,8 @@ pub struct LogState {
     pub tenants: BTreeMap<TenantId, TenantModel>,
     pub purged_tenants: BTreeSet<TenantId>,
     pub replaced_segments: BTreeSet<SegmentKey>,
+    /// Delays the response to `GetRetention`.
+    pub retention_delay: Duration,
     /// Delays the response to `ListReplacedSegments`.
     pub replacement_delay: Duration,
     /// A response to `ListReplacedSegments` has listed a segment.
@@ -117,6 +119,10 @@ fn create_log_router(log: &SharedLog) -> Router {
         links.ok_or_else(|| error!(PositionNotRetained, "timeline_id={timeline_id} was removed"))
     });
     router.add_route(log.clone(), async |log, GetRetention { tenants }| {
+        let delay = log.lock().retention_delay;
+        if !delay.is_zero() {
+            time::sleep(delay).await;
+        }
         let log = log.lock();
         let get_retention = |(id, version)| match log.tenants[&id].create_snapshot() {
             _ if log.purged_tenants.contains(&id) => Retention::TenantPurged,

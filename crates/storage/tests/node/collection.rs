@@ -7,7 +7,7 @@ use pagefork_storage::{Baselines, admin::CompactEverything};
 use pagefork_types::{ErrorCode, TenantId};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::{TestCluster, generate_pages, wait_until};
+use crate::cluster::{LAYOUT, MEMORY_BUDGET_BYTES, TestCluster, generate_pages, wait_until};
 
 async fn wait_for_sweeps(cluster: &TestCluster, count: u64) {
     let target_count = cluster.get_statistics(0).await.sweep_count + count;
@@ -170,5 +170,64 @@ fn refuse_a_request_to_disable_garbage_collection() {
         let request = SetBaselines { disable_garbage_collection: true, naive_ancestor_walk: false };
         let error = cluster.call(0, &request).await.unwrap_err();
         assert!(error.message.contains("324"), "{error}");
+    });
+}
+
+#[test]
+fn collect_garbage_when_a_snapshot_takes_longer_than_the_retention_timeout() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        cluster.log.lock().retention_delay = 2 * cluster.config.retention_timeout;
+        cluster.overwrite_pages(1, 0..20);
+        let (_, head_lsn) = cluster.overwrite_pages(1, 0..20);
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        cluster.deliver_records(0, 1).await;
+        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 20;
+        wait_until("only the head remains", is_collected).await;
+    });
+}
+
+#[test]
+fn remove_a_purged_tenant_after_a_restart_on_a_full_disk() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        for tenant in [1, 2] {
+            cluster.overwrite_pages(tenant, 0..100);
+            cluster.deliver_records(0, tenant).await;
+            cluster.wait_until_durable(0, tenant).await;
+        }
+        let disk = cluster.hosts[0].get_disk();
+        let max_used_bytes = disk.get_used_bytes() - (100 << 10);
+        disk.set_capacity(0);
+        cluster.restart_node(0).await;
+        cluster.log.lock().purged_tenants.insert(TenantId(2));
+        wait_until("the space is free", async || disk.get_used_bytes() <= max_used_bytes).await;
+        cluster.restart_node(0).await;
+        assert_eq!(cluster.get_statistics(0).await.store.segment_count, 1);
+        cluster.check_retained_positions(0, 1).await;
+    });
+}
+
+#[test]
+fn bound_the_memory_of_the_retained_sets_of_many_segments() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let fork_position = cluster.overwrite_pages(1, 0..1);
+        for _ in 0..2000 {
+            cluster.get_tenant(1).fork_timeline(fork_position);
+        }
+        // Each segment is collected under another version of the retention snapshot.
+        for start in (0..64).map(|index| index * LAYOUT.pages_per_segment) {
+            cluster.overwrite_pages(1, start..start + 1);
+            let (_, head_lsn) = cluster.overwrite_pages(1, start..start + 1);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+            cluster.deliver_records(0, 1).await;
+            cluster.call(0, &CompactEverything).await.unwrap();
+        }
+        cluster.restart_node(0).await;
+        let head = cluster.get_tenant(1).get_head(ROOT_ID);
+        cluster.read_position(0, 1, head).await.unwrap();
+        let metadata_bytes = cluster.get_statistics(0).await.store.metadata_bytes;
+        assert!(metadata_bytes < MEMORY_BUDGET_BYTES / 2, "metadata_bytes={metadata_bytes}");
     });
 }

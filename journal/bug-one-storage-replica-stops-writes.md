@@ -1,0 +1,11 @@
+# With one storage replica, writes stop once the backlog is full
+
+**Found by** a model tester of durability. **Open.**
+
+**Symptom.** With two of three storage nodes down, commit 52 of 1 MB failed with `quota_exceeded`.
+
+**Cause.** A record leaves the backlog only when two replicas hold it, and the backlog is in memory.
+
+**Options**, neither of which was built. Trimming at one replica would let one disk lose acknowledged commits. A backlog on the log's disks would be safe, and would postpone the limit.
+
+**Test.** `tests/known_issues/one_storage_replica_stops_writes.py`.
