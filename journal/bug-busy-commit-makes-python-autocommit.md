@@ -9,4 +9,4 @@ failed, [caused a worse bug](bug-failed-commit-is-committed-later.md).
 
 **Test.** `control_statements::end_the_transaction_of_a_failed_commit_before_a_close` in the Hrana tests.
 
-**Cost.** A repeated `commit()` did nothing and reported no error, until [a later fix](bug-repeated-commit-reports-success.md).
+**Cost.** A repeated `commit()` [does nothing and reports no error](bug-repeated-commit-reports-success.md).

@@ -5,11 +5,6 @@ it had not touched.
 
 **Cause.** Only the request for the lock checked the timeline.
 
-**Fix.** A read repeats the lookup once a second, as a Hrana statement does.
-
-**Still open.** A statement whose pages are all cached in the program sends no request, and for pages in SQLite's own cache it does not call
-the extension at all. `tests/known_issues/extension_reads_cached_pages_after_reset.py` shows that.
-
-**Test.** `drivers::fail_reads_after_a_reset_or_deletion` in the extension tests.
-
-**Cost.** One lookup a second while a transaction reads.
+**Still open.** Repeating the lookup once a second was tried and undone, because the failed read
+[ended the transaction](bug-extension-read-ends-transaction-after-reset.md). A statement whose pages are all cached sends no request anyway.
+`extension_reads_deleted_branch.py` and `extension_reads_cached_pages_after_reset.py` in `tests/known_issues` show it.

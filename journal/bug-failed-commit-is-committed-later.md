@@ -8,6 +8,6 @@ roll back after a failed commit.
 
 **Fix.** `close` succeeds after a failed `COMMIT`. The transaction is rolled back first, and `get_autocommit` says so.
 
-That made a repeated `commit()` in Python return, so that client now [stays in an aborted transaction](bug-repeated-commit-reports-success.md).
+**Cost.** In Python, [a repeated `commit()` returns](bug-repeated-commit-reports-success.md).
 
 **Test.** `control_statements::end_the_transaction_of_a_failed_commit_before_a_close` in the Hrana tests.

@@ -5,7 +5,7 @@ that failed before its `COMMIT`. `commit()` then returned, and the row was missi
 
 **Cause.** That fix rolled back before `close` after any failed statement, so the client had no transaction to commit.
 
-**Fix.** If the transaction preceded the request and its `COMMIT` was skipped, `close` fails. The transaction first stayed open, as in SQLite.
-Under [the rule for closing pipelines](hrana-closing-pipelines.md) it is aborted, so that no part of a script whose error was hidden commits.
+**Fix.** If the transaction preceded the request and its `COMMIT` was skipped, `close` fails. The transaction stays open, as in SQLite.
+Aborting it was tried and undone, because that [discarded later scripts](bug-failed-commit-discards-later-scripts.md).
 
-**Test.** `control_statements::abort_the_transaction_of_a_batch_that_skipped_its_end` in the Hrana tests.
+**Test.** `control_statements::abort_the_transaction_of_a_failed_batch_only_if_it_skipped_a_rollback` in the Hrana tests.

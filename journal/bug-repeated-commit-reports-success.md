@@ -5,9 +5,6 @@
 
 **Cause.** The reply to the failed commit reported autocommit, so Python's `libsql` began a new transaction, or sent nothing.
 
-**Fix.** [The rule for closing pipelines](hrana-closing-pipelines.md): the client stays in an aborted transaction until `ROLLBACK` or
-`BEGIN`. Queries run, because a `with` block never rolls back after its commit.
-
-**Test.** `test_repeated_commit` and `test_begin_after_failed_commit` in `tests/clients/python_transactions.py`.
-
-**Cost.** A retry without `rollback()` gets `TRANSACTION_ABORTED`. A `with` block then rolls back, so a loop of them needs one more attempt.
+**Still open.** Keeping the client in an aborted transaction was tried and undone, because it
+[discarded later scripts](bug-failed-commit-discards-later-scripts.md). No reply serves both programs: see [the rule for closing pipelines](hrana-closing-pipelines.md).
+`tests/known_issues/repeated_commit_reports_success.py` shows it.

@@ -9,5 +9,5 @@
 SQLite does, was tried first and undone. A second tester showed that a connection's `executescript()` hides the error, so a later `commit()`
 stored a `DELETE` that the script meant to roll back.
 
-**Test.** `control_statements::abort_the_transaction_of_a_batch_that_skipped_its_end` in the Hrana tests, and
-`test_script_that_skips_end_of_transaction` in `tests/clients/python_transactions.py`.
+**Test.** `control_statements::abort_the_transaction_of_a_failed_batch_only_if_it_skipped_a_rollback` in the Hrana tests, and
+`test_script_that_skips_rollback` in `tests/clients/python_transactions.py`.

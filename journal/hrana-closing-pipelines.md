@@ -1,6 +1,6 @@
 # What `close` may discard
 
-Four rounds of fixes to single cases each caused the next bug. This rule comes from the clients' sources instead: the `libsql` crate 0.9.19,
+Four rounds of fixes to single cases each caused the next bug. A fifth, e71b415, was partly undone. This rule comes from the clients' sources: the `libsql` crate 0.9.19,
 `libsql-python` at 3c4d65c, and the `@libsql/client` in `tests/clients`. The tests run Python's `libsql` 0.1.11, which contains the crate 0.9.22.
 
 ## What the clients do
@@ -22,36 +22,45 @@ Python wraps that client. With the flag set, `commit()` and `rollback()` send no
 
 ## The rule
 
-`close` always rolls back. If that discards a transaction that the client has not ended, the client stays in the transaction, which is aborted. So no
-write of a failed call is committed later, and the next `commit()` sends a request, which fails.
+A failed `COMMIT`, and a failed script's own transaction, end in autocommit. A transaction that preceded a failed script outlasts it.
 
 | The closing pipeline | Flag before | Reply | Afterwards |
 |---|---|---|---|
-| Fails before its `COMMIT` or `ROLLBACK` | Clear | `close` fails | The stream is aborted |
-| Fails at its `COMMIT` (Python) | Clear | `close` fails | Likewise, but queries run, `COMMIT` fails every time, and `BEGIN` also ends the abort |
-| Fails at its `COMMIT` (Rust) | Clear | Autocommit | Rust reports the error, and omits no later `COMMIT` |
-| Succeeds and leaves a transaction open | Either | Its last statement fails | As for any other failure |
-| Fails in its own transaction, after a change (Python) | Set | Not autocommit | The stream is gone. A batch without `BEGIN` and without `close`, or a lone `COMMIT` or `ROLLBACK`, shows the flag, and runs on an aborted stream |
-| The same before any change, or from Rust | Set | Autocommit | Nothing is lost, or the program saw the error |
+| Fails before its `COMMIT` | Clear | `close` fails | The transaction stays open, as in SQLite |
+| Fails before its `ROLLBACK`, and has no `COMMIT` or `RELEASE` | Clear | `close` fails | The stream is aborted |
+| Fails at its `COMMIT` | Either | Autocommit | Rolled back, unless the error is `outcome_unknown` |
+| Fails in its own transaction | Set | Autocommit | Rolled back |
+| Succeeds and leaves a transaction open | Either | Its last statement fails | Rolled back. After a change, with the flag clear, the stream is aborted |
+| The same in a Python script, after a change | Set | Not autocommit | The stream is gone. A request without a baton that shows the flag runs on an aborted stream: a batch without `BEGIN` and `close`, or a lone `COMMIT` or `ROLLBACK` |
+| A Python script that ends with `foreign_keys = OFF` | Set | `close` fails | The pragma applies to the next call or transaction |
 
-The header `x-libsql-client-version` identifies the clients, because any other may send such a batch in autocommit. If a proxy removes it,
-only the first row applies.
+The header `x-libsql-client-version` identifies the clients. If a proxy removes it, only the first four rows apply.
 
 ## Options that lost
 
 | Option | Why |
 |---|---|
-| Keep the transaction open, as SQLite does | It committed [a dry run](bug-skipped-rollback-makes-commit-silent.md), and [a failed `with` block](bug-failed-commit-is-committed-later.md) |
+| Always keep the transaction open, as SQLite does | It committed [a dry run](bug-skipped-rollback-makes-commit-silent.md), and [a failed `with` block](bug-failed-commit-is-committed-later.md) |
+| Keep Python in an aborted transaction after a failed or skipped `COMMIT` (e71b415, undone) | It [discarded later scripts](bug-failed-commit-discards-later-scripts.md) |
+| Clear the flag after a script's own transaction fails, and refuse the requests that show that flag (e71b415, undone) | The stream is gone, and with it the outcome, so [a retry applied twice](bug-unknown-script-commit-reports-abort.md). A write with `RETURNING` ran in autocommit |
 | Begin a new transaction at the first write after a failed commit | A retry and a continuation send the same write, and the continuation's `commit()` would return without its earlier rows |
 | Carry state in `base_url`, which the client keeps across streams | It must be absolute. Behind a proxy the node knows neither scheme nor host, and a wrong guess sends the token in plaintext |
 
 ## What remains
 
-- A `COMMIT` on a stream that was aborted for another reason fails and ends the abort, as the manual promises. A further `commit()` sends nothing.
-  `tests/known_issues/commit_after_aborted_commit_returns.py` shows that.
-- In the fifth row a write can still run in autocommit: through a cursor, as with `RETURNING`, or in a script that ends in `COMMIT`. Those requests equal
-  the ones of a connection in autocommit. The other reply, autocommit, would make `commit()` return. At 35b8736 every write ran that way.
-  `tests/known_issues/returning_write_autocommits.py` shows that.
+In each row, two programs send identical requests and need different answers. The scripts are in `tests/known_issues`.
+
+| Request | Program that is served | Program that is not | Script |
+|---|---|---|---|
+| A `COMMIT` that fails | Leaves its `with` block, and runs independent scripts. It needs autocommit | Continues, or repeats `commit()`. It needs an abort | `repeated_commit_reports_success.py`, `commit_after_aborted_commit_returns.py` |
+| `BEGIN; ...; COMMIT` that fails | Sees the error of `Cursor.executescript()`, and starts other work. It needs the flag set, to send `BEGIN` | Used `Connection.executescript()`. It needs the flag clear, so that `commit()` can fail | `commit_after_failed_script_reports_success.py` |
+| `DELETE ...; ROLLBACK` without a baton | Is in autocommit, where SQLite commits the `DELETE` | Assumes that a failed script left its transaction open | `rollback_script_commits_after_failed_script.py` |
+| A write without `BEGIN`, after a cursor's `OR ROLLBACK` | Sends a script, which SQLite commits | Calls `execute()`, and needs a transaction. With `RETURNING`, that equals a write in autocommit | `returning_write_autocommits.py` |
+| `PRAGMA foreign_keys = OFF` as a script | Cannot see the refusal, and needs the pragma | Sees it, and needs the constraints | `refused_pragma_disables_foreign_keys.py` |
+
+An aborted transaction refuses every script, and `Connection.executescript()` hides that too. After a script with an open `SAVEPOINT`, the write of
+an `execute()` still runs in autocommit, as at c30446d: refusing requests that have a baton also refused the script of the fourth row.
+`open_savepoint_script_loses_writes.py` shows that.
 
 ## Two departures from the manual of 35b8736
 

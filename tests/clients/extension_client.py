@@ -17,7 +17,7 @@ import time
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
+from contextlib import closing, suppress
 from functools import partial
 from itertools import product
 from typing import Any
@@ -30,6 +30,8 @@ SERIES = "WITH RECURSIVE n(i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE
 COUNT_ROWS = "SELECT count(*) FROM t"
 # An open transaction repeats its lookup after this time.
 VALIDATION_INTERVAL_SECONDS = 1
+# docs/clients.md promises that a revocation stops reads within this time.
+MAX_REVOCATION_DELAY_SECONDS = 5
 
 
 def connect(branch: str = "main", parameters: str = "", timeout: float = 100) -> sqlite3.Connection:
@@ -468,21 +470,24 @@ def begin_read_of_large_branch(branch: str, parameters: str = "") -> sqlite3.Con
 
 def read_replaced_branches() -> None:
     connections = [begin_read_of_large_branch(branch) for branch in ("reset", "deleted")]
-    unchanged_connection = begin_read_of_large_branch("unchanged")
+    query_hrana("CREATE TABLE t (value)")
     call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
     call_api("DELETE", f"{BRANCHES_PATH}/deleted")
     time.sleep(VALIDATION_INTERVAL_SECONDS)
     for connection in connections:
-        assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_IOERR_READ"
-        assert "timeline_replaced" in get_error_text(connection)
-    assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
+        with suppress(sqlite3.Error):
+            connection.execute(COUNT_ROWS).fetchall()
+        assert connection.in_transaction
+        insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
+        assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
+    assert query_hrana("SELECT * FROM t", "reset") == []
 
 
 def read_with_revoked_token() -> None:
     token = call_api("POST", "/v1/tenants/acme/tokens", {"access": "read"})
     connection = begin_read_of_large_branch("work", f"&token={token['token']}")
     call_api("DELETE", f"/v1/tenants/acme/tokens/{token['id']}")
-    time.sleep(VALIDATION_INTERVAL_SECONDS)
+    time.sleep(MAX_REVOCATION_DELAY_SECONDS)
     for _ in range(2):
         assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_AUTH"
 

@@ -1,10 +1,11 @@
-"""If commit() of Python's libsql returns, its transaction is stored.
+"""The transaction state of Python's libsql after a failed script or commit.
 
 crates/cli/tests/hrana/stock_clients.rs provides the cluster and the environment variables.
 """
 
 import os
 import unittest
+from contextlib import suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from multiprocessing import get_context
@@ -70,6 +71,10 @@ class TransactionTest(unittest.TestCase):
         self.connection.commit()
         self.assertEqual(query_ids("parents"), [1, 2])
 
+    def check_next_script(self) -> None:
+        self.connection.executescript(INSERT_PARENT)
+        self.assertEqual(query_ids("parents"), [1, 2])
+
     def fail_commit(self) -> None:
         self.connection.execute("INSERT INTO children VALUES (2)")
         self.assertRaisesRegex(ValueError, "FOREIGN KEY", self.connection.commit)
@@ -79,22 +84,35 @@ class TransactionTest(unittest.TestCase):
             self.connection.cursor().executescript(f"SAVEPOINT s; {INSERT_PARENT}")
         self.connection.rollback()
         self.connection.executescript(f"SAVEPOINT s; {INSERT_PARENT}")
-        self.check_aborted_write()
         self.check_aborted_commit()
         self.check_next_transaction()
 
     def test_failed_script_with_own_transaction(self) -> None:
         for failing_sql in (INSERT_DUPLICATE, "INSERT INTO children VALUES (3)"):
             script = f"BEGIN; {INSERT_PARENT}; {failing_sql}; COMMIT"
-            self.connection.executescript(script)
-            self.check_aborted_commit()
-            self.connection.executescript(script)
-            self.check_aborted_write()
-            self.connection.rollback()
-            self.connection.executescript(script)
-            self.assertEqual(self.connection.execute("SELECT id FROM parents").fetchall(), [(1,)])
+            self.assertRaises(ValueError, self.connection.cursor().executescript, script)
+            self.assertFalse(self.connection.in_transaction)
+            self.connection.execute(f"{INSERT_PARENT} RETURNING id").fetchall()
             self.connection.rollback()
         self.check_next_transaction()
+
+    def test_script_after_rollback_by_cursor(self) -> None:
+        with suppress(ValueError):
+            sql = "INSERT OR ROLLBACK INTO parents VALUES (1) RETURNING id"
+            self.connection.execute(sql).fetchall()
+        self.check_next_script()
+
+    def test_script_that_commits_before_refused_pragma(self) -> None:
+        with self.connection:
+            self.connection.execute(INSERT_PARENT)
+            self.connection.executescript("COMMIT; PRAGMA foreign_keys = OFF")
+        self.assertEqual(query_ids("parents"), [1, 2])
+
+    def test_script_that_commits_before_refused_savepoint(self) -> None:
+        with self.connection:
+            self.connection.execute(INSERT_PARENT)
+            self.connection.executescript("COMMIT; SAVEPOINT s")
+        self.assertEqual(query_ids("parents"), [1, 2])
 
     def test_failed_script_without_changes(self) -> None:
         self.connection.executescript(
@@ -102,23 +120,24 @@ class TransactionTest(unittest.TestCase):
         )
         self.check_next_transaction()
 
-    def test_script_that_skips_end_of_transaction(self) -> None:
-        for end_sql in ("ROLLBACK", "COMMIT"):
-            self.connection.execute(INSERT_PARENT)
-            self.connection.executescript(f"DELETE FROM children; {INSERT_DUPLICATE}; {end_sql}")
-            self.check_aborted_write()
-            self.check_aborted_commit()
+    def test_script_that_skips_rollback(self) -> None:
+        self.connection.execute(INSERT_PARENT)
+        self.connection.executescript(f"DELETE FROM children; {INSERT_DUPLICATE}; ROLLBACK")
+        self.check_aborted_write()
+        self.check_aborted_commit()
         self.check_next_transaction()
         self.assertEqual(query_ids("children"), [1])
 
-    def test_repeated_commit(self) -> None:
+    def test_script_that_skips_commit(self) -> None:
+        self.connection.execute(INSERT_PARENT)
+        self.connection.executescript(f"{INSERT_DUPLICATE}; COMMIT")
+        self.connection.executescript("INSERT INTO parents VALUES (3); COMMIT")
+        self.assertEqual(query_ids("parents"), [1, 2, 3])
+
+    def test_script_after_failed_commit(self) -> None:
         self.fail_commit()
-        for _ in range(3):
-            self.check_aborted_commit()
-            self.check_aborted_write()
-            self.assertEqual(self.connection.execute("SELECT id FROM children").fetchall(), [(1,)])
-        self.connection.rollback()
-        self.check_next_transaction()
+        self.check_next_script()
+        self.assertEqual(query_ids("children"), [1])
 
     def test_begin_after_failed_commit(self) -> None:
         self.fail_commit()

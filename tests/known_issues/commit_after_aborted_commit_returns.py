@@ -15,7 +15,7 @@ def main() -> None:
         cluster.execute_sql("acme", "main", "CREATE TABLE tags (name UNIQUE)")
         connection = libsql.connect(cluster.call_api("GET", "/v1/tenants/acme/branches/main")["url"], auth_token=cluster.admin_token)
         connection.execute("INSERT INTO tags VALUES ('first')")
-        connection.executescript(f"INSERT INTO tags VALUES ('{'second' if IS_CONTROL else 'first'}'); COMMIT")
+        connection.executescript("COMMIT" if IS_CONTROL else "INSERT INTO tags VALUES ('first'); ROLLBACK")
         with suppress(ValueError):
             connection.commit()
         try:

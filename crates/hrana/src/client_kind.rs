@@ -55,13 +55,8 @@ pub fn is_script(requests: &[Request<'_>]) -> bool {
         .is_some_and(|step| !step.statement.returns_rows)
 }
 
-/// Returns whether the Python client sends `requests` because it assumes an open transaction. If the
-/// stream `has_changed_rows` in autocommit, its `ROLLBACK` must not succeed.
-pub fn assumes_transaction(
-    requests: &[Request<'_>],
-    store: &SqlStore,
-    has_changed_rows: bool,
-) -> bool {
+/// Returns whether the Python client sends `requests` because it assumes an open transaction.
+pub fn assumes_transaction(requests: &[Request<'_>], store: &SqlStore) -> bool {
     use ControlStatement::{Begin, Commit, Rollback};
     let Some(batch) = get_first_batch(requests) else { return false };
     let mut statements = (batch.steps.iter())
@@ -70,8 +65,7 @@ pub fn assumes_transaction(
         // In autocommit, it omits `close` only for a batch that begins a transaction.
         false => statements.all(|statement| statement != Some(Begin)),
         true => {
-            !has_changed_rows
-                && is_script(requests)
+            is_script(requests)
                 && statements.len() == 1
                 && matches!(statements.next(), Some(Some(Commit | Rollback)))
         }

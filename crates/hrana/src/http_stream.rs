@@ -152,6 +152,7 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     check_operation_count(requests.iter().map(Request::count_operations).sum())?;
     let target = &request.target;
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
+    let is_new_stream = baton.is_none();
     let is_closing = is_closing_pipeline(&requests);
     let is_libsql_client = request.client_kind != ClientKind::Other;
     let is_rollback = || (is_libsql_client || is_closing) && is_rollback_pipeline(&requests);
@@ -161,10 +162,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     };
     let mut output = create_output(service, target);
     let mut is_closed = false;
-    if request.client_kind == ClientKind::Python
-        && active.stream.is_autocommit()
-        && assumes_transaction(&requests, &active.store, active.stream.session.has_changed_rows())
-    {
+    let is_python = request.client_kind == ClientKind::Python;
+    if is_python && is_new_stream && assumes_transaction(&requests, &active.store) {
         active.stream.abort_missing_transaction();
     }
     active.stream.expects_autocommit = is_closing && is_libsql_client;
@@ -206,8 +205,13 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
         }
         output.json.write_raw("}");
         if index == 0 && is_closing {
+            let is_python_script = is_python && is_script(&requests);
             close_result = (active.stream)
-                .prepare_close(request.client_kind, was_autocommit, is_script(&requests))
+                .prepare_close(
+                    was_autocommit,
+                    requests[0].may_commit(&active.store),
+                    is_python_script,
+                )
                 .await;
         }
     }

@@ -6,14 +6,14 @@
 //! - No statement runs as if a *prerequisite*, such as a savepoint, its rollback or a pragma, had succeeded
 //!   when the system failed it. That aborts a transaction. Outside one, it fails the statements that the
 //!   client has already sent.
-//! - If `close` discards a transaction that its client has not ended, the client stays in that transaction,
-//!   which is aborted.
+//! - If an operation fails before it ends a transaction that preceded it, `close` fails too, and the client
+//!   stays in that transaction.
 
 use std::sync::Arc;
 
 use pagefork_sqlite::{
     Arguments, Column, ControlStatement, ExecutionSummary, Row, RowVisitor, Session, SessionState,
-    SqlError, SqlResult, classify_control_statement, is_query, may_commit, split_first_statement,
+    SqlError, SqlResult, classify_control_statement, may_commit, split_first_statement,
     yield_after_slice,
 };
 use pagefork_types::{Error, ErrorCode, Result, error};
@@ -22,7 +22,6 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 
 use crate::{
     Service, Target,
-    client_kind::ClientKind,
     control_statements::{
         classify_single_statement, is_expected_end, is_prerequisite, is_system_error,
     },
@@ -32,9 +31,6 @@ use crate::{
     sql_store::SqlStore,
     supervision::AuthorizedVisitor,
 };
-
-/// Identifies an abort that admits queries, that `BEGIN` ends, and that `COMMIT` does not end.
-const FAILED_COMMIT_REASON: &str = "its commit failed";
 
 pub struct Stream {
     pub session: Session,
@@ -49,8 +45,6 @@ pub struct Stream {
     pub may_repeat_commit: bool,
     /// Set for an operation that must fail if it leaves a transaction open.
     pub expects_autocommit: bool,
-    /// Whether the transaction had changed anything before the last statement.
-    had_changes: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
@@ -68,8 +62,8 @@ pub struct Stream {
 struct StatementFailure {
     error: SqlError,
     is_commit: bool,
-    /// Whether the stream has rolled back an open transaction because it is closing.
-    is_transaction_discarded: bool,
+    /// Whether the stream has rolled back a transaction's changes because it is closing.
+    has_discarded_changes: bool,
 }
 
 /// Lets an HTTP request whose first statement cannot reach the branch fail as a whole, with the
@@ -108,7 +102,6 @@ impl Stream {
             is_outcome_unknown: false,
             may_repeat_commit: false,
             expects_autocommit: false,
-            had_changes: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
             last_failure: None,
@@ -238,7 +231,7 @@ impl Stream {
         self.last_failure = Some(StatementFailure {
             error: error.clone(),
             is_commit,
-            is_transaction_discarded: false,
+            has_discarded_changes: false,
         });
         if is_prerequisite(sql) && is_system_error(error, self.session.is_autocommit()) {
             self.fail_prerequisite(error).await;
@@ -263,60 +256,50 @@ impl Stream {
         self.skip_admission();
     }
 
-    fn has_failed_commit(&self) -> bool {
-        self.abort_reason.as_deref() == Some(FAILED_COMMIT_REASON)
-    }
-
     /// The Rust and Python clients send `get_autocommit` and `close` with an operation that should leave no
-    /// transaction, and apply that answer to their next stream. If the operation has failed, this rolls back,
-    /// as `close` would, and decides the answer.
+    /// transaction, and apply that answer to their next stream. If the operation has failed, this decides the
+    /// answer. See journal/hrana-closing-pipelines.md.
     ///
-    /// `was_autocommit` describes the stream before the operation. If this fails, `close` must fail too, so
-    /// that the client keeps its baton and its previous answer.
+    /// `was_autocommit` describes the stream before the operation, and `may_commit` the operation. If this
+    /// fails, `close` must fail too, so that the client keeps its baton and its previous answer.
     pub async fn prepare_close(
         &mut self,
-        client_kind: ClientKind,
         was_autocommit: bool,
-        is_script: bool,
+        may_commit: bool,
+        is_python_script: bool,
     ) -> SqlResult<()> {
         self.expects_autocommit = false;
-        let Some(StatementFailure { error, is_commit, is_transaction_discarded }) =
+        let Some(StatementFailure { error, is_commit, has_discarded_changes }) =
             self.last_failure.take()
         else {
             return Ok(());
         };
-        let is_python = client_kind == ClientKind::Python;
+        let reason = format!("an earlier statement failed: {error}");
+        if !was_autocommit && !is_commit && (has_discarded_changes || !self.is_autocommit()) {
+            if self.session.is_autocommit() {
+                self.abort_reason.get_or_insert(reason);
+            } else if !may_commit {
+                // A later commit must not store what the skipped `ROLLBACK` would have discarded.
+                Box::pin(self.abort_transaction(reason)).await;
+            }
+            return Err(error);
+        }
+        // The script left a savepoint open. In autocommit, `commit()` would return without a request.
+        if is_python_script && has_discarded_changes && !is_commit {
+            self.abort_reason = Some(reason);
+            return Ok(());
+        }
+        if !self.session.is_autocommit() {
+            Box::pin(self.abort_transaction(reason)).await;
+        }
+        (self.abort_reason, self.is_outcome_unknown) = (None, false);
         // The program may not see the refusal, and its next `DELETE` would cascade.
-        if is_python && is_script && self.session.has_unused_foreign_keys_pragma() {
+        if was_autocommit && is_python_script && self.session.has_unused_foreign_keys_pragma() {
             let message =
                 format!("{error}; foreign_keys stays off only for the next call or transaction");
             return Err(SqlError::Sql { code: "SQLITE_MISUSE", message });
         }
-        // In autocommit, Python's next `commit()` would return without a request.
-        let must_fail_commit = is_python && self.had_changes || self.has_failed_commit();
-        let stays_aborted = match is_commit {
-            true => must_fail_commit,
-            false => {
-                (is_transaction_discarded || !self.is_autocommit())
-                    && (must_fail_commit || !was_autocommit)
-            }
-        };
-        let reason = match is_commit {
-            true => FAILED_COMMIT_REASON.to_owned(),
-            false => format!("an earlier statement failed: {error}"),
-        };
-        if !self.session.is_autocommit() {
-            Box::pin(self.abort_transaction(reason.clone())).await;
-        }
-        if !stays_aborted {
-            self.abort_reason = None;
-            return Ok(());
-        }
-        self.abort_reason.get_or_insert(reason);
-        self.is_outcome_unknown |=
-            matches!(&error, SqlError::Store(error) if error.code == ErrorCode::OutcomeUnknown);
-        // Only a successful `close` changes the client's answer.
-        if was_autocommit { Ok(()) } else { Err(error) }
+        Ok(())
     }
 
     /// Writes the response object. After an error the output ends in a partial one.
@@ -338,7 +321,7 @@ impl Stream {
             self.last_failure = Some(StatementFailure {
                 error: error.clone(),
                 is_commit: false,
-                is_transaction_discarded: false,
+                has_discarded_changes: false,
             });
             return Err(error);
         }
@@ -498,14 +481,10 @@ impl Stream {
             && let Some(is_closing) = is_closing.take()
             && is_closing.await
         {
-            self.had_changes = self.session.has_uncommitted_changes();
-            let is_transaction_discarded = !self.session.is_autocommit();
-            self.last_failure = Some(StatementFailure {
-                error: error.clone(),
-                is_commit,
-                is_transaction_discarded,
-            });
-            if is_transaction_discarded {
+            let has_discarded_changes = self.session.has_uncommitted_changes();
+            self.last_failure =
+                Some(StatementFailure { error: error.clone(), is_commit, has_discarded_changes });
+            if !self.session.is_autocommit() {
                 Box::pin(self.session.execute_sequence("ROLLBACK")).await?;
                 self.end_work();
             }
@@ -517,7 +496,6 @@ impl Stream {
     /// Precedes each call of the session that can begin or end a transaction.
     fn begin_call(&mut self) {
         self.work_token.get_or_insert_with(|| self.work_tracker.token());
-        self.had_changes = self.session.has_uncommitted_changes();
         self.is_call_in_transaction = !self.session.is_autocommit();
         self.save_session();
     }
@@ -550,7 +528,6 @@ impl Stream {
 
     /// Returns whether the session must run `sql`.
     async fn begin_statement(&mut self, sql: &str) -> SqlResult<bool> {
-        self.had_changes = self.session.has_uncommitted_changes();
         self.check_admission()?;
         yield_after_slice().await;
         self.session.check_interrupt()?;
@@ -566,13 +543,7 @@ impl Stream {
             }
             self.target.token.check_key_and_expiry().await?;
         }
-        let has_failed_commit = self.has_failed_commit();
-        if has_failed_commit && control_statement == Some(ControlStatement::Begin) {
-            (self.abort_reason, self.is_outcome_unknown) = (None, false);
-        }
-        if let Some(reason) = &self.abort_reason
-            && !(has_failed_commit && is_query(sql))
-        {
+        if let Some(reason) = &self.abort_reason {
             let mut message =
                 format!("the transaction was aborted and must be rolled back: {reason}");
             if self.is_outcome_unknown {
@@ -585,10 +556,7 @@ impl Stream {
                 (self.abort_reason, self.is_outcome_unknown) = (None, false);
                 return Ok(!is_rolled_back);
             }
-            if control_statement == Some(ControlStatement::Commit)
-                && is_rolled_back
-                && !has_failed_commit
-            {
+            if control_statement == Some(ControlStatement::Commit) && is_rolled_back {
                 (self.abort_reason, self.is_outcome_unknown) = (None, false);
             }
             return Err(match may_repeat_commit {

@@ -3,11 +3,7 @@
 //! The client is not trusted: it can write any bytes. Every commit therefore gets a new `engine_tag`,
 //! so no connection of a query node keeps a schema across it.
 
-use std::{
-    collections::HashSet,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use pagefork_client::{BranchAddress, BranchLock, Snapshot};
 use pagefork_protocol::{
@@ -39,7 +35,6 @@ use crate::{
     pragma::PragmaSettings,
     sandbox::SqlSource,
     scheduler::set_task_priority,
-    session::VALIDATION_INTERVAL,
     transfer::check_engine,
     version_dependent_indexes::IndexScan,
 };
@@ -65,8 +60,6 @@ pub struct FileSession {
     position: Position,
     context: ContextPointer,
     transaction: Option<Transaction>,
-    /// When the last lookup that found the transaction's branch began.
-    validated_at: Instant,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
     /// The position whose bytes the client may have cached.
@@ -96,7 +89,6 @@ impl SqliteEngine {
             branch: Arc::new(branch),
             position,
             transaction: None,
-            validated_at: Instant::now(),
             lock_request: None,
             client_position: None,
             write_error: None,
@@ -169,7 +161,6 @@ impl FileSession {
 
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
         (self.transaction, self.write_error) = (None, None);
-        self.validated_at = Instant::now();
         let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
         check_engine(&snapshot)?;
         let info = *snapshot.get_info();
@@ -279,12 +270,6 @@ impl FileSession {
     async fn read_at(&mut self, offset: u64, length: u32) -> SqlResult<FileResponse> {
         if length > MAX_READ_BYTES {
             return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
-        }
-        let now = Instant::now();
-        if now - self.validated_at >= VALIDATION_INTERVAL {
-            let info = *self.get_transaction()?.get_info();
-            self.engine.0.client.open_same_branch(&self.branch, &info).await?;
-            self.validated_at = now;
         }
         self.run_call(move |transaction| {
             let mut bytes = vec![0; length as usize];

@@ -4,8 +4,8 @@ use pagefork_types::{Lsn, error};
 
 use crate::{Arguments, Session, SqlError, SqlResult, Value};
 
-/// Returns, as SQL literals, the tables that have a partial index, or an index on an expression or a virtual column.
-const TABLE_QUERY: &str = "SELECT DISTINCT quote(tbl_name) FROM sqlite_schema AS entry
+/// Selects the partial indexes, and the indexes on an expression or a virtual column.
+const INDEX_SOURCE: &str = "FROM sqlite_schema AS entry
     WHERE type = 'index' AND (
         EXISTS (SELECT 1 FROM pragma_index_list(entry.tbl_name) WHERE name = entry.name AND partial)
         OR EXISTS (SELECT 1 FROM pragma_index_xinfo(entry.name) WHERE cid = -2
@@ -17,24 +17,54 @@ pub(crate) async fn rebuild_stale_indexes(mut session: Session) -> SqlResult<Opt
     // The checks would report violations, which are no reason to keep a stale index.
     session.execute_sequence("PRAGMA ignore_check_constraints = ON").await?;
     let mut script = String::new();
-    for table in query_texts(session, TABLE_QUERY).await? {
-        // Only `integrity_check` compares an index with its table.
-        let messages = query_texts(session, &format!("PRAGMA integrity_check({table})")).await?;
-        if messages.iter().any(|message| message != "ok")
-            && query_texts(session, &format!("PRAGMA quick_check({table})")).await? == ["ok"]
+    let table_query = format!("SELECT DISTINCT quote(tbl_name) {INDEX_SOURCE}");
+    for table in query_texts(session, &table_query).await? {
+        // Only `integrity_check` compares an index with its table. If it cannot run, any index may be stale.
+        if run_check(session, &format!("integrity_check({table})")).await? == Some(true)
+            || run_check(session, &format!("quick_check({table})")).await? == Some(false)
         {
-            script.push_str(&format!("REINDEX main.{table};"));
+            continue;
+        }
+        let names = match can_reindex(session, &table).await? {
+            true => vec![table],
+            false => {
+                let query = format!("SELECT quote(name) {INDEX_SOURCE} AND tbl_name = {table}");
+                query_texts(session, &query).await?
+            }
+        };
+        for name in names {
+            // No query on a node can use an index that needs the application's collation or function.
+            if can_reindex(session, &name).await? {
+                script.push_str(&format!("REINDEX main.{name};"));
+            }
         }
     }
     if script.is_empty() {
         return Ok(None);
     }
     // With a corrupt freelist, a write could overwrite live pages.
-    if query_texts(session, "PRAGMA quick_check").await? != ["ok"] {
+    if run_check(session, "quick_check").await? == Some(false) {
         return Err(error!(InvalidArgument, "the file does not pass PRAGMA quick_check").into());
     }
     session.execute_sequence(&format!("BEGIN IMMEDIATE; {script} COMMIT")).await?;
     Ok(session.take_lsn())
+}
+
+/// Returns whether the file passes `pragma`, or `None` if that needs an application's collation or function.
+async fn run_check(session: &mut Session, pragma: &str) -> SqlResult<Option<bool>> {
+    let mut rows = Vec::new();
+    match session.execute(&format!("PRAGMA {pragma}"), Arguments::default(), &mut rows).await {
+        Err(SqlError::Sql { code, .. }) if code != "SQLITE_NOMEM" => {
+            return Ok((!code.starts_with("SQLITE_ERROR")).then_some(false));
+        }
+        result => result?,
+    };
+    Ok(Some(rows.iter().flatten().all(|value| matches!(value, Value::Text(text) if text == "ok"))))
+}
+
+/// `name` is a table or an index, as an SQL literal.
+async fn can_reindex(session: &mut Session, name: &str) -> SqlResult<bool> {
+    Ok(!query_texts(session, &format!("EXPLAIN REINDEX main.{name}")).await?.is_empty())
 }
 
 /// Returns no text if SQLite refuses `sql` for this file, as for corruption or an application's collation.

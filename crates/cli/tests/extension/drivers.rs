@@ -94,7 +94,7 @@ async fn refuse_to_write_a_branch_and_another_persistent_database() {
 }
 
 #[tokio::test]
-async fn fail_reads_after_a_reset_or_deletion() {
+async fn keep_a_transaction_that_reads_after_a_reset_or_deletion() {
     run_python_scenario("read_replaced_branches").await;
 }
 

@@ -260,10 +260,12 @@ async fn keep_the_stream_of_an_interrupted_cursor() {
 }
 
 #[tokio::test]
-async fn abort_the_transaction_of_a_batch_that_skipped_its_end() {
+async fn abort_the_transaction_of_a_failed_batch_only_if_it_skipped_a_rollback() {
     let fixture = Fixture::start().await;
     let client = &fixture.clients[0];
-    for end_sql in ["COMMIT", "ROLLBACK"] {
+    for (end_sql, expected_code, expected_count) in
+        [("ROLLBACK", json!("TRANSACTION_ABORTED"), "0"), ("COMMIT", Value::Null, "1")]
+    {
         let mut stream = HttpStream::new(MAIN_PATH);
         stream.run_pipeline(client, &["BEGIN", INSERT_ITEM].map(create_execute)).await;
         let mut requests = create_final_requests(&["INSERT INTO items (id) VALUES (1)", end_sql]);
@@ -271,13 +273,25 @@ async fn abort_the_transaction_of_a_batch_that_skipped_its_end() {
         let results = stream.run_pipeline(client, &requests).await;
         assert_eq!(results[2]["error"]["code"], "SQLITE_CONSTRAINT", "{results:?}");
         let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
-        assert_eq!(
-            results[0]["response"]["result"]["step_errors"][0]["code"],
-            "TRANSACTION_ABORTED"
-        );
+        assert_eq!(results[0]["response"]["result"]["step_errors"][0]["code"], expected_code);
         assert_eq!(stream.baton, Value::Null);
-        assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([["0"]]));
+        assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([[expected_count]]));
     }
+}
+
+#[tokio::test]
+async fn refuse_a_final_commit_whose_close_request_is_delayed() {
+    let fixture = Fixture::start().await;
+    let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+    for sql in ["BEGIN", "CREATE TEMP TABLE items (id)"] {
+        socket.query_rows(1, sql).await;
+    }
+    socket.send_request(1, 1, create_execute("COMMIT")).await;
+    // The socket answers no ping until it reads.
+    sleep(Duration::from_millis(100)).await;
+    socket.send_request(2, 1, json!({"type": "close_stream"})).await;
+    let response = socket.receive_json().await;
+    assert_eq!(response["error"]["code"], "SQLITE_MISUSE", "{response}");
 }
 
 #[tokio::test]

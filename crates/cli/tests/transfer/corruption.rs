@@ -92,6 +92,32 @@ async fn rebuild_the_stale_indexes_of_an_upload() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebuild_a_stale_index_of_an_upload_with_an_application_collation_or_function() {
+    let fixture = Fixture::start().await;
+    for (tenant, index_target) in [
+        ("collation", "items(name COLLATE rtrim)"),
+        ("function", "items(lower(name))"),
+        ("other-table", "labels(name COLLATE rtrim)"),
+    ] {
+        let sql = format!(
+            "CREATE TABLE items(price, name); INSERT INTO items VALUES (-1, 'a');
+             CREATE TABLE labels(name); CREATE INDEX by_price ON items(round(price));
+             CREATE INDEX by_name ON {index_target};
+             PRAGMA writable_schema = on; UPDATE sqlite_schema SET sql =
+                 replace(replace(replace(sql, 'round', 'abs'), 'rtrim', 'localized'), 'lower', 'normalize')"
+        );
+        fixture.create_database(tenant, "", 10).execute_batch(&sql).unwrap();
+        fixture.create_tenant(tenant).await;
+        let path = format!("/v1/tenants/{tenant}/branches/main/database");
+        let body = fs::read(fixture.get_path(tenant)).unwrap();
+        let response = fixture.cluster.client.send_raw(Method::PUT, &path, &[], body).await;
+        response.unwrap().check_status().unwrap();
+        let sql = "SELECT count(*) || '' FROM items WHERE abs(price) = 1";
+        assert_eq!(fixture.query_text(tenant, "main", sql).await, "1", "{tenant}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
     let fixture = Fixture::start().await;
     create_corrupt_freelist(&fixture, "app.db", "CREATE TABLE sessions AS SELECT zeroblob(5000)");

@@ -53,20 +53,19 @@ pub struct JobQueue {
     /// Precedes `jobs`.
     next_job: Option<Box<StreamJob>>,
     round_trips: Arc<RoundTrips>,
-    /// A client that opens a stream for one request sends `close_stream` without waiting for the response.
-    is_first_job: bool,
     /// The client sent the requests before the pong of this ping without knowing of a failed prerequisite.
     failure_ping_number: Option<u64>,
 }
 
 impl JobQueue {
     pub fn new(jobs: mpsc::UnboundedReceiver<StreamJob>, round_trips: Arc<RoundTrips>) -> Self {
-        Self { jobs, next_job: None, round_trips, is_first_job: true, failure_ping_number: None }
+        Self { jobs, next_job: None, round_trips, failure_ping_number: None }
     }
 
     /// Returns whether the client's next request closes the stream.
     async fn is_closing(&mut self) -> bool {
-        if self.is_first_job && self.jobs.is_empty() {
+        // A client sends `close_stream` without waiting for the response to its last request.
+        if self.jobs.is_empty() {
             Box::pin(self.round_trips.wait_for_pong()).await;
         }
         self.next_job = self.jobs.try_recv().ok().map(Box::new);
@@ -75,7 +74,6 @@ impl JobQueue {
 
     /// Precedes the response to each request.
     async fn finish_job(&mut self, stream: &mut Stream) {
-        self.is_first_job = false;
         if stream.prerequisite_error.is_some() && self.failure_ping_number.is_none() {
             self.failure_ping_number = Some(Box::pin(self.round_trips.wait_for_pong()).await);
         }

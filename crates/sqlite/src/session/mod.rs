@@ -18,7 +18,6 @@ use pagefork_protocol::tenant::{Position, Principal};
 use pagefork_types::Lsn;
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::transactions::VALIDATION_INTERVAL;
 use self::{actions::Action, unused_state::UnusedState};
 use crate::{
     Arguments, ExecutionSummary, Interrupt, RowVisitor, SqlResult, SqliteEngine,
@@ -179,10 +178,6 @@ impl Session {
     /// Returns whether a statement of the open transaction may have changed a row, the schema or the header.
     pub fn has_uncommitted_changes(&self) -> bool {
         self.transaction.has_changes
-    }
-
-    pub fn has_changed_rows(&self) -> bool {
-        self.state.counters.total_change_count > 0
     }
 
     pub fn is_cancelled(&self) -> bool {

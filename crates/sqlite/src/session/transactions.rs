@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// An open transaction checks this often that its branch and its token are still valid.
-pub(crate) const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
+const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_GUESS_DURATION: Duration = Duration::from_millis(10);
 
 impl Session {
