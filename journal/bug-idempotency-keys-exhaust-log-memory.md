@@ -13,7 +13,7 @@ Each outcome stayed decoded in replicated state for ten minutes, and nothing cou
 ## Fix
 
 Outcomes are stored encoded, and counted with 88 bytes of overhead. A partition's limit is 96 MiB, but from 1/4 to 3/4 of its share of the node's
-memory for buffers. There, a new key gets 429. Tenants below an equal share of a further quarter are exempt. Revocations have a reserve, so that a token cannot prevent its own.
+memory for buffers. There, a new key gets 429. Tenants with few outcomes [share a further quarter](bug-outcome-limit-refuses-quiet-tenant.md). Revocations have a reserve, so that a token cannot prevent its own.
 
 ## Rejected options
 

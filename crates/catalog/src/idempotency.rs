@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The first success or final refusal of a key is its only outcome for [`IDEMPOTENCY_WINDOW`], also if
-//!   its tenant is purged meanwhile.
+//!   its tenant is purged meanwhile. A request that its token's scope always excludes needs no stored refusal.
 //! - No outcome is evicted. When their memory is used up, requests with new keys are refused.
 
 use std::{sync::Arc, time::Duration};
@@ -10,7 +10,7 @@ use std::{sync::Arc, time::Duration};
 use imbl::{OrdMap, OrdSet, Vector};
 use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
-    tenant::Principal,
+    tenant::{Principal, TokenScope},
 };
 use pagefork_types::{Result, TenantId, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
@@ -33,6 +33,10 @@ pub(crate) struct OutcomeStore {
     /// The time at which each key expires, ascending.
     expiries: Vector<(Timestamp, TenantId, u64)>,
     size_bytes: u64,
+    /// The keys that use the reserve for tenants with few outcomes, in the order of `expiries`.
+    reserve_keys: Vector<(TenantId, u64)>,
+    /// The part of `size_bytes` that belongs to `reserve_keys`.
+    reserve_bytes: u64,
     /// The expiry time of each pair of a tenant and its predecessor.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
@@ -60,6 +64,17 @@ fn compute_memory_limit(max_backlog_bytes: u64) -> u64 {
         .max(MIN_MEMORY_LIMIT_BYTES)
 }
 
+/// Returns whether the scope of `principal` excludes `record` in every state of the tenant.
+fn is_outside_scope(principal: Principal, record: &Record) -> bool {
+    match principal.get_token() {
+        Some((_, TokenScope::Read(_))) => true,
+        Some((_, TokenScope::Write(_))) => {
+            !matches!(record.strip_precondition(), Record::Commit(_) | Record::StoreOutcome(_))
+        }
+        _ => false,
+    }
+}
+
 impl OutcomeStore {
     fn get_outcome(&self, tenant_id: TenantId, key: u64) -> Result<Option<StoredOutcome>> {
         let bytes = self.tenants.get(&tenant_id).and_then(|tenant| tenant.by_key.get(&key));
@@ -71,6 +86,7 @@ impl OutcomeStore {
         tenant_id: TenantId,
         key: u64,
         outcome: &StoredOutcome,
+        uses_reserve: bool,
         now: Timestamp,
     ) {
         let bytes = codec::encode(outcome);
@@ -79,6 +95,10 @@ impl OutcomeStore {
         tenant.by_key.insert(key, bytes.into());
         tenant.size_bytes += size_bytes;
         self.size_bytes += size_bytes;
+        if uses_reserve {
+            self.reserve_keys.push_back((tenant_id, key));
+            self.reserve_bytes += size_bytes;
+        }
         self.expiries.push_back((now + IDEMPOTENCY_WINDOW, tenant_id, key));
     }
 
@@ -111,6 +131,10 @@ impl OutcomeStore {
             let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
             tenant.size_bytes -= size_bytes;
             self.size_bytes -= size_bytes;
+            if self.reserve_keys.front() == Some(&(tenant_id, key)) {
+                self.reserve_keys.pop_front();
+                self.reserve_bytes -= size_bytes;
+            }
             if tenant.by_key.is_empty() {
                 self.tenants.remove(&tenant_id);
             }
@@ -139,7 +163,7 @@ impl Catalog {
             for (&key, (request_hash, outcome)) in &tenant.idempotent_outcomes {
                 let outcome =
                     StoredOutcome { request_hash: *request_hash, result: Ok(outcome.clone()) };
-                self.outcomes.add_outcome(tenant_id, key, &outcome, now);
+                self.outcomes.add_outcome(tenant_id, key, &outcome, false, now);
             }
         }
         self.modify_all_tenants(effects, |tenant, _| tenant.idempotent_outcomes.clear());
@@ -165,6 +189,7 @@ impl Catalog {
             (command.idempotency_key.take()).map(|IdempotencyKey { key_hash, request_hash }| {
                 (compute_key(principal, key_hash), request_hash)
             });
+        let mut uses_reserve = false;
         if let Some((key, request_hash)) = key {
             self.find_tenant(tenant_id, principal)?;
             if let Some(outcome) = self.outcomes.get_outcome(tenant_id, key)? {
@@ -176,40 +201,49 @@ impl Catalog {
                 );
                 return outcome.replay_result(request_hash);
             }
-            self.check_outcome_memory(&command)?;
+            uses_reserve = self.check_outcome_memory(&command)?;
         }
+        let stores_refusal = !is_outside_scope(principal, &command.record);
         let mut result = self.apply_record(command, effects);
         if let (Ok(RecordOutcome::Branch { branch, .. }), Some(tenant)) =
             (&mut result, self.get_tenant(tenant_id))
         {
             tenant.complete_branch_info(branch);
         }
-        let is_final = result.as_ref().err().is_none_or(|error| error.code.is_final_refusal());
+        let is_final = result
+            .as_ref()
+            .err()
+            .is_none_or(|error| stores_refusal && error.code.is_final_refusal());
         let Some((key, request_hash)) = key.filter(|_| is_final) else { return result };
         let outcome = StoredOutcome { request_hash, result };
-        self.outcomes.add_outcome(tenant_id, key, &outcome, now);
+        self.outcomes.add_outcome(tenant_id, key, &outcome, uses_reserve, now);
         outcome.result
     }
 
-    /// Once the partition's outcomes reach their limit, only tenants below an equal share of a further
-    /// quarter may add one. A tenant's branch operations cannot prevent the revocation of their token.
-    fn check_outcome_memory(&self, command: &RecordCommand) -> Result<()> {
+    /// Returns whether the outcome must use the reserve, a further quarter of the limit. The reserve admits
+    /// a tenant whose outcomes are no larger than its free part, so it refuses the largest tenants first.
+    fn check_outcome_memory(&self, command: &RecordCommand) -> Result<bool> {
         let store = &self.outcomes;
-        let mut max_bytes = compute_memory_limit(self.get_settings().max_backlog_bytes);
-        let share_bytes = max_bytes / 4 / store.tenants.len().max(1) as u64;
-        if !command.record.is_branch_operation() {
-            if command.principal == Principal::Admin {
-                return Ok(());
-            }
-            max_bytes += max_bytes / 4;
+        let max_bytes = compute_memory_limit(self.get_settings().max_backlog_bytes);
+        // A token cannot block a principal with a wider scope, nor branch operations a revocation.
+        let extra_bytes =
+            match (command.principal.get_token(), command.record.is_branch_operation()) {
+                (None, false) => return Ok(false),
+                (Some((_, TokenScope::Tenant)), false) => max_bytes / 4,
+                (None, true) => max_bytes / 8,
+                (Some((_, TokenScope::Tenant)), true) => max_bytes / 16,
+                (Some(_), _) => 0,
+            };
+        if store.size_bytes - store.reserve_bytes < max_bytes + extra_bytes {
+            return Ok(false);
         }
         let tenant_bytes = store.tenants.get(&command.tenant_id).map_or(0, |it| it.size_bytes);
         ensure!(
-            store.size_bytes < max_bytes || tenant_bytes <= share_bytes,
+            tenant_bytes <= (max_bytes / 4).saturating_sub(store.reserve_bytes),
             QuotaExceeded,
             "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \
              and its log partition has no memory for more; retry later"
         );
-        Ok(())
+        Ok(true)
     }
 }

@@ -1,8 +1,11 @@
 use std::time::Duration;
 
 use pagefork_catalog::{Command, PartitionSettings, RecordCommand, RulesVersion};
-use pagefork_protocol::record::{Fork, IdempotencyKey, Record, RecordOutcome};
-use pagefork_types::{ErrorCode, Result, TenantId, codec};
+use pagefork_protocol::{
+    record::{Fork, IdempotencyKey, Record, RecordOutcome},
+    tenant::{Principal, TokenScope},
+};
+use pagefork_types::{ErrorCode, Result, TenantId, TokenId, codec};
 
 use crate::fixture::*;
 
@@ -77,5 +80,60 @@ fn keep_the_keys_of_500_branch_jobs_a_second_with_a_budget_of_256_mib() {
         append_with_key(&mut fixture, 2 * job_index, Record::Fork(fork)).unwrap();
         append_with_key(&mut fixture, 2 * job_index + 1, create_deletion(&name)).unwrap();
         fixture.advance_time(Duration::from_millis(2));
+    }
+}
+
+/// Sends keyed deletions of a missing branch, and returns how many were admitted.
+fn count_admitted_deletions(fixture: &mut Fixture, keys: std::ops::Range<u128>) -> usize {
+    keys.map(|key| get_error_code(append_with_key(fixture, key, create_deletion("missing"))))
+        .take_while(|code| *code == ErrorCode::BranchNotFound)
+        .count()
+}
+
+#[test]
+fn store_no_refusal_of_a_request_outside_the_token_scope() {
+    let mut fixture = Fixture::new();
+    let expected_snapshot = codec::encode(&fixture.catalog);
+    for scope in [TokenScope::Read(None), TokenScope::Write(None)] {
+        fixture.principal = Principal::Token { id: TokenId(1), scope };
+        append_with_key(&mut fixture, 1, create_deletion("a")).unwrap_err();
+        append_with_key(&mut fixture, 2, Record::Fork(create_fork("a", "main"))).unwrap_err();
+        append_with_key(&mut fixture, 3, Record::RevokeAllTokens).unwrap_err();
+        assert!(codec::encode(&fixture.catalog) == expected_snapshot, "{scope:?}");
+    }
+}
+
+#[test]
+fn admit_a_wider_scope_after_a_token_exhausts_the_memory() {
+    let mut fixture = Fixture::new();
+    for principal in [
+        Principal::Token { id: TokenId(1 << 20), scope: TokenScope::Fork(None) },
+        Principal::Token { id: TokenId(2 << 20), scope: TokenScope::Tenant },
+        Principal::Admin,
+    ] {
+        fixture.principal = principal;
+        let admitted_count = count_admitted_deletions(&mut fixture, 0..100_000);
+        assert!((100..100_000).contains(&admitted_count), "{principal:?}: {admitted_count}");
+    }
+}
+
+#[test]
+fn admit_a_quiet_tenant_beside_a_busy_and_many_idle_tenants() {
+    let mut fixture = Fixture::new();
+    for id in 2..=102 {
+        fixture.tenant_id = TenantId(id);
+        fixture.create_tenant().unwrap();
+    }
+    // Expiry must also free the reserve.
+    for _ in 0..4 {
+        fixture.tenant_id = TENANT_ID;
+        assert!(count_admitted_deletions(&mut fixture, 0..100_000) < 100_000);
+        for id in 2..=102 {
+            fixture.tenant_id = TenantId(id);
+            assert_eq!(count_admitted_deletions(&mut fixture, 0..1), 1);
+        }
+        let admitted_count = count_admitted_deletions(&mut fixture, 1..100_000);
+        assert!((1000..5000).contains(&admitted_count), "{admitted_count}");
+        fixture.advance_time(WINDOW);
     }
 }
