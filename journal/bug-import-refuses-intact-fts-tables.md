@@ -5,7 +5,7 @@
 | Cause | Fix |
 |---|---|
 | The text of a `REAL` now has 17 digits instead of 15, so its tokens differ from those in the index | The import of a dump rebuilds an index that differs from its table's own content. The file is still refused, now with the advice to import its dump, as for a stale expression index |
-| FTS4's check expects every row of external content in the index | That result is ignored, so such an index is not checked |
+| FTS4's check expects every row of external content in the index | Open: ignoring that result [accepted corrupt indexes](bug-import-accepts-corrupt-fts4-index.md) |
 
 Accepting the stale file lost: a `DELETE` on the branch would leave the old tokens. Rebuilding it silently lost too, because damaged
 content gives the same message.

@@ -33,7 +33,7 @@ pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>>
         match connection.query_row(&sql, [], |row| row.get::<_, String>(0)) {
             Err(error) if is_sql_error(&error) => Ok(None),
             Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
-            Ok(text) if is_unverifiable_index(connection, &text)? => Ok(None),
+            Ok(text) if is_unverifiable_index(&text) => Ok(None),
             result => result.map(Some),
         }
     };
@@ -69,16 +69,10 @@ pub(crate) fn parse_index_mismatch(message: &str) -> Option<&str> {
         .or_else(parse_fts5)
 }
 
-/// Returns whether `message` is about a full-text index that needs a function of the application, or
-/// that has external content, of which it may cover only a part.
-fn is_unverifiable_index(connection: &Connection, message: &str) -> Result<bool> {
-    let Some(table) = parse_index_mismatch(message) else {
-        return Ok(message.starts_with("unable to validate the inverted index")
-            && message.ends_with("SQL logic error"));
-    };
-    let sql =
-        "SELECT count(*) > 0 FROM sqlite_schema WHERE name = ? AND sql LIKE '%fts4%content=%'";
-    connection.query_row(sql, [table], |row| row.get(0))
+/// Returns whether `message` is about a full-text index that needs a function of the application.
+fn is_unverifiable_index(message: &str) -> bool {
+    message.starts_with("unable to validate the inverted index")
+        && message.ends_with("SQL logic error")
 }
 
 /// A dump copies a full-text index, whose tokens for a `REAL` depend on the version of SQLite. This

@@ -295,7 +295,9 @@ impl DatabaseLock {
             {
                 bail!(
                     "an index is corrupt, or was built by a SQLite whose functions differ from those of \
-                 version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it: {text}",
+                 version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it, or, for a \
+                 full-text table with external content, run its 'rebuild' command after an import with \
+                 --skip-integrity-check: {text}",
                     rusqlite::version()
                 )
             }

@@ -294,9 +294,7 @@ async fn import_into_a_branch_that_has_only_internal_tables() {
 #[tokio::test(flavor = "multi_thread")]
 async fn import_full_text_indexes_that_cannot_be_verified() {
     let fixture = Fixture::start().await;
-    let script = "CREATE VIRTUAL TABLE partial USING fts4(data, content=t);
-        INSERT INTO partial (docid, data) SELECT id, data FROM t WHERE id = 1;
-        CREATE VIRTUAL TABLE notes USING fts4(body, compress=trim, uncompress=trim);
+    let script = "CREATE VIRTUAL TABLE notes USING fts4(body, compress=trim, uncompress=trim);
         INSERT INTO notes VALUES ('a b');
         PRAGMA writable_schema = on;
         UPDATE sqlite_schema SET sql = replace(sql, 'trim', 'custom') WHERE name = 'notes'";
@@ -336,4 +334,21 @@ async fn import_a_dump_unless_it_calls_an_unknown_collation() {
     fs::write(fixture.get_path("indexed.sql"), script).unwrap();
     let error = fixture.import_file("indexed", "indexed.sql").await.unwrap_err();
     assert_contains(&error, "import the database file");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_stale_or_corrupt_fts4_index_of_external_content() {
+    let fixture = Fixture::start().await;
+    for (name, update_sql) in [
+        ("stale", "UPDATE products SET name = 'desk'"),
+        ("corrupt", "UPDATE search_segdir SET root = x'00ffffffff7f'"),
+    ] {
+        let script = format!(
+            "CREATE TABLE products (name); INSERT INTO products VALUES ('lamp');
+            CREATE VIRTUAL TABLE search USING fts4(name, content=products);
+            INSERT INTO search (search) VALUES ('rebuild'); {update_sql};"
+        );
+        fixture.create_database(name, "", 1).execute_batch(&script).unwrap();
+        assert_contains(&fixture.import_file(name, name).await.unwrap_err(), "inverted index");
+    }
 }
