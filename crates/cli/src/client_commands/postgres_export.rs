@@ -18,8 +18,10 @@ use tokio::{
 };
 
 use super::{
-    branch::PositionOptions, confirmation::restrict_to_temporary_fork,
-    postgres_properties::dump_properties, postgres_sql::convert_error,
+    branch::PositionOptions,
+    confirmation::restrict_to_temporary_fork,
+    postgres_properties::{EXPORT_HEADER, dump_properties, mark_archive},
+    postgres_sql::convert_error,
 };
 
 /// Removes the temporary fork of an export that was killed.
@@ -114,10 +116,14 @@ pub async fn export_dump(
         path.is_none_or(|path| path.extension().is_some_and(|it| it.eq_ignore_ascii_case("sql")));
     let properties = dump_properties(&connection, !is_script).await?;
     drop(connection);
+    let has_header = is_script && !properties.is_empty();
+    let header = if has_header { [EXPORT_HEADER, b"\n"].concat() } else { Vec::new() };
     let mut command = create_tool_command("pg_dump", major_version.try_into().ok());
     command.args(["--no-password", if is_script { "--format=plain" } else { "--format=custom" }]);
     // pg_dump appends to its standard output, and so could not write an archive's offsets.
-    command.args(path.map(|_| ["--file=/dev/stdout", "--no-sync"]).into_iter().flatten());
+    if !is_script {
+        command.args(["--file=/dev/stdout", "--no-sync"]);
+    }
     client.set_libpq_target(command.as_std_mut(), url);
     let mut run_dump = async |output: Stdio| {
         let status = command.stdout(output).status().await;
@@ -126,12 +132,17 @@ pub async fn export_dump(
         Ok(())
     };
     let Some(path) = path else {
-        run_dump(Stdio::inherit()).await?;
         // `copy` also flushes.
+        io::copy(&mut &header[..], &mut io::stdout()).await?;
+        run_dump(Stdio::inherit()).await?;
         return Ok(io::copy(&mut &properties[..], &mut io::stdout()).await.map(drop)?);
     };
     let write = async |file: &mut File| {
+        io::copy(&mut &header[..], file).await?;
         run_dump(file.as_fd().try_clone_to_owned()?.into()).await?;
+        if !is_script && !properties.is_empty() {
+            mark_archive(&file.as_fd().try_clone_to_owned()?.into())?;
+        }
         file.seek(SeekFrom::End(0)).await?;
         file.write_all(&properties).await?;
         Ok(file.flush().await?)

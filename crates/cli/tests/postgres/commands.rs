@@ -161,7 +161,11 @@ pub async fn import_and_export_dumps(major_version: u8) -> TestResult {
     for (bytes, expected_text) in [
         (&script.as_bytes()[..script.len() / 2], "truncated"),
         (&script.as_bytes()[..script.find("GRANT SELECT").unwrap()], "truncated"),
+        (&script.as_bytes()[..script.find("-- Settings").unwrap()], "truncated"),
+        (&script.as_bytes()[..script.rfind("DO ").unwrap()], "truncated"),
         (&archive[..properties_offset - 20], "pg_restore"),
+        (&archive[..properties_offset], "truncated"),
+        (&archive[..archive.len() - 20], "truncated"),
         (b"CREATE TABLE items ();\nCOMMIT;\nSELECT 1 / 0;", "line 3: ERROR: division by zero"),
         (shell_script.as_bytes(), "not supported"),
     ] {

@@ -3,14 +3,24 @@
 //!
 //! If there are any, an export appends a script for them. After an archive, which `pg_restore` does not read
 //! beyond its last block, the script is followed by its length as a big-endian `u64`, and `FOOTER_MAGIC`.
+//!
+//! Invariant: the start of such an export declares the script, so that an import detects every truncation.
 
 use std::{fs::File, os::unix::fs::FileExt, path::Path};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use rustix::fs::{OFlags, fcntl_setfl};
 use tokio_postgres::Client;
 
 use super::postgres_sql::convert_error;
 
+/// The first and the last line of a plain export that has properties.
+pub const EXPORT_HEADER: &[u8] = b"-- Pagefork export";
+pub const EXPORT_TRAILER: &[u8] = b"-- Pagefork export complete";
+pub const ARCHIVE_MAGIC: &[u8] = b"PGDMP";
+/// The third part of an archive's format version. `pg_dump` writes 0, and `pg_restore` accepts any value.
+const REVISION_OFFSET: usize = ARCHIVE_MAGIC.len() + 2;
+const REVISION_WITH_PROPERTIES: u8 = 80;
 const SCRIPT_HEADER: &str =
     "-- Settings and grants of the database\nSET client_encoding = 'UTF8';\n";
 const FOOTER_MAGIC: &[u8] = b"pagefork database properties 1\n";
@@ -29,20 +39,37 @@ pub async fn dump_properties(client: &Client, is_archive: bool) -> Result<Vec<u8
     if is_archive {
         bytes.extend((bytes.len() as u64).to_be_bytes());
         bytes.extend(FOOTER_MAGIC);
+    } else {
+        bytes.extend([EXPORT_TRAILER, b"\n"].concat());
     }
     Ok(bytes)
 }
 
+/// Declares in the header of `archive` that properties follow its last block.
+pub fn mark_archive(archive: &File) -> Result<()> {
+    // `pg_dump` 18 sets `O_APPEND` on its standard output, with which Linux ignores a write's offset.
+    fcntl_setfl(archive, OFlags::empty())?;
+    Ok(archive.write_all_at(&[REVISION_WITH_PROPERTIES], REVISION_OFFSET as u64)?)
+}
+
 /// Returns the script that follows the archive at `path`, which is empty for any but an export's.
 pub fn read_archive_properties(path: &Path) -> Result<Vec<u8>> {
-    let (file, mut footer) = (File::open(path)?, [0; FOOTER_BYTES]);
+    let file = File::open(path)?;
+    let (mut header, mut footer) = ([0; REVISION_OFFSET + 1], [0; FOOTER_BYTES]);
     let metadata = file.metadata()?;
-    let footer_offset = metadata.len().checked_sub(FOOTER_BYTES as u64);
-    let Some(footer_offset) = footer_offset.filter(|_| metadata.is_file()) else {
+    if metadata.is_file() {
+        file.read_exact_at(&mut header, 0)?;
+    }
+    if !header.starts_with(ARCHIVE_MAGIC) || header[REVISION_OFFSET] != REVISION_WITH_PROPERTIES {
         return Ok(Vec::new());
-    };
+    }
+    let footer_offset = metadata.len().saturating_sub(FOOTER_BYTES as u64);
     file.read_exact_at(&mut footer, footer_offset)?;
-    let Some(length) = footer.strip_suffix(FOOTER_MAGIC) else { return Ok(Vec::new()) };
+    let (length, magic) = footer.split_at(size_of::<u64>());
+    ensure!(
+        magic == FOOTER_MAGIC,
+        "the archive is truncated in the database's settings and grants"
+    );
     let length = u64::from_be_bytes(length.try_into()?);
     let offset = (footer_offset.checked_sub(length))
         .with_context(|| format!("the archive's footer is corrupt: length={length}"))?;
