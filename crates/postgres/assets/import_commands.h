@@ -9,7 +9,7 @@
 
 /* Without this library, the server refuses both. RESET takes no snapshot, like COMMIT. */
 static const char END_TRANSACTION[] = "RESET pagefork_transaction";
-/* The caller has found no deferred trigger in the catalog, so that only checks of keys can be pending. */
+/* The caller has established that only checks of keys can be pending. */
 static const char END_TRANSACTION_WITHOUT_CHECKS[] = "RESET pagefork_transaction_without_checks";
 
 /* The lock table grows into spare shared memory, which occupies no RAM until then. */

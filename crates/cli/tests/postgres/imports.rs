@@ -17,7 +17,7 @@ const SCHEMA_SECTION: &str = "CREATE EXTENSION pg_trgm;
     CREATE INDEX ON users USING gin (name gin_trgm_ops);
     CREATE FUNCTION set_threshold() RETURNS trigger LANGUAGE plpgsql
         AS 'BEGIN SET pg_trgm.similarity_threshold = 0.5; RETURN NULL; END';
-    CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users DEFERRABLE
+    CREATE CONSTRAINT TRIGGER set_threshold AFTER DELETE ON users INITIALLY DEFERRED
         FOR EACH ROW EXECUTE FUNCTION set_threshold();
     CREATE FUNCTION similarity(integer) RETURNS integer RETURN 1;
     GRANT ALL PRIVILEGES ON ALL FUNCTIONS IN SCHEMA public TO app;
@@ -92,14 +92,23 @@ pub async fn match_psql(major_version: u8) -> TestResult {
     let latin1_script = b"SET client_encoding = 'LATIN1'; CREATE TABLE colors (\"gr\xfcn\" text);
         INSERT INTO colors VALUES ('\xe4'); UPDATE colors SET \"gr\xfcn\" = \"gr\xfcn\" || '\xdf';
         BEGIN; COPY colors (\"gr\xfcn\") FROM stdin;\n\xf6\n\\.\nINSERT INTO colors VALUES ('\xc3\xa9'); END;";
-    for script in [latin1_script, lock_script.as_bytes()] {
+    let encoding_change_script = b"SET client_encoding = 'LATIN1';
+        COPY colors (\"gr\xfcn\") FROM stdin WITH (FORMAT text);\n\xe0\n\\.
+        SET client_encoding /* \xfc */ = 'UTF8'; INSERT INTO colors VALUES ('\xc3\xa1');
+        BEGIN; SET client_encoding = 'LATIN1';
+        SET client_encoding /* \xfc */ = 'UTF8'; INSERT INTO colors VALUES ('\xc3\xa2'); END;";
+    let read_write_script = b"SET default_transaction_read_only = on;
+        BEGIN READ WRITE; INSERT INTO colors VALUES ('red'); COMMIT;";
+    for script in
+        [&latin1_script[..], encoding_change_script, read_write_script, lock_script.as_bytes()]
+    {
         let path = get_path("section");
         fs::write(&path, script).unwrap();
         run_command(&mut fixture.create_pagefork_command(&["import", TENANT, "sections", &path]))
             .await;
     }
     let sql = "SET client_encoding = 'UTF8'; TABLE colors";
-    assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\n");
+    assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\nà\ná\nâ\nred\n");
     Ok(())
 }
 
@@ -140,6 +149,9 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ("PREPARE TRANSACTION 'name';", "prepared transactions are disabled"),
         ("DO $$ BEGIN COMMIT; END $$;", "invalid transaction termination"),
         (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; SELECT 1 / 0; --'", "division by zero"),
+        // The splitter takes each of these for one statement. In SJIS, the backslash is a trailing byte.
+        (r"SET client_encoding = 'SJIS'; SELECT E'Á\'; COMMIT; --'", "multiple commands"),
+        ("CREATE TABLE later (begin atomic); COMMIT; END;", "multiple commands"),
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
         ("SAVEPOINT outside_block;", "only be used in transaction blocks"),
@@ -153,6 +165,10 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         (
             "DO $$ BEGIN GRANT ALL ON FUNCTION citext_eq TO other WITH GRANT OPTION; END $$;",
             "no privileges were granted",
+        ),
+        (
+            "SET default_transaction_read_only = on; BEGIN READ WRITE; END; DELETE FROM items;",
+            "read-only transaction",
         ),
         ("BEGIN READ ONLY; DELETE FROM items; COMMIT;", "read-only transaction"),
         ("GRANT SELECT ON pg_statistic TO other;", "no privileges were granted"),

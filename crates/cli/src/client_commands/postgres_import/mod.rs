@@ -23,10 +23,10 @@ use tokio::{
 use tokio_postgres::{Client, types::Type};
 
 pub use self::connection::ImportConnection;
-use self::transaction::ImportTransaction;
+use self::transaction::{ImportTransaction, query_condition};
 use super::{
     postgres_export::create_tool_command,
-    postgres_properties::read_archive_properties,
+    postgres_properties::{ARCHIVE_MAGIC, EXPORT_HEADER, EXPORT_TRAILER, read_archive_properties},
     postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
     postgres_sql::{convert_error, take_statement},
     sql::INPUT_CHUNK_BYTES,
@@ -72,7 +72,7 @@ async fn run_stream(
         ([], _) => bail!("it is empty"),
         ([0x1f, 0x8b, ..], _) => bail!("it is compressed; pipe it through gunzip, and import -"),
         _ if prefix.starts_with(b"SQLite format") => bail!("it is a SQLite database, not a dump"),
-        _ if !is_tar && !prefix.starts_with(b"PGDMP") => run_script(transaction, input).await,
+        _ if !is_tar && !prefix.starts_with(ARCHIVE_MAGIC) => run_script(transaction, input).await,
         (_, Some(path)) => run_archive(transaction, path).await,
         (_, None) => {
             let (file, path) = tempfile::NamedTempFile::new()?.into_parts();
@@ -105,7 +105,7 @@ async fn run_script(
     let mut input = BufReader::with_capacity(INPUT_CHUNK_BYTES, input);
     let (mut splitter, mut line) = (PostgresSplitter::default(), Vec::new());
     let (mut is_complete, mut data_line_count) = (true, 0);
-    let mut statement_count = 0_u64;
+    let (mut is_export_complete, mut statement_count) = (true, 0_u64);
     loop {
         line.clear();
         read_line(&mut input, &mut line).await?;
@@ -113,6 +113,8 @@ async fn run_script(
             match line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii() {
                 DUMP_HEADER => is_complete = false,
                 DUMP_TRAILER => is_complete = true,
+                EXPORT_HEADER => is_export_complete = false,
+                EXPORT_TRAILER => is_export_complete = true,
                 text if text.starts_with(b"\\restrict ") || text.starts_with(b"\\unrestrict ") => {
                     line = b"\n".into();
                 }
@@ -137,7 +139,7 @@ async fn run_script(
             ensure!(!line.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
         }
         if line.is_empty() {
-            ensure!(is_complete, "the dump is truncated");
+            ensure!(is_complete && is_export_complete, "the dump is truncated");
             return Ok(());
         }
     }
@@ -169,22 +171,39 @@ async fn run_encoded_statement(
 ) -> Result<usize> {
     const CONVERT_TEXT: &str = "SELECT pg_catalog.pg_client_encoding(),
         pg_catalog.convert($1, pg_catalog.pg_client_encoding(), 'UTF8')";
+    const IS_ENCODING_UNCHANGED: &str =
+        "SELECT pg_catalog.current_setting('client_encoding') = 'UNICODE'";
     let client = transaction.client;
     let row = client.query_typed_one(CONVERT_TEXT, &[(&bytes, Type::BYTEA)]).await;
     let row = row.map_err(convert_error)?;
     let (encoding, mut sql): (&str, _) = (row.try_get(0)?, String::from_utf8(row.try_get(1)?)?);
     if is_copy(&sql) {
         // The rows are not converted.
-        sql = format!("{}\nENCODING '{encoding}'", sql.trim_end_matches(';'));
+        sql = add_encoding_option(&sql, encoding);
     }
     let set_encoding = async |name: &str| {
         let sql = format!("SET LOCAL client_encoding = '{name}'");
         client.batch_execute(&sql).await.map_err(convert_error)
     };
     transaction.end_series(&sql).await?;
-    set_encoding("UTF8").await?;
+    // The server reports this alias of UTF8 unchanged, which shows whether `sql` has assigned the setting.
+    set_encoding("UNICODE").await?;
     let line_count = run_statement(transaction, &sql, input).await?;
-    set_encoding(encoding).await.map(|()| line_count)
+    if transaction.is_in_block && query_condition(client, IS_ENCODING_UNCHANGED).await? {
+        set_encoding(encoding).await?;
+    }
+    Ok(line_count)
+}
+
+fn add_encoding_option(copy_sql: &str, encoding: &str) -> String {
+    let sql = copy_sql.trim_end_matches(';').trim_end();
+    let has_condition = list_tokens(sql).any(|token| token.eq_ignore_ascii_case("where"));
+    match sql.strip_suffix(')') {
+        Some(prefix) if !has_condition && list_tokens(sql).last() == Some(")") => {
+            format!("{prefix}, ENCODING '{encoding}')")
+        }
+        _ => format!("{sql}\nENCODING '{encoding}'"),
+    }
 }
 
 /// Sends the lines up to `\.`, and returns their number.

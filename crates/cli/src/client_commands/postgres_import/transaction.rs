@@ -26,6 +26,15 @@ const END_TRANSACTION: &str = "RESET pagefork_transaction";
 const END_TRANSACTION_WITHOUT_CHECKS: &str = "RESET pagefork_transaction_without_checks";
 const FIND_DEFERRED_TRIGGER: &str =
     "SELECT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tginitdeferred AND NOT tgisinternal)";
+/// The counters include the import's earlier statements. 4, 8 and 16 are the event bits of `tgtype`.
+const FIND_PENDING_TRIGGER: &str = "SELECT EXISTS (
+    SELECT FROM pg_catalog.pg_trigger WHERE tginitdeferred AND NOT tgisinternal AND (
+        pg_catalog.current_setting('track_counts') = 'off'
+        OR tgtype & 4 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_inserted(tgrelid) > 0
+        OR tgtype & 8 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_deleted(tgrelid) > 0
+        OR tgtype & 16 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_updated(tgrelid) > 0))";
+const IS_DEFAULT_READ_ONLY: &str =
+    "SELECT pg_catalog.current_setting('default_transaction_read_only') = 'on'";
 const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
 
 pub struct ImportTransaction<'a> {
@@ -36,10 +45,14 @@ pub struct ImportTransaction<'a> {
     /// Whether `SET SESSION AUTHORIZATION` has selected a role other than the real session user.
     has_session_role: bool,
     /// Whether the script is between its own `BEGIN` and `COMMIT`.
-    is_in_block: bool,
-    /// What follows each statement of the current series of `INSERT`, `COPY` and `SET` outside a block.
-    /// Its deferred keys are checked together, because a data-only dump can have circular references.
-    series_end_sql: Option<&'static str>,
+    pub is_in_block: bool,
+    series: Option<DataSeries>,
+}
+
+/// Consecutive `INSERT`, `COPY` and `SET` statements outside a block. Their deferred keys are checked
+/// together, because a data-only dump can have circular references.
+struct DataSeries {
+    has_deferred_trigger: bool,
 }
 
 impl<'a> ImportTransaction<'a> {
@@ -56,7 +69,7 @@ impl<'a> ImportTransaction<'a> {
                 .await?,
             has_session_role: false,
             is_in_block: false,
-            series_end_sql: None,
+            series: None,
         })
     }
 
@@ -96,6 +109,9 @@ impl<'a> ImportTransaction<'a> {
         if let ["begin" | "start", ..] = tokens[..] {
             // The server checks the syntax. Modes such as the isolation level do not apply.
             client.prepare(sql).await.map_err(convert_error)?;
+            if !self.is_in_block && tokens.windows(2).any(|window| window == ["read", "write"]) {
+                self.enable_writes().await?;
+            }
             self.begin_block().await?;
         } else if let Some((end_sql, is_chained)) = parse_block_end(&tokens) {
             if std::mem::take(&mut self.is_in_block) {
@@ -145,12 +161,9 @@ impl<'a> ImportTransaction<'a> {
 
     /// Precedes an `INSERT` or `COPY`.
     pub async fn begin_data_statement(&mut self, sql: &str) -> Result<()> {
-        if !self.is_in_block && self.series_end_sql.is_none() {
-            // Unlike the check of a key, a trigger can write, so that its result depends on when it runs.
-            self.series_end_sql = match query_condition(self.client, FIND_DEFERRED_TRIGGER).await? {
-                true => Some(END_TRANSACTION),
-                false => Some(END_TRANSACTION_WITHOUT_CHECKS),
-            };
+        if !self.is_in_block && self.series.is_none() {
+            let has_deferred_trigger = query_condition(self.client, FIND_DEFERRED_TRIGGER).await?;
+            self.series = Some(DataSeries { has_deferred_trigger });
         }
         self.check_session_user(sql)
     }
@@ -158,7 +171,7 @@ impl<'a> ImportTransaction<'a> {
     /// Checks the deferred keys of the current series, unless `next_sql` continues it.
     pub async fn end_series(&mut self, next_sql: &str) -> Result<()> {
         let command = list_tokens(next_sql).next().unwrap_or_default().to_ascii_lowercase();
-        if ["copy", "insert", "set"].contains(&&*command) || self.series_end_sql.take().is_none() {
+        if ["copy", "insert", "set"].contains(&&*command) || self.series.take().is_none() {
             return Ok(());
         }
         let result = self.client.batch_execute(END_TRANSACTION).await;
@@ -168,10 +181,33 @@ impl<'a> ImportTransaction<'a> {
     /// Outside a block, each statement is a transaction of the script.
     pub async fn finish_statement(&self, sql: &str) -> Result<()> {
         if !self.is_in_block {
-            let end_sql = self.series_end_sql.unwrap_or(END_TRANSACTION);
+            // Unlike the check of a key, a trigger can write, so that its result depends on when it runs.
+            let must_fire_triggers = match &self.series {
+                Some(series) => {
+                    series.has_deferred_trigger
+                        && query_condition(self.client, FIND_PENDING_TRIGGER).await?
+                }
+                None => true,
+            };
+            let end_sql =
+                if must_fire_triggers { END_TRANSACTION } else { END_TRANSACTION_WITHOUT_CHECKS };
             self.client.batch_execute(end_sql).await.map_err(convert_error)?;
         }
         self.connection.check_privilege_warnings(sql).await
+    }
+
+    /// The server refuses `READ WRITE` after the first query, but `END_TRANSACTION` applies the default mode.
+    async fn enable_writes(&self) -> Result<()> {
+        if query_condition(self.client, IS_DEFAULT_READ_ONLY).await? {
+            for sql in [
+                "SET default_transaction_read_only = off",
+                END_TRANSACTION,
+                "SET default_transaction_read_only = on",
+            ] {
+                self.client.batch_execute(sql).await.map_err(convert_error)?;
+            }
+        }
+        Ok(())
     }
 
     /// Like PostgreSQL, this ignores a nested `BEGIN`.
@@ -183,7 +219,7 @@ impl<'a> ImportTransaction<'a> {
     }
 }
 
-async fn query_condition(client: &Client, sql: &str) -> Result<bool> {
+pub async fn query_condition(client: &Client, sql: &str) -> Result<bool> {
     Ok(client.query_typed_one(sql, &[]).await.map_err(convert_error)?.try_get(0)?)
 }
 
