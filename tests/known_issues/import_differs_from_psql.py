@@ -45,11 +45,6 @@ CASES: dict[str, tuple[bytes, bytes, bytes]] = {
         b"\xfc",
         b"ue",
     ),
-    "encoded_copy_options": (
-        SET_LATIN1 + b"CREATE TABLE gr\xfcn (value text);\nCOPY gr\xfcn FROM stdin WITH (FORMAT text);\na\n\\.",
-        b"\xfc",
-        b"ue",
-    ),
     "encoded_column_name": (SET_LATIN1 + b"CREATE TABLE colors (gr\xfcn text); SELECT * FROM colors;", b"\xfc", b"ue"),
     "sjis_escape_string": (b"SET client_encoding = 'SJIS';\nINSERT INTO results VALUES (E'\x95\x5c');\nSELECT 'x';", b"(E'", b"('"),
 }
