@@ -5,9 +5,8 @@ three log disks and one of three controller disks. No controller was elected, so
 
 **Cause.** Beside an empty controller, the others waited for the maps of most log nodes of a partition. An emptied log node gets a map only from a leader.
 
-**Fix.** It also suffices that every replica of the partition has reported, with or without a map. No further evidence can arrive from them.
+**First fix, undone.** A report from every replica of the partition sufficed, with or without a map. Removed and emptied log nodes then
+[revived former controllers](bug-former-log-nodes-revive-controllers.md) within the fault bounds, which is worse.
 
-**Test.** `controllers::elect_a_controller_beside_an_empty_one_when_most_log_disks_are_empty` in `crates/node`, which failed before the fix.
-
-**Cost.** Former controllers can again be revived from an old and an empty disk if most log disks of a partition are lost too, and no node that
-reports has a later map. That is beyond the bounds of the log.
+**Result.** The loss of two log disks is beyond the bounds, so waiting is right. The controllers' message and the manual now say that they need
+`--force-recovery` too, which the tester ran successfully.

@@ -5,12 +5,8 @@
 //!
 //! Invariant: a controller is removed, after which its disk may be emptied, only once a majority of every
 //! log partition has stored its drain. A list therefore needs reports from a majority of one partition.
-//! If that majority has lost its disks, a report from every replica is all the evidence that remains.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_protocol::cluster::{ClusterMap, NodeInfo, NodeRole, SendHeartbeat};
 use pagefork_types::{Result, ensure};
@@ -27,8 +23,6 @@ pub(crate) struct ReportedMembers {
     addresses: Vec<String>,
     /// By address.
     log_reports: BTreeMap<String, LogNodeReport>,
-    /// The addresses of the log nodes that have reported without a map. They get one only from a leader.
-    empty_log_nodes: BTreeSet<String>,
 }
 
 struct LogNodeReport {
@@ -47,9 +41,6 @@ impl ReportedMembers {
             };
             self.log_reports.insert(request.descriptor.address.clone(), report);
         }
-        if request.descriptor.role == NodeRole::Log && request.known_map_version == 0 {
-            self.empty_log_nodes.insert(request.descriptor.address.clone());
-        }
         if request.descriptor.role != NodeRole::Controller
             && request.known_map_version > self.map_version
         {
@@ -63,12 +54,6 @@ impl ReportedMembers {
         let reports = addresses.iter().filter_map(|address| self.log_reports.get(address));
         reports.filter(|it| it.stored_map_version >= min_stored_version).count()
             > addresses.len() / 2
-    }
-
-    fn has_every_report(&self, addresses: &[String]) -> bool {
-        addresses
-            .iter()
-            .all(|it| self.log_reports.contains_key(it) || self.empty_log_nodes.contains(it))
     }
 
     /// Fails unless a majority of every partition of `map` has stored the current entry of `node`.
@@ -89,16 +74,16 @@ impl ReportedMembers {
     /// The error is the reason to wait.
     pub fn list_addresses(&self) -> Result<Vec<String>, String> {
         let newest_version = self.log_reports.values().map(|report| report.map_version).max();
-        let has_enough_reports = (self.log_reports.values())
+        let has_partition_majority = (self.log_reports.values())
             .filter(|report| Some(report.map_version) == newest_version)
-            .map(|report| &report.partition_replicas)
-            .any(|addresses| self.has_majority(addresses, 0) || self.has_every_report(addresses));
-        if !has_enough_reports
+            .any(|report| self.has_majority(&report.partition_replicas, 0));
+        if !has_partition_majority
             || self.first_report_time.is_none_or(|time| time.elapsed() < COLLECTION_DURATION)
         {
             return Err(
                 "a controller's disk is empty or corrupt, so the other nodes must confirm which \
-                        controllers are current; start the log, storage and query nodes"
+                        controllers are current; start the log, storage and query nodes. If most log \
+                        nodes have lost their disks, restart the controllers with --force-recovery"
                     .to_owned(),
             );
         }

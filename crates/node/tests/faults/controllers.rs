@@ -366,17 +366,20 @@ fn remove_a_controller_only_after_the_log_nodes_have_stored_its_drain() {
     });
 }
 
+/// Removed and emptied log nodes look the same, and must not revive former controllers.
 #[test]
-fn elect_a_controller_beside_an_empty_one_when_most_log_disks_are_empty() {
+fn elect_no_controller_beside_an_empty_one_when_most_log_disks_are_empty() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
-        let tenant_id = cluster.submit_request(&create_request(1, "acme")).await.unwrap().id;
+        cluster.submit_request(&create_request(1, "acme")).await.unwrap();
         time::sleep(Duration::from_secs(5)).await;
         let (controllers, log_nodes) = (&cluster.controllers, &cluster.log_nodes);
         controllers.iter().chain(log_nodes).for_each(|node| node.host.get_disk().lose_power());
         controllers[2..].iter().chain(&log_nodes[1..]).for_each(TestNode::erase_and_restart);
         controllers[..2].iter().chain(&log_nodes[..1]).for_each(|node| drop(node.start_process()));
         let request = ResolveTenant { name: "acme".to_owned() };
-        assert_eq!(cluster.submit_request(&request).await.unwrap().id, tenant_id);
+        time::sleep(Duration::from_secs(60)).await;
+        let error = cluster.cluster.submit_to_controller(&request).await.unwrap_err();
+        assert!(error.message.contains("--force-recovery"), "{error}");
     });
 }
