@@ -1,4 +1,4 @@
-# The busy timeout of an attached branch never ended
+# The busy timeout of an attached branch never ends
 
 **Found by** a model tester of the connectors. An `INSERT` with a timeout of 0.1 s waited for 10 s, and then displaced the lock's
 holder.
@@ -6,7 +6,5 @@ holder.
 **Cause.** Each retry takes the shared lock again, for which the extension ran pragmas. Any statement resets the busy handler's
 count of attempts.
 
-**Fix.** A shared lock that follows `SQLITE_BUSY` in the same statement runs no SQL, because the first attempt has. The callback
-at the end of each statement clears that state.
-
-**Test.** `end_the_busy_timeout_of_an_attached_branch` in the extension tests.
+**Open:** `attached_branch_ignores_busy_timeout`. Skipping the pragmas in the shared lock that follows `SQLITE_BUSY` ended the wait,
+but caused [stale reads](bug-attached-busy-retry-reads-stale-snapshot.md), and was reverted.

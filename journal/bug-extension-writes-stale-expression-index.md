@@ -16,7 +16,8 @@ readers. Replacing the host's `round` would not cover `CAST` and `||`. Refusing 
 Statements that need such an index fail through the extension.
 
 **Open.** The rule reads declared types, so it misses real numbers in other columns and in JSON:
-`extension_index_formats_untyped_real`. Full-text indexes of real numbers, math functions and the parsing of real numbers were not
+`extension_index_formats_untyped_real`. It also misses [some computed ones](bug-extension-refuses-django-partial-index.md).
+Full-text indexes of real numbers, math functions and the parsing of real numbers were not
 examined.
 
 **Test.** `refuse_only_version_dependent_indexes` in the extension tests.

@@ -5,8 +5,8 @@
 
 **Cause.** A writer takes the lock before it reads, and renewed it during the 10 s until its read failed.
 
-**Fix.** The lock's [stall check](bug-stalled-import-keeps-lock.md) succeeds while a storage read of its snapshot is 2 s old. A
-wait for the read quota does not count. The connected node then committed 482 times without an error, and waited at most 2.5 s.
+**Fix.** The lock's [stall check](bug-stalled-import-keeps-lock.md) succeeds while its snapshot has pending storage reads, and
+[none has succeeded](bug-slow-prefetch-starves-writer.md) for 2 s. A wait for the read quota does not count. The connected node then committed 482 times without an error, and waited at most 2.5 s.
 
 **Cost.** A transaction whose read takes over 2 s can get `SQLITE_BUSY` at its commit.
 

@@ -509,7 +509,8 @@ def use_expression_indexes() -> None:
     connection = connect()
     connection.execute("""
         CREATE TABLE t(name TEXT UNIQUE, "price" DECIMAL(9, 2), label AS (rounded + 1),
-                       rounded AS (round(price, 2)), stored_price AS (round(price, 2)) STORED)
+                       rounded AS (round(price, 2)), stored_price AS (round(price, 2)) STORED,
+                       price_text VARCHAR(20) AS (price), is_free TEXT AS (price = 0))
     """)
     dependent_keys = [
         "(round(price, 2))",
@@ -517,6 +518,13 @@ def use_expression_indexes() -> None:
         "(price || '')",
         "(printf('%.2f', name))",
         "(label)",
+        "(price_text)",
+        "(name || CASE WHEN name = 'a' THEN price END)",
+        "(CAST((price + 1) * 2 AS TEXT))",
+        "(name || coalesce(price, 0))",
+        "(printf('%d %s', name, price))",
+        "(substr(price, 2))",
+        "(name) WHERE (price NOT LIKE '2%')",
         "(name) WHERE round(price, 1) > 0",
     ]
     other_keys = [
@@ -525,6 +533,13 @@ def use_expression_indexes() -> None:
         "(json_extract('{}', '$.price'), date(name), price * 2, round(price))",
         "(printf('%05d', name))",
         "(stored_price)",
+        "(is_free)",
+        "(lower(CASE price WHEN 0 THEN 'free' WHEN price THEN name END))",
+        r"""(name) WHERE ("price" > '0' AND "name" LIKE 'A%' ESCAPE '\')""",
+        "(CASE WHEN lower(name) = 'paid' THEN price END)",
+        "(coalesce(json_extract(name, '$.p'), price))",
+        "(name || (price > 0), name || CAST(price AS INTEGER))",
+        "(printf('%s %d', name, price), substr(name, price))",
     ]
     insert = "INSERT INTO t(price) VALUES (1.005)"
     for key in dependent_keys + other_keys:
@@ -545,13 +560,67 @@ def use_expression_indexes() -> None:
         connection.execute(insert)
 
 
-def time_out_attached_writer() -> None:
-    holder, writer = connect(), open_databases(":memory:", format_branch_uri("main"))
-    holder.executescript("CREATE TABLE t(a); BEGIN IMMEDIATE; INSERT INTO t VALUES (1)")
-    writer.execute("PRAGMA busy_timeout = 10")
-    assert get_error_name(lambda: writer.execute("INSERT INTO t VALUES (2)")) == "SQLITE_BUSY"
-    holder.commit()
-    writer.execute("INSERT INTO t VALUES (2)")
+def look_up_stored_columns() -> None:
+    """The index that the refusal advises finds the rows of both connectors through both."""
+    connection = connect()
+    connection.executescript("""
+        CREATE TABLE t(price REAL, rounded AS (round(price, 2)) STORED,
+                       label TEXT AS (price) STORED);
+        CREATE INDEX rounded_index ON t(rounded);
+        CREATE INDEX label_index ON t(label);
+    """)
+
+    def query_extension(sql: str) -> list[list[str]]:
+        return [[str(value) for value in row] for row in connection.execute(sql)]
+
+    connectors = [query_extension, query_hrana]
+    writes = [
+        f"{SERIES.format(500)} INSERT INTO t SELECT i / 1000.0 FROM n",
+        f"{SERIES.format(500)} INSERT INTO t SELECT i * 0.1 FROM n",
+        "UPDATE t SET price = price + 0.005 WHERE rowid % 3 = 0",
+    ]
+    for sql, run_write in product(writes, connectors):
+        run_write(sql)
+        for column, run_query in product(["rounded", "label"], connectors):
+            rows = run_query(f"""
+                SELECT count(*), (SELECT count(*) FROM t INDEXED BY {column}_index
+                                  WHERE {column} = source.{column})
+                FROM t AS source NOT INDEXED GROUP BY {column}
+            """)
+            assert rows
+            assert all(scan_count == lookup_count for scan_count, lookup_count in rows), sql
+            assert run_query("PRAGMA integrity_check") == [["ok"]]
+
+
+def back_up_over_expression_index() -> None:
+    """The source is smaller, so the backup truncates the index's root page without reading it."""
+    is_same_version = query_hrana("SELECT sqlite_version()") == [[sqlite3.sqlite_version]]
+    create_table = "CREATE TABLE t(price REAL)"
+    create_index = "CREATE INDEX computed ON t(round(price, 2))"
+    query_hrana(create_table)
+    query_hrana(f"{SERIES.format(5000)} INSERT INTO t SELECT i / 1000.0 FROM n")
+    query_hrana(create_index)
+    source = sqlite3.connect(":memory:")
+    source.executescript(f"{create_table}; {create_index}; INSERT INTO t VALUES (1.005)")
+    error_name = get_error_name(lambda: source.backup(connect()))
+    expected = (None, [["1"]]) if is_same_version else ("SQLITE_IOERR", [["5000"]])
+    assert (error_name, query_hrana(COUNT_ROWS)) == expected
+
+
+def read_attached_branch_after_busy() -> None:
+    """A trace callback disables the extension's profile callback until the next shared lock."""
+    query_hrana("CREATE TABLE t(a)")
+    connection = open_databases(":memory:", format_branch_uri("main"))
+    connection.execute("BEGIN")
+    connection.execute(COUNT_ROWS).fetchall()
+    connection.set_trace_callback(lambda _: None)
+    query_hrana("INSERT INTO t VALUES (1)")
+    assert get_error_name(lambda: connection.execute("INSERT INTO t VALUES (2)")) == "SQLITE_BUSY"
+    connection.execute("ROLLBACK")
+    connection.execute("PRAGMA locking_mode = exclusive").fetchall()
+    connection.execute(COUNT_ROWS).fetchall()
+    query_hrana("INSERT INTO t VALUES (3)")
+    assert connection.execute(COUNT_ROWS).fetchall() == [(2,)]
 
 
 def back_up_wal_database() -> None:

@@ -33,26 +33,43 @@ const MAX_FORK_PAGE_COUNT: usize = 48;
 /// The position stays readable while a clone exists, unless its branch is purged: a snapshot that
 /// lives for more than a few seconds takes a lease. Drop it when its transaction ends.
 #[derive(Clone)]
-pub struct Snapshot(pub(crate) Arc<SnapshotState>, Arc<ReadStartTimes>);
+pub struct Snapshot(pub(crate) Arc<SnapshotState>, Arc<Mutex<ReadProgress>>);
 
-/// Of the unanswered requests to storage nodes.
-type ReadStartTimes = Mutex<Vec<Instant>>;
+/// Of the requests to storage nodes.
+#[derive(Default)]
+struct ReadProgress {
+    pending_count: usize,
+    /// When a request last succeeded, or `pending_count` rose from 0.
+    progress_time: Option<Instant>,
+}
 
-struct PendingRead<'a>(&'a ReadStartTimes, Instant);
+impl ReadProgress {
+    fn is_stalled(&self) -> bool {
+        self.pending_count > 0
+            && self.progress_time.is_some_and(|time| time.elapsed() >= READ_STALL_TIMEOUT)
+    }
+}
+
+struct PendingRead<'a>(&'a Mutex<ReadProgress>);
 
 impl<'a> PendingRead<'a> {
-    fn new(start_times: &'a ReadStartTimes) -> Self {
-        let now = Instant::now();
-        start_times.lock().push(now);
-        Self(start_times, now)
+    fn new(progress: &'a Mutex<ReadProgress>) -> Self {
+        let mut state = progress.lock();
+        if state.pending_count == 0 {
+            state.progress_time = Some(Instant::now());
+        }
+        state.pending_count += 1;
+        Self(progress)
+    }
+
+    fn record_success(self) {
+        self.0.lock().progress_time = Some(Instant::now());
     }
 }
 
 impl Drop for PendingRead<'_> {
     fn drop(&mut self) {
-        let mut start_times = self.0.lock();
-        let index = start_times.iter().position(|time| *time == self.1);
-        start_times.swap_remove(index.expect("the read has added its start time"));
+        self.0.lock().pending_count -= 1;
     }
 }
 
@@ -74,9 +91,10 @@ impl Snapshot {
         Self(state, Arc::default())
     }
 
-    /// Returns whether a read has waited long for the storage nodes. A wait for the quota does not count.
+    /// Returns whether storage reads are pending, and none has succeeded for `READ_STALL_TIMEOUT`.
+    /// A wait for the quota does not count.
     pub fn has_stalled_read(&self) -> bool {
-        self.1.lock().iter().any(|start_time| start_time.elapsed() >= READ_STALL_TIMEOUT)
+        self.1.lock().is_stalled()
     }
 
     pub fn get_tenant_id(&self) -> TenantId {
@@ -279,8 +297,11 @@ impl Snapshot {
             let pages = request.page_numbers.iter().map(|&number| self.look_up_base_page(number));
             (request.fork_point_pages, base_pages) = pages.unzip();
         }
-        let _pending_read = PendingRead::new(&self.1);
-        self.read_from_current_replicas(&request, &base_pages, segment.replicas).await
+        let pending_read = PendingRead::new(&self.1);
+        let pages =
+            self.read_from_current_replicas(&request, &base_pages, segment.replicas).await?;
+        pending_read.record_success();
+        Ok(pages)
     }
 
     /// Looks up the page as of the fork point.
@@ -293,5 +314,30 @@ impl Snapshot {
         );
         let page = client.0.cache.get(&(*tenant_id, position));
         (ForkPointPage { last_change_lsn: position.lsn, is_cached: page.is_some() }, page)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn count_only_successful_reads_as_progress() {
+        let progress = Mutex::default();
+        let slow_read = PendingRead::new(&progress);
+        for _ in 0..4 {
+            PendingRead::new(&progress).record_success();
+            advance(READ_STALL_TIMEOUT / 2).await;
+            assert!(!progress.lock().is_stalled());
+        }
+        drop(PendingRead::new(&progress));
+        advance(READ_STALL_TIMEOUT / 2).await;
+        assert!(progress.lock().is_stalled());
+        drop(slow_read);
+        assert!(!progress.lock().is_stalled());
+        let _next_read = PendingRead::new(&progress);
+        assert!(!progress.lock().is_stalled());
     }
 }

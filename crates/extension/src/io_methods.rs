@@ -35,8 +35,6 @@ pub struct OpenFile {
     is_attached: bool,
     /// Whether a second connection has opened the file through SQLite's shared cache.
     is_shared: bool,
-    /// Whether the running statement's last lock returned `SQLITE_BUSY`.
-    is_retrying_lock: bool,
 }
 
 impl OpenFile {
@@ -49,7 +47,6 @@ impl OpenFile {
             database: ptr::null_mut(),
             is_attached: false,
             is_shared: false,
-            is_retrying_lock: false,
         }
     }
 
@@ -90,19 +87,6 @@ static METHODS: ffi::sqlite3_io_methods = ffi::sqlite3_io_methods {
 pub unsafe fn has_branch_methods(file: *const sqlite3_file) -> bool {
     // SAFETY: by this function's contract.
     unsafe { file.as_ref() }.is_some_and(|file| ptr::eq(file.pMethods, &METHODS))
-}
-
-/// Called between two statements of the open connection `database`.
-pub unsafe fn end_lock_retries(database: *mut sqlite3) {
-    // SAFETY: by this function's contract.
-    unsafe {
-        for name in get_host().list_database_names(database) {
-            let file = get_host().get_file(database, &name);
-            if has_branch_methods(file) {
-                (*file.cast::<OpenFile>()).is_retrying_lock = false;
-            }
-        }
-    }
 }
 
 /// A VFS can give SQLite only a result code, so the message goes to SQLite's log and to standard error.
@@ -228,14 +212,11 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     let open_file: &OpenFile = unsafe { &*file.cast() };
     let (database, is_attached) = (open_file.get_database(), open_file.is_attached);
-    let is_retry = open_file.is_retrying_lock;
     // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
     let attachment_result = unsafe {
         match database {
             _ if !is_attached => Ok(()),
             Err(error) => Err(error),
-            // The first attempt has run the pragmas. Any SQL would reset the busy handler's attempt count.
-            Ok(_) if level == ffi::SQLITE_LOCK_SHARED && is_retry => Ok(()),
             Ok(database) if level == ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database, file);
                 watch_statements(database, false);
@@ -260,9 +241,7 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     unsafe {
         (*file.cast::<OpenFile>()).has_new_error = false;
-        let code = run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock);
-        (*file.cast::<OpenFile>()).is_retrying_lock = code == ffi::SQLITE_BUSY;
-        code
+        run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock)
     }
 }
 

@@ -8,7 +8,7 @@ use crate::{
     commit_order::guard_commit,
     error::{FileError, Result},
     host::get_host,
-    io_methods::{end_lock_retries, has_branch_methods},
+    io_methods::has_branch_methods,
 };
 
 /// SQLite calls this for each new connection.
@@ -65,7 +65,6 @@ pub unsafe fn watch_statements(database: *mut sqlite3, is_attaching: bool) {
                 let _ = restore_normal_locking(database.cast());
             }
             guard_commit(database.cast());
-            end_lock_retries(database.cast());
         }
     }
     unsafe extern "C" fn handle_trace(

@@ -48,6 +48,9 @@ const MAX_CHANGED_RANGES: usize = 4096;
 /// Of the header field in which each commit stores the version of its SQLite.
 const VERSION_NUMBER_OFFSET: usize = 96;
 
+/// The file ID and the schema cookie.
+type SchemaKey = ((u64, u64), [u8; 4]);
+
 enum LockRequest {
     Waiting(AbortOnDropHandle<Result<(Snapshot, BranchLock)>>),
     /// With the head at that time.
@@ -68,8 +71,8 @@ pub struct FileSession {
     write_error: Option<SqlError>,
     /// The first trunk of the freelist when the lock was taken.
     base_free_space: Option<FreeSpace>,
-    /// The file ID and the schema cookie that `dependent_indexes` describes.
-    schema_key: Option<((u64, u64), [u8; 4])>,
+    /// Of the schema that `dependent_indexes` describes.
+    schema_key: Option<SchemaKey>,
     dependent_indexes: Vec<VersionDependentIndex>,
 }
 
@@ -244,26 +247,36 @@ impl FileSession {
     }
 
     /// Fails if another version of SQLite has created a version-dependent index in the transaction.
-    async fn check_new_indexes(&mut self) -> SqlResult<()> {
+    /// Returns the key and the version-dependent indexes of the new schema, if it has read that schema.
+    async fn check_new_indexes(
+        &mut self,
+    ) -> SqlResult<Option<(SchemaKey, Vec<VersionDependentIndex>)>> {
         let cookie = self.read_header_field(SCHEMA_COOKIE.start).await?;
         let client_version =
             i32::from_be_bytes(self.read_header_field(VERSION_NUMBER_OFFSET).await?);
         let node_version = rusqlite::version_number();
         if client_version == node_version || self.schema_key.is_some_and(|key| key.1 == cookie) {
-            return Ok(());
+            return Ok(None);
         }
-        // Such a client cannot drop one of these indexes, so a name identifies it.
+        // Such a client cannot read the root page of one of these indexes, so it can neither move nor
+        // overwrite that page. The backup API can truncate it, and reuse the name with another root page.
         let indexes = self.list_dependent_indexes().await?;
-        let old_names: HashSet<_> =
-            self.dependent_indexes.iter().map(|index| &index.name).collect();
-        match indexes.iter().find(|index| !old_names.contains(&index.name)) {
+        let old_indexes: HashSet<_> = self
+            .dependent_indexes
+            .iter()
+            .map(|index| (&index.name, index.root_page_number))
+            .collect();
+        match indexes
+            .iter()
+            .find(|index| !old_indexes.contains(&(&index.name, index.root_page_number)))
+        {
             Some(index) => Err(error!(
                 InvalidArgument,
                 "{}",
                 index.format_refusal(client_version, node_version)
             )
             .into()),
-            None => Ok(()),
+            None => Ok(self.schema_key.map(|(file_id, _)| ((file_id, cookie), indexes))),
         }
     }
 
@@ -334,7 +347,7 @@ impl FileSession {
     }
 
     async fn commit(&mut self) -> SqlResult<FileResponse> {
-        self.check_new_indexes().await.inspect_err(|_| self.transaction = None)?;
+        let new_schema = self.check_new_indexes().await.inspect_err(|_| self.transaction = None)?;
         let base_free_space = self.base_free_space.take().unwrap_or_default();
         let commit = self.run_call(|transaction| {
             if transaction.write_access.is_none() {
@@ -358,6 +371,9 @@ impl FileSession {
         // A failed commit has consumed some of the writes.
         let info = commit.await.inspect_err(|_| self.transaction = None)?;
         self.client_position = Some(info);
+        if let Some((schema_key, indexes)) = new_schema {
+            (self.schema_key, self.dependent_indexes) = (Some(schema_key), indexes);
+        }
         Ok(FileResponse::Committed { lsn: info.lsn.0 })
     }
 

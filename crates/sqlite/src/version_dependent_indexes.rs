@@ -12,26 +12,34 @@ use crate::{
 };
 
 const MAX_INDEX_COUNT: usize = 1000;
-/// The functions that convert their arguments to text, beside `json_*` and `jsonb_*`.
+/// Bounds the memory for an expression. A deeper one counts as version-dependent.
+const MAX_GROUP_DEPTH: usize = 1000;
+/// The functions that convert all their arguments to text, beside `json_*` and `jsonb_*`.
 const TEXT_FUNCTIONS: &[&str] = &[
     "concat",
     "concat_ws",
-    "format",
     "hex",
     "instr",
     "length",
     "lower",
     "ltrim",
     "octet_length",
-    "printf",
     "quote",
     "replace",
     "rtrim",
-    "substr",
-    "substring",
     "trim",
     "upper",
 ];
+/// The functions whose result has the type of an argument, and `CASE`.
+const TYPE_PRESERVING_FUNCTIONS: &[&str] =
+    &["abs", "case", "coalesce", "ifnull", "max", "min", "nullif"];
+/// The keywords of the operators that are not arithmetic, and the one that begins an index's condition.
+const OPERATOR_KEYWORDS: &[&str] = &[
+    "and", "between", "case", "else", "glob", "in", "is", "isnull", "like", "not", "notnull", "or",
+    "then", "when", "where",
+];
+/// The tokens that end the type name of a generated column.
+const TYPE_TERMINATORS: &[&str] = &["(", ",", "as", "collate", "constraint", "references"];
 const REAL_TYPES: &[&str] = &["real", "float", "float4", "float8", "double", "decimal", "numeric"];
 const CONSTRAINT_KEYWORDS: &[&str] = &["constraint", "primary", "unique", "check", "foreign"];
 
@@ -90,6 +98,7 @@ impl Columns {
     fn parse_table(sql: &str) -> Self {
         let (mut columns, mut expressions) = (Self::default(), HashMap::new());
         let (mut tokens, mut unique_names) = (Tokens(sql), HashSet::new());
+        let mut text_names = HashSet::new();
         tokens.find(|token| *token == "(");
         let mut tokens = take_group(&mut tokens);
         while let Some(first_token) = tokens.next() {
@@ -97,6 +106,11 @@ impl Columns {
                 (normalize_name(first_token), !is_any(first_token, CONSTRAINT_KEYWORDS));
             if is_column && tokens.clone().next().is_some_and(|token| is_any(token, REAL_TYPES)) {
                 columns.real_names.insert(name.clone());
+            }
+            let mut type_tokens =
+                tokens.clone().take_while(|token| !is_any(token, TYPE_TERMINATORS));
+            if is_column && type_tokens.any(is_text_type) {
+                text_names.insert(name.clone());
             }
             let mut previous_token = first_token;
             while let Some(token) = tokens.next().filter(|token| *token != ",") {
@@ -122,11 +136,9 @@ impl Columns {
                 referrers.entry(reference).or_default().insert(name);
             }
         }
-        let mut pending_names = Vec::from_iter(
-            expressions
-                .keys()
-                .filter(|name| columns.is_dependent_expression(expressions[*name].clone())),
-        );
+        let mut pending_names = Vec::from_iter(expressions.keys().filter(|name| {
+            columns.is_dependent_expression(expressions[*name].clone(), text_names.contains(*name))
+        }));
         while let Some(name) = pending_names.pop() {
             columns.dependent_names.insert(name.clone());
             pending_names.extend(referrers.remove(name).unwrap_or_default());
@@ -141,60 +153,166 @@ impl Columns {
         if !tokens.any(|token| token == "(") {
             return self.has_dependent_constraint;
         }
-        let keys = split_list(take_group(&mut tokens), &[","]);
-        keys.chain(split_list(tokens, &["and", "or"]))
-            .any(|term| self.is_dependent_expression(term))
+        self.is_dependent_expression(take_group(&mut tokens), false)
+            || self.is_dependent_expression(tokens, false)
     }
 
-    fn is_dependent_expression(&self, mut tokens: Tokens<'_>) -> bool {
-        let (mut has_real_column, mut has_text_conversion) = (false, false);
-        // For each open parenthesis, whether it belongs to `round`.
-        let mut is_in_round = Vec::new();
-        let mut previous_name = String::new();
+    /// Returns whether `tokens` round to digits, or make a real number the operand of a conversion to text.
+    /// `has_text_affinity` converts their result.
+    fn is_dependent_expression(&self, mut tokens: Tokens<'_>, has_text_affinity: bool) -> bool {
+        let (mut group, mut outer_groups) = (Group::default(), Vec::new());
+        let (mut previous_name, mut follows_text_operator) = (String::new(), false);
         while let Some(token) = tokens.next() {
             let (name, next_token) =
                 (normalize_name(token), tokens.clone().next().unwrap_or_default());
-            match name.as_str() {
-                "(" => is_in_round.push(previous_name == "round"),
-                ")" => _ = is_in_round.pop(),
+            let mut is_real_operand = false;
+            let is_in_case = group.function_name == "case";
+            match token {
+                _ if outer_groups.len() == MAX_GROUP_DEPTH => return true,
+                _ if is_any(token, &["case"]) => {
+                    let function_name = name.clone();
+                    let inner_group = Group {
+                        function_name,
+                        follows_text_operator,
+                        has_other_operator: true,
+                        ..Group::default()
+                    };
+                    outer_groups.push(std::mem::replace(&mut group, inner_group));
+                }
+                _ if is_in_case && is_any(token, &["when", "then", "else"]) => {
+                    group.finish_argument();
+                    // A condition is not a result.
+                    group.has_other_operator = name == "when";
+                }
+                "(" => {
+                    let inner_group = Group::new(&previous_name, next_token, follows_text_operator);
+                    if is_any(&previous_name, &["printf", "format"]) && may_format_real(next_token)
+                    {
+                        return true;
+                    }
+                    outer_groups.push(std::mem::replace(&mut group, inner_group));
+                }
                 // Rounding to an integer involves no digits.
-                "," if is_in_round.last() == Some(&true)
-                    && !tokens.clone().take(2).eq(["0", ")"]) =>
-                {
+                "," if group.function_name == "round" && !tokens.clone().take(2).eq(["0", ")"]) => {
                     return true;
                 }
-                "printf" | "format"
-                    if next_token == "(" && tokens.clone().nth(1).is_some_and(may_format_real) =>
-                {
-                    return true;
+                "," | ")" if group.is_real_argument() && group.is_text_argument() => return true,
+                "," => group.finish_argument(),
+                _ if token == ")" || (is_in_case && is_any(token, &["end"])) => {
+                    group.finish_argument();
+                    is_real_operand = group.has_real_result;
+                    follows_text_operator = group.follows_text_operator;
+                    group = outer_groups.pop().unwrap_or_default();
                 }
-                "|" => has_text_conversion |= next_token == "|",
-                "like" | "glob" => has_text_conversion = true,
-                "as" => {
-                    let type_name = next_token.to_ascii_lowercase();
-                    has_text_conversion |=
-                        ["char", "clob", "text", "blob"].iter().any(|it| type_name.contains(it));
+                "=" | "<" | ">" | "&" | "|" | "~" | "%" => group.has_other_operator = true,
+                _ if is_any(token, OPERATOR_KEYWORDS) => group.has_other_operator = true,
+                _ if is_any(token, &["as"]) => {
+                    if group.is_real_argument()
+                        && (is_text_type(next_token) || is_any(next_token, &["blob"]))
+                    {
+                        return true;
+                    }
+                    group.has_real_result =
+                        group.is_real_argument() && is_any(next_token, REAL_TYPES);
                 }
-                _ if next_token == "(" => {
-                    has_text_conversion |= is_any(&name, TEXT_FUNCTIONS) || name.starts_with("json")
+                // The operand is the whole call, so `follows_text_operator` keeps its value.
+                _ if next_token == "(" && is_function_name(&name) => {
+                    previous_name = name;
+                    continue;
                 }
                 _ if self.dependent_names.contains(&name) => return true,
-                _ => has_real_column |= self.real_names.contains(&name),
+                _ => is_real_operand = self.real_names.contains(&name),
             }
+            if is_real_operand
+                && (follows_text_operator || starts_with_text_operator(tokens.clone()))
+            {
+                return true;
+            }
+            group.has_real_operand |= is_real_operand;
+            follows_text_operator =
+                is_any(token, &["like", "glob"]) || (token == "|" && previous_name == "|");
             previous_name = name;
         }
-        has_real_column && has_text_conversion
+        has_text_affinity && group.is_real_argument()
     }
+}
+
+/// The scan's state within one pair of parentheses or one `CASE`, or outside all of them.
+#[derive(Default)]
+struct Group {
+    /// Empty unless the group is a function call, a `CAST` or a `CASE`.
+    function_name: String,
+    /// Of the format of `printf`.
+    conversion_types: Vec<char>,
+    follows_text_operator: bool,
+    has_real_result: bool,
+    argument_index: usize,
+    /// Whether the current argument has an operand that is a real number.
+    has_real_operand: bool,
+    /// Whether the current argument has an operator other than `+`, `-`, `*` and `/`.
+    has_other_operator: bool,
+}
+
+impl Group {
+    /// `previous_name` and `first_token` surround the opening parenthesis.
+    fn new(previous_name: &str, first_token: &str, follows_text_operator: bool) -> Self {
+        let mut group = Self { follows_text_operator, ..Self::default() };
+        if is_function_name(previous_name) {
+            group.function_name = previous_name.to_owned();
+            group.conversion_types = list_conversion_types(first_token);
+        }
+        group
+    }
+
+    fn is_real_argument(&self) -> bool {
+        self.has_real_operand && !self.has_other_operator
+    }
+
+    /// Returns whether the function converts the current argument to text.
+    fn is_text_argument(&self) -> bool {
+        match self.function_name.as_str() {
+            "substr" | "substring" => self.argument_index == 0,
+            "printf" | "format" => (self.argument_index.checked_sub(1))
+                .and_then(|index| self.conversion_types.get(index))
+                .is_some_and(|conversion_type| "szqQw".contains(*conversion_type)),
+            name => is_any(name, TEXT_FUNCTIONS) || name.starts_with("json"),
+        }
+    }
+
+    fn finish_argument(&mut self) {
+        self.has_real_result |= self.is_real_argument()
+            && (self.function_name.is_empty()
+                || is_any(&self.function_name, TYPE_PRESERVING_FUNCTIONS));
+        self.argument_index += 1;
+        (self.has_real_operand, self.has_other_operator) = (false, false);
+    }
+}
+
+/// `name` precedes an opening parenthesis.
+fn is_function_name(name: &str) -> bool {
+    name.contains(char::is_alphabetic) && !is_any(name, OPERATOR_KEYWORDS)
+}
+
+fn is_text_type(type_name: &str) -> bool {
+    let type_name = type_name.to_ascii_lowercase();
+    ["char", "clob", "text"].iter().any(|it| type_name.contains(it))
+}
+
+fn starts_with_text_operator(mut tokens: Tokens<'_>) -> bool {
+    tokens.accept(&["not"]);
+    tokens.accept(&["like", "glob"]) || tokens.take(2).eq(["|", "|"])
 }
 
 /// `format_token` is the first token of the first argument of `printf`.
 fn may_format_real(format_token: &str) -> bool {
-    let is_real_conversion = |text: &str| {
-        text.trim_start_matches(|it: char| !it.is_ascii_alphabetic() || it == 'l')
-            .starts_with(['f', 'e', 'E', 'g', 'G'])
-    };
     !format_token.starts_with('\'')
-        || format_token.replace("%%", "").split('%').skip(1).any(is_real_conversion)
+        || list_conversion_types(format_token).iter().any(|it| "feEgG".contains(*it))
+}
+
+/// Returns the type of each conversion in `format_token`, such as `d` for `%05lld`.
+fn list_conversion_types(format_token: &str) -> Vec<char> {
+    let find_type = |text: &str| text.chars().find(|it| it.is_ascii_alphabetic() && *it != 'l');
+    format_token.replace("%%", "").split('%').skip(1).filter_map(find_type).collect()
 }
 
 fn normalize_name(token: &str) -> String {
@@ -204,10 +322,6 @@ fn normalize_name(token: &str) -> String {
 /// Follows an opening parenthesis. Consumes its closing one, and returns the tokens between them.
 fn take_group<'a>(tokens: &mut Tokens<'a>) -> Tokens<'a> {
     take_until(tokens, &[")"])
-}
-
-fn split_list<'a>(mut tokens: Tokens<'a>, separators: &[&str]) -> impl Iterator<Item = Tokens<'a>> {
-    std::iter::from_fn(move || tokens.clone().next().map(|_| take_until(&mut tokens, separators)))
 }
 
 /// Consumes the first of `terminators` outside parentheses, and returns the tokens before it.

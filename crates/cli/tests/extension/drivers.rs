@@ -134,8 +134,18 @@ async fn refuse_only_version_dependent_indexes() {
 }
 
 #[tokio::test]
-async fn end_the_busy_timeout_of_an_attached_branch() {
-    run_python_scenario("time_out_attached_writer").await;
+async fn find_rows_by_a_stored_column_through_both_connectors() {
+    run_python_scenario("look_up_stored_columns").await;
+}
+
+#[tokio::test]
+async fn refuse_a_backup_that_replaces_a_version_dependent_index() {
+    run_python_scenario("back_up_over_expression_index").await;
+}
+
+#[tokio::test]
+async fn read_the_head_of_an_attached_branch_after_busy() {
+    run_python_scenario("read_attached_branch_after_busy").await;
 }
 
 #[tokio::test]
