@@ -15,18 +15,21 @@ The newest entry was the last commit of pages, which is soon a checkpoint or ano
 The owner marks the first commit of WAL after a client's transaction has begun to commit, and the catalog keeps the LSN of the last marked
 one. The head's entry covers every commit from there on, and has that commit's time.
 
+Row locks, `ANALYZE` and temporary tables take a transaction ID too, and at first hid the last change in the same way. A backend now asks for the
+mark only after a schema change, a statement that needs the privilege to change a permanent table's rows, its `TRUNCATE`, or a function that
+writes a large object or a sequence. The token is still confirmed before every commit.
+
 ## Options that lost
 
 A transaction counter in the attributes. Retention records each change of them, so every transaction would take memory on log nodes.
 
 ## Test
 
-`branches::undo_the_last_transaction_after_background_writes` in `crates/cli/tests/postgres`.
+`branches::undo_the_last_transaction_after_background_writes` and `branches::undo_the_last_change_after_transactions_without_changes` in `crates/cli/tests/postgres`.
 
 ## Cost and limits
 
 One more field for each written timeline in the catalog's snapshot. Transactions of earlier releases are unmarked, and older `commit`
-entries can still be background writes. A transaction that writes only temporary tables counts as one.
-So do `SELECT ... FOR UPDATE` and `VACUUM ANALYZE`, which take a transaction ID; a plain `VACUUM` of a small table did not.
-`tests/known_issues/row_lock_hides_last_transaction.py` shows it. Size changes after the last transaction, as by a checkpoint or an aborted
+entries can still be background writes. A transaction with an ID is marked also if its writing statement matched no row,
+or its sequence is temporary. Size changes after the last transaction, as by a checkpoint or an aborted
 insert, have no entries of their own until the next one. The head's entry has the current size.

@@ -18,7 +18,7 @@ enum { SYNCHRONOUS_COMMIT_OFF = 0 };
 /* pg_config.h and access/xlog_internal.h */
 enum { WAL_PAGE_BYTES = 8192, WAL_PAGE_HEADER_BYTES = 24, WAL_SEGMENT_HEADER_BYTES = 40 };
 /* catalog/objectaccess.h, tcop/tcopprot.h and tcop/utility.h */
-enum { OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4 };
+enum { OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4, OAT_TRUNCATE = 5 };
 enum { LOGSTMT_DDL = 1, PROCESS_UTILITY_TOPLEVEL = 0, PROCESS_UTILITY_SUBCOMMAND = 3 };
 /* catalog/pg_class.h, catalog/pg_database.h, utils/fmgroids.h and access/transam.h */
 enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };

@@ -40,6 +40,8 @@ static uint32_t changed_relation_id;
 /* Of the current transaction. */
 static enum { SCHEMA_UNCHANGED, SCHEMA_CHANGED, SCHEMA_CHANGE_REPORTED } schema_state;
 static bool has_called_nextval;
+/* A statement may have changed a permanent table's rows, a large object or a sequence. */
+static bool has_changed_data;
 /* A top-level definition is running. With CONCURRENTLY, it commits several transactions. */
 static bool is_definition_uncommitted;
 
@@ -49,7 +51,9 @@ static void report_schema_change(void) {
 }
 
 static void begin_commit(void) {
-    if (call_node("begin_commit") != CALL_SUCCEEDED) {
+    /* Row locks, ANALYZE and temporary tables also take a transaction ID, and leave nothing to undo. */
+    bool has_changes = has_changed_data || schema_state != SCHEMA_UNCHANGED;
+    if (call_node(has_changes ? "begin_commit" : "begin_empty_commit") != CALL_SUCCEEDED) {
         raise_error(INSUFFICIENT_PRIVILEGE, "cannot execute %s: the session or its token has ended",
                     "COMMIT");
     }
@@ -94,6 +98,7 @@ static void handle_transaction_event(int event, void *argument) {
     if (is_commit || event == XACT_EVENT_ABORT) {
         schema_state = SCHEMA_UNCHANGED;
         has_called_nextval = false;
+        has_changed_data = false;
     }
 }
 
@@ -131,6 +136,10 @@ static bool check_relations(struct List *range_table,
     for (int index = 0; permissions != NULL && index < permissions->length; index++) {
         entry = permissions->elements[index];
         check_relation_quota(entry->relation_id, &entry->access);
+        /* A row lock requires ACL_UPDATE too, but names no column. */
+        has_changed_data |= ((entry->access.privileges & (ACL_INSERT | ACL_DELETE)) != 0 ||
+                             entry->access.updated_columns != NULL) &&
+                            !is_temporary_relation(entry->relation_id);
     }
     return check_catalog_access(range_table, must_raise);
 }
@@ -147,7 +156,9 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
     (void)column_number, (void)argument;
     if (access == OAT_FUNCTION_EXECUTE) {
         has_called_nextval |= object_id == NEXTVAL_ID;
-        check_function_quota(object_id);
+        has_changed_data |= check_function_quota(object_id);
+    } else if (access == OAT_TRUNCATE) {
+        has_changed_data |= !is_temporary_relation(object_id);
     } else if (class_id == PG_DATABASE_ID && access == OAT_DROP) {
         /* The database becomes unusable before the commit. */
         report_schema_change();

@@ -85,10 +85,14 @@ static void check_storage_state(int state, bool may_use_reserve, const char *ope
     }
 }
 
+static bool is_temporary_relation(uint32_t relation_id) {
+    return isAnyTempNamespace(get_rel_namespace(relation_id));
+}
+
 static void check_relation_quota(uint32_t relation_id, const struct RequiredAccess *access) {
     /* A row lock requires ACL_UPDATE too, but names no column. */
     if ((access->privileges & (ACL_INSERT | ACL_UPDATE | ACL_DELETE)) != 0 &&
-        !isAnyTempNamespace(get_rel_namespace(relation_id))) {
+        !is_temporary_relation(relation_id)) {
         bool adds_rows = (access->privileges & ACL_INSERT) != 0 || access->updated_columns != NULL;
         /* A trigger, such as that of ON DELETE SET NULL, is a part of an accepted statement. */
         bool may_use_reserve = !adds_rows || pg_trigger_depth(NULL) > 0;
@@ -107,16 +111,20 @@ static void check_command_quota(void *statement) {
     }
 }
 
-static void check_function_quota(uint32_t function_id) {
+/* Returns whether the function is a built-in one that writes. */
+static bool check_function_quota(uint32_t function_id) {
+    bool is_writing = false;
     if (function_id < FIRST_GENERATED_ID && func_volatile(function_id) == PROVOLATILE_VOLATILE) {
         char *name = get_func_name(function_id);
         bool may_use_reserve = matches_any_pattern(name, RESERVE_FUNCTIONS);
-        if (may_use_reserve || matches_any_pattern(name, INSERTING_FUNCTIONS)) {
+        is_writing = may_use_reserve || matches_any_pattern(name, INSERTING_FUNCTIONS);
+        if (is_writing) {
             set_freeing_space(is_freeing_space && may_use_reserve);
             check_storage_state(fetch_storage_state(), may_use_reserve, name);
         }
         pfree(name);
     }
+    return is_writing;
 }
 
 static void run_utility(void *statement, const char *text, bool is_tree_read_only, int context,

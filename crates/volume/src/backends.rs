@@ -83,12 +83,13 @@ impl Branch {
         }
     }
 
-    /// Returns whether the process may write a commit record.
-    pub async fn begin_backend_commit(&self, pid: u32) -> bool {
+    /// Returns whether the process may write a commit record. With `has_changes`, its transaction
+    /// becomes the last one of the branch's history.
+    pub async fn begin_backend_commit(&self, pid: u32, has_changes: bool) -> bool {
         let Some(backend) = self.backends.find_backend(pid) else { return true };
         let is_authorized =
             self.fenced.run_until_cancelled((backend.authorize_commit)()).await == Some(true);
-        if is_authorized {
+        if is_authorized && has_changes {
             let state = &mut *self.state.lock();
             state.transaction_commit_number = self.commits.get_frozen_wal_count(state) + 1;
         }

@@ -242,3 +242,47 @@ pub async fn undo_the_last_transaction_after_background_writes(major_version: u8
     assert_eq!(run_query(&fixture.connect(0, "undone").await, "TABLE accounts").await, "100");
     Ok(())
 }
+
+pub async fn undo_the_last_change_after_transactions_without_changes(
+    major_version: u8,
+) -> TestResult {
+    const READ_STATE: &str =
+        "SELECT concat_ws(' ', (SELECT sum(balance) FROM accounts), lo_get(42),
+        (SELECT last_value FROM counter), obj_description('accounts'::regclass))";
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(0, "main").await;
+    let setup = "CREATE TABLE accounts AS SELECT 100 AS balance; CREATE SEQUENCE counter;
+        CREATE TEMP VIEW account_view AS TABLE accounts; SELECT lo_create(42)";
+    run_query(&session, setup).await;
+    let changes = [
+        "UPDATE accounts SET balance = 1",
+        "INSERT INTO accounts VALUES (2)",
+        "UPDATE account_view SET balance = balance + 1",
+        "MERGE INTO accounts USING (SELECT) AS source ON balance = 3 WHEN MATCHED THEN UPDATE SET balance = 9",
+        "DELETE FROM accounts WHERE balance = 2",
+        "SELECT lo_put(42, 0, 'a')",
+        "SELECT setval('counter', 7)",
+        "COMMENT ON TABLE accounts IS 'comment'",
+        "TRUNCATE accounts",
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let expected_state = run_query(&session, READ_STATE).await;
+        for sql in [
+            change,
+            "TABLE accounts FOR UPDATE",
+            "VACUUM ANALYZE accounts",
+            "CREATE TEMP TABLE copies AS TABLE accounts",
+            "INSERT INTO copies VALUES (1)",
+            "TRUNCATE copies",
+            "DROP TABLE copies",
+        ] {
+            run_query(&session, sql).await;
+        }
+        assert_ne!(run_query(&session, READ_STATE).await, expected_state, "{change}");
+        let (branch, entries) = (format!("undone-{index}"), list_history(&fixture).await);
+        fixture.fork_branch("main", &branch, entries[0]["previous_lsn"].as_u64()).await;
+        let state = run_query(&fixture.connect(0, &branch).await, READ_STATE).await;
+        assert_eq!(state, expected_state, "{change}");
+    }
+    Ok(())
+}

@@ -78,6 +78,7 @@ fn main() -> ExitCode {
         branches::list_schema_changes: [15, 18],
         branches::undo_concurrent_schema_changes: [15, 18],
         branches::undo_the_last_transaction_after_background_writes: [15, 18],
+        branches::undo_the_last_change_after_transactions_without_changes: [15, 18],
         branches::end_sessions_on_reset_and_delete: [15],
         branches::stop_idle_instances: [15],
         branches::bound_instances_and_connections: [15],

@@ -131,10 +131,12 @@ impl Target {
                 *count = count.wrapping_add(1);
                 CALL_SUCCEEDED
             }
-            b"begin_commit" => match self.branch.begin_backend_commit(pid).await {
-                true => CALL_SUCCEEDED,
-                false => Errno::EACCES,
-            },
+            name @ (b"begin_commit" | b"begin_empty_commit") => {
+                match self.branch.begin_backend_commit(pid, name == b"begin_commit").await {
+                    true => CALL_SUCCEEDED,
+                    false => Errno::EACCES,
+                }
+            }
             b"persist_data" => {
                 self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
             }
