@@ -13,3 +13,6 @@ Model testers found these by reading the code, and did not run them.
 In a file of that size, the first four bytes of an interior index page are also a valid link of an overflow page, whose other bytes the user
 controls. A decision from the page alone could therefore zero a live blob. An exact one needs a walk of every index's interior pages in each commit
 that writes such a page, which was not built. The smallest affected file has 16 GiB, and with the default page size 128 GiB, so no script shows it on a cluster.
+
+The written pages do not decide it either: SQLite overwrites a row of equal size in place, so a commit can write an overflow page without any page that refers to it.
+Only files with auto-vacuum have a pointer map. `expect_failure_to_erase_interior_index_page_of_large_file` in `crates/types/src/sqlite_free_space.rs` shows the bug.

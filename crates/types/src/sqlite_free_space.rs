@@ -234,3 +234,33 @@ fn find_stale_ranges(page: &[u8], start: usize) -> Option<Vec<Range<usize>>> {
         (pointers_start..pointers_end).step_by(2).filter_map(|offset| read_u16(page, offset));
     (ranges.is_empty() || !cell_offsets.any(is_in_range)).then_some(ranges)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns whether a stale byte of an interior index page is erased in a file of `page_count` pages.
+    fn erase_interior_index_page(page_count: u64) -> bool {
+        let mut page = [0; 512];
+        // The header with right child 4, and the pointer to one cell with left child 3.
+        page[..14].copy_from_slice(&[2, 0, 0, 0, 1, 1, 248, 0, 0, 0, 0, 4, 1, 248]);
+        page[504..].copy_from_slice(&[0, 0, 0, 3, 3, 3, 9, 9]);
+        page[100] = b'x';
+        let free_space =
+            FreeSpace { page_size: 512, usable_bytes: 512, page_count, ..FreeSpace::default() };
+        free_space.erase_pages(512, &mut page);
+        page[100] == 0
+    }
+
+    #[test]
+    fn erase_interior_index_page_below_ambiguous_page_count() {
+        assert!(erase_interior_index_page((1 << 25) - 1));
+    }
+
+    /// An open bug: see journal/suspected-sqlite-bugs.md.
+    #[test]
+    #[should_panic(expected = "the interior index page keeps its stale byte")]
+    fn expect_failure_to_erase_interior_index_page_of_large_file() {
+        assert!(erase_interior_index_page(1 << 25), "the interior index page keeps its stale byte");
+    }
+}
