@@ -15,8 +15,9 @@ The catalog stored only successes.
 It [stores final refusals](idempotency.md) too. 429 and 5xx are not final: clients repeat those under the same key, and such a retry is identical to a
 delayed copy.
 
-The bug remains for `tenant_not_found`, which the query node returns without a partition that could store it. A delayed copy can apply once the tenant
-is created or undeleted. The controller would have to store that refusal and pass it to the name's next tenant, which was not built.
+`tenant_not_found` has no partition that could store it, so the query node stores its key in the controller before it responds. The controller accepts a key only
+while the tenant is not live and its name is not being changed. Before it creates or undeletes a tenant, it gives the name's keys to that tenant's partition as refusals.
+Requests for live tenants still need no controller.
 
 ## Rejected options
 
@@ -24,8 +25,11 @@ Storing 429 would make `branch run` and the CI action fail for ten minutes after
 
 ## Tests
 
-`idempotency::keep_a_refusal_as_the_outcome_of_its_key` in the catalog's tests. `tests/known_issues/missing_tenant_retry_applies_later.py` shows the rest.
+`idempotency::keep_a_refusal_as_the_outcome_of_its_key` in the catalog's tests. `refuse_a_key_of_a_deleted_tenant_after_its_undelete` and
+`refuse_a_key_of_a_missing_tenant_after_its_creation` in the REST tests.
 
 ## Cost
 
 A client needs a new key after it has corrected the cause of a refusal. It is part of the third version of the catalog's rules.
+A keyed request for a missing tenant takes an entry of the controller's log. It gets 503 without the controller, and 429 beyond 1,024 keys for a name or
+65,536 in all. The partition keeps the key for ten more minutes. The controller's third snapshot format has a new field.

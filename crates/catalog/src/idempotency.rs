@@ -12,7 +12,7 @@ use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::{Principal, TokenScope},
 };
-use pagefork_types::{Result, TenantId, Timestamp, codec, ensure};
+use pagefork_types::{Result, TenantId, Timestamp, codec, ensure, error};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Effects, RecordCommand, RulesVersion, access::require_admin};
@@ -102,6 +102,30 @@ impl OutcomeStore {
         self.expiries.push_back((now + IDEMPOTENCY_WINDOW, tenant_id, key));
     }
 
+    fn add_refusals(
+        &mut self,
+        tenant_id: TenantId,
+        keys: Vec<(Principal, IdempotencyKey)>,
+        now: Timestamp,
+    ) {
+        for (principal, IdempotencyKey { key_hash, request_hash }) in keys {
+            let key = compute_key(principal, key_hash);
+            if self.get_outcome(tenant_id, key) == Ok(None) {
+                let result = Err(error!(
+                    PreconditionFailed,
+                    "this Idempotency-Key was refused while the tenant did not exist; use a new key"
+                ));
+                self.add_outcome(
+                    tenant_id,
+                    key,
+                    &StoredOutcome { request_hash, result },
+                    false,
+                    now,
+                );
+            }
+        }
+    }
+
     fn add_predecessor(&mut self, pair: (TenantId, TenantId), now: Timestamp) {
         let expiry_time = now + IDEMPOTENCY_WINDOW;
         if let Some(previous_time) = self.predecessors.insert(pair, expiry_time) {
@@ -183,6 +207,11 @@ impl Catalog {
             predecessor_ids
                 .into_iter()
                 .for_each(|id| self.outcomes.add_predecessor((tenant_id, id), now));
+            return Ok(RecordOutcome::Done);
+        }
+        if let Record::AddRefusals(keys) = command.record {
+            require_admin(principal)?;
+            self.outcomes.add_refusals(tenant_id, keys, now);
             return Ok(RecordOutcome::Done);
         }
         let key =

@@ -342,7 +342,7 @@ impl Tenant {
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
             }
             Record::StoreOutcome(result) => *result,
-            Record::AddPredecessors(_) => {
+            Record::AddPredecessors(_) | Record::AddRefusals(_) => {
                 Err(error!(InvalidArgument, "only the partition applies this record"))
             }
             Record::RevokeInitialToken { token_id } => {

@@ -10,7 +10,7 @@ use pagefork_protocol::{
     directory::{
         CheckTenantsAreLive, CreateTenant, DeleteTenant, DeleteTenantById, DirectoryChanges,
         DirectoryEntry, DirectoryRequestKey, IsRequestKeyUsed, ListTenants, PurgeTenant,
-        ResolveTenant, RestoreTenant, WatchDirectory,
+        ResolveTenant, RestoreTenant, StoreTenantRefusal, WatchDirectory,
     },
     record::{AppendRecord, Record, RecordOutcome},
     tenant::Principal,
@@ -98,6 +98,7 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         Ok(controller.state_machine.read_state().membership.get_map().version)
     });
     router.add_route(controller.clone(), Controller::watch_directory);
+    router.add_route(controller.clone(), Controller::store_tenant_refusal);
 }
 
 impl Controller {
@@ -119,6 +120,24 @@ impl Controller {
                  {OUTCOME_TIMEOUT:?}; the controller keeps trying"
             )
         })?
+    }
+
+    async fn store_tenant_refusal(
+        self: Arc<Self>,
+        Ticketed { ticket, request }: Ticketed<StoreTenantRefusal>,
+    ) -> Result<bool> {
+        validate_tenant_name(&request.name)?;
+        self.read_directory().await?;
+        let is_refusal_final = || {
+            let state = self.state_machine.read_state();
+            state.tenant_refusals.is_refusal_final(&request, &state.directory)
+        };
+        if !is_refusal_final() {
+            // A request beyond the limits must not cost a log entry.
+            self.state_machine.read_state().tenant_refusals.check_limits(&request)?;
+            self.propose_once(ticket, Command::StoreTenantRefusal(request.clone().into())).await?;
+        }
+        Ok(is_refusal_final())
     }
 
     /// Returns a linearizable copy. A controller without partitions refuses: it may have lost its
@@ -190,9 +209,18 @@ impl Controller {
         let predecessor_ids =
             self.state_machine.read_state().directory.list_predecessors(&operation.entry);
         let request = create_request(operation.create_record(operation_id));
-        if !predecessor_ids.is_empty() && !matches!(request.record, Record::DeleteTenant { .. }) {
-            let request = create_request(Record::AddPredecessors(predecessor_ids));
-            self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await?;
+        let refused_keys =
+            self.state_machine.read_state().tenant_refusals.list_keys(&operation.entry);
+        if !matches!(request.record, Record::DeleteTenant { .. }) {
+            let records = [
+                (!predecessor_ids.is_empty()).then_some(Record::AddPredecessors(predecessor_ids)),
+                (!refused_keys.is_empty()).then_some(Record::AddRefusals(refused_keys)),
+            ];
+            for record in records {
+                let Some(record) = record else { continue };
+                let request = create_request(record);
+                self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await?;
+            }
         }
         match self.cluster.submit_to_partition(tenant_id.get_partition_id(), &request).await {
             Ok(response) => Ok(Ok(match response.outcome {

@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     define_request,
-    tenant::{Engine, TenantSettings},
+    record::IdempotencyKey,
+    tenant::{Engine, Principal, TenantSettings},
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,6 +92,18 @@ pub struct IsRequestKeyUsed {
     pub request_key: DirectoryRequestKey,
 }
 define_request!(109, IsRequestKeyUsed => bool);
+
+/// Makes `TenantNotFound` final for `key`: a tenant that is created or restored under `name` within ten
+/// minutes refuses that key. Returns false, and stores nothing, if the tenant has become live meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StoreTenantRefusal {
+    pub name: String,
+    /// The tenant of the request's token. `None` for the admin token.
+    pub tenant_id: Option<TenantId>,
+    pub principal: Principal,
+    pub key: IdempotencyKey,
+}
+define_request!(126, StoreTenantRefusal => bool, needs_ticket = true);
 
 /// A linearizable lookup of a live tenant.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -209,6 +209,9 @@ pub enum Record {
     RevokeInitialToken { token_id: TokenId },
     /// A `Fork` that also purges a live branch of its name, which must have a TTL. Outcome: `Branch`.
     ReplaceBranch(Fork),
+    /// Gives a refusal to each of these keys, which got `TenantNotFound`, unless it has an outcome.
+    /// Precedes `CreateTenant` or `RestoreTenant`. Idempotent. Outcome: `Done`.
+    AddRefusals(Vec<(Principal, IdempotencyKey)>),
 }
 
 /// What a client saw of the branches that its record names.

@@ -88,3 +88,60 @@ async fn apply_a_drain_and_its_cancellation_once() {
     send_drain("DELETE", "cancellation").await;
     assert_eq!(send_drain("POST", "third").await, draining_version);
 }
+
+#[tokio::test]
+async fn refuse_a_key_of_a_deleted_tenant_after_its_undelete() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    fixture.fork_branch("work", "main").await;
+    let applied_client = admin.with_idempotency_key("applied").unwrap();
+    let fork_request = CreateBranchRequest::new("job", "main");
+    let fork = applied_client.create_branch(TENANT, &fork_request).await.unwrap();
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    for client in [admin, &fixture.owners[0]] {
+        let client = client.with_idempotency_key("key").unwrap();
+        for _ in 0..2 {
+            assert_rejected(
+                client.delete_branch(TENANT, "work", true).await,
+                404,
+                "tenant_not_found",
+            );
+        }
+    }
+    assert_rejected(
+        applied_client.create_branch(TENANT, &fork_request).await,
+        404,
+        "tenant_not_found",
+    );
+
+    assert_eq!(send_request(admin, "POST", &format!("{TENANT_PATH}/undelete"), "{}").await.0, 200);
+    for client in [&fixture.admins[1], &fixture.owners[1]] {
+        let delayed_client = client.with_idempotency_key("key").unwrap();
+        let result = delayed_client.delete_branch(TENANT, "work", true).await;
+        assert_rejected(result, 412, "precondition_failed");
+        client.get_branch(TENANT, "work").await.unwrap();
+    }
+    assert_eq!(applied_client.create_branch(TENANT, &fork_request).await.unwrap().id, fork.id);
+    let client = admin.with_idempotency_key("new-key").unwrap();
+    client.delete_branch(TENANT, "work", true).await.unwrap();
+}
+
+#[tokio::test]
+async fn refuse_a_key_of_a_missing_tenant_after_its_creation() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    fixture.insert_item("main", "item").await;
+    let path = format!("{BRANCHES_PATH}/main/database");
+    let file = admin.send_raw(Method::GET, &path, &[], "").await.unwrap().body;
+    let client = fixture.admins[1].with_idempotency_key("fork").unwrap();
+    let request = CreateBranchRequest::new("job", "main");
+    assert_rejected(client.create_branch("beta", &request).await, 404, "tenant_not_found");
+    assert_eq!(import_file(admin, "import", &file).await.0, 404);
+    for _ in 0..2 {
+        admin.create_tenant(&CreateTenantRequest::new("beta")).await.unwrap();
+        admin.create_branch("beta", &CreateBranchRequest::new("work", "main")).await.unwrap();
+        assert_rejected(client.create_branch("beta", &request).await, 412, "precondition_failed");
+        assert_eq!(import_file(admin, "import", &file).await.0, 412);
+        admin.delete_tenant("beta", true).await.unwrap();
+    }
+}

@@ -235,11 +235,7 @@ impl Directory {
             return Ok(());
         }
         membership.check_partitions_exist()?;
-        ensure!(
-            !self.locked_names.contains(&name),
-            Unavailable,
-            "another change to tenant {name:?} is in progress"
-        );
+        self.check_name_is_unlocked(&name)?;
         ensure!(
             self.operations.len() < MAX_OPERATIONS,
             Unavailable,
@@ -378,6 +374,20 @@ impl Directory {
             .max_by_key(|tenant| tenant.deletion_operation_id)
             .map(|tenant| tenant.entry.clone())
             .ok_or_else(|| error!(TenantNotFound, "no deleted tenant {name:?} exists"))
+    }
+
+    pub(super) fn check_name_is_unlocked(&self, name: &str) -> Result<()> {
+        ensure!(
+            !self.locked_names.contains(name),
+            Unavailable,
+            "another change to tenant {name:?} is in progress"
+        );
+        Ok(())
+    }
+
+    pub(super) fn is_live_or_restorable(&self, name: &str, tenant_id: TenantId) -> bool {
+        self.live_tenants.get(name).is_some_and(|entry| entry.id == tenant_id)
+            || self.deleted_tenants.contains_key(&(name.to_owned(), tenant_id))
     }
 
     fn check_name_is_free(&self, name: &str) -> Result<()> {

@@ -9,6 +9,7 @@ mod directory;
 mod membership;
 mod name_changes;
 mod placement;
+mod tenant_refusals;
 #[cfg(test)]
 pub(crate) mod tests;
 
@@ -20,7 +21,7 @@ pub(crate) use membership::{ClusterSettings, Membership};
 use pagefork_protocol::{
     audit::AppendAuditEvents,
     cluster::{ClusterMapV2, NodeDescriptor, NodeState},
-    directory::DirectoryRequestKey,
+    directory::{DirectoryRequestKey, StoreTenantRefusal},
     keys::{ChangeTokenKeys, TokenKey},
     ticket::Ticket,
 };
@@ -105,6 +106,8 @@ pub(crate) enum Command {
     },
     /// Records that the node has stored the cluster's `Upgraded` founding ID.
     MarkUpgraded(NodeId),
+    /// Ignored if the tenant is live.
+    StoreTenantRefusal(Box<StoreTenantRefusal>),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -124,6 +127,7 @@ pub(crate) struct ControllerState {
     ticket_results: OrdMap<Ticket, Result<()>>,
     /// The keys that rotations have created within [`directory::OUTCOME_RETENTION`], oldest first.
     recent_keys: Vector<TokenKey>,
+    pub tenant_refusals: tenant_refusals::TenantRefusals,
 }
 
 /// The layout of [`ControllerState`] in format version 2.
@@ -158,6 +162,7 @@ impl ControllerState {
             audit_log: state.audit_log,
             ticket_results: state.ticket_results.into_iter().collect(),
             recent_keys: state.recent_keys,
+            ..Self::default()
         })
     }
 
@@ -174,6 +179,7 @@ impl ControllerState {
     pub fn apply_entry(&mut self, time: Timestamp, commands: Vec<Command>) -> Vec<Result<()>> {
         self.time = self.time.max(time);
         self.directory.apply_deadlines(self.time);
+        self.tenant_refusals.remove_expired_keys(self.time);
         while let Some(&(ticket, _)) = self.ticket_results.get_min()
             && ticket.deadline <= self.time
         {
@@ -290,6 +296,9 @@ impl ControllerState {
             }
             Command::SetFoundingId(founding_id) => self.membership.set_founding_id(founding_id),
             Command::MarkUpgraded(node_id) => self.membership.mark_upgraded(node_id),
+            Command::StoreTenantRefusal(request) => {
+                self.tenant_refusals.add_refusal(&request, &self.directory, self.time)?
+            }
             Command::MarkFounded(partition_ids) => self.membership.mark_founded(&partition_ids),
             Command::ReplacePartition(partition_id) => {
                 if let Some(replicas) = self.plan_replacement(partition_id) {

@@ -452,6 +452,8 @@ fn decode_a_snapshot_of_format_version_2() {
     let map_offset = expected.windows(map_bytes.len()).position(|it| it == &map_bytes[..]).unwrap();
     let mut bytes = expected.to_vec();
     assert_eq!(bytes.remove(map_offset + map_bytes.len() - 1), 0);
+    // It also lacks `tenant_refusals`, whose two collections are empty here.
+    assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0]);
     let state = ControllerStateMachine::decode_older_snapshot(2, &bytes).unwrap();
     assert_eq!(codec::encode(&state), expected);
 }

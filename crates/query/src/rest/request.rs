@@ -12,12 +12,14 @@ use pagefork_api::{PRECONDITION_HEADER, Precondition};
 use pagefork_auth::{Access, TokenLease, parse_bearer_token};
 use pagefork_hrana::format_branch_path;
 use pagefork_protocol::{
-    directory::check_tenant_id,
+    directory::{StoreTenantRefusal, check_tenant_id},
     lookup::{GetBranch, GetTenant, SegmentInfo},
-    record::{BranchCondition, BranchPrecondition, Record, RecordOutcome},
-    tenant::{BranchInfo, Engine, TenantInfo},
+    record::{BranchCondition, BranchPrecondition, IdempotencyKey, Record, RecordOutcome},
+    tenant::{BranchInfo, Engine, Principal, TenantInfo},
 };
-use pagefork_types::{BranchId, Result, TenantId, TimelineId, ensure, error, validate_branch_name};
+use pagefork_types::{
+    BranchId, ErrorCode, Result, TenantId, TimelineId, ensure, error, validate_branch_name,
+};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{RestState, audit::AuditNote, error::RestError, idempotency};
@@ -277,6 +279,44 @@ impl RequestContext {
             .await
     }
 
+    /// Like [`Self::run_with_access`], for a change. Fails with `TenantNotFound` only once no delayed copy
+    /// with the same `key` can apply.
+    pub async fn run_with_key<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: &str,
+        key: Option<IdempotencyKey>,
+        operation: impl Fn(Access) -> F,
+    ) -> Result<T> {
+        let (error, key) = match (self.run_with_access(tenant, operation).await, key) {
+            (Err(error), Some(key)) if error.code == ErrorCode::TenantNotFound => (error, key),
+            (result, _) => return result,
+        };
+        Box::pin(self.store_tenant_refusal(tenant, key)).await?;
+        Err(error)
+    }
+
+    async fn store_tenant_refusal(&self, tenant: &str, key: IdempotencyKey) -> Result<()> {
+        let token = self.get_token().expect("RestRequest requires a token");
+        let (tenant_id, principal) =
+            match self.state.authenticator.get_signer().read_tenant_grant(token)? {
+                None => (None, Principal::Admin),
+                Some(grant) if grant.tenant_name == tenant => (
+                    Some(grant.tenant_id),
+                    Principal::from_token(grant.token_id, grant.scope, grant.creators),
+                ),
+                // Every copy with another tenant's token is refused.
+                Some(_) => return Ok(()),
+            };
+        let request = StoreTenantRefusal { name: tenant.to_owned(), tenant_id, principal, key };
+        let cause = match self.state.cluster.submit_to_controller(&request).await {
+            Ok(true) => return Ok(()),
+            Ok(false) => "it has been created or undeleted meanwhile".to_owned(),
+            Err(error) if error.code == ErrorCode::QuotaExceeded => return Err(error),
+            Err(error) => format!("that outcome cannot be stored: {}", error.message),
+        };
+        Err(error!(Unavailable, "tenant {tenant:?} was not found, but {cause}; repeat the request"))
+    }
+
     /// Appends `record` to the tenant's log, under the request's `Idempotency-Key` and precondition.
     pub async fn append_record(&self, tenant: &str, record: Record) -> Result<RecordOutcome> {
         if matches!(record, Record::UpdateBranch { .. }) {
@@ -285,7 +325,7 @@ impl RequestContext {
         let record = add_precondition(record, self.get_precondition()?);
         let key = idempotency::create_record_key(&self.headers, &record)?;
         let (state, record) = (&self.state, &record);
-        self.run_with_access(tenant, |access| async move {
+        self.run_with_key(tenant, key, |access| async move {
             state.postgres.prepare_record(access.tenant_id, record.strip_precondition()).await;
             idempotency::append_record_once(state, access, record, key).await
         })

@@ -21,7 +21,7 @@ use serde_json::json;
 
 use super::{
     error::{RestError, RestResult, create_outcome_error},
-    idempotency::{compute_hash, create_request_key},
+    idempotency::{compute_hash, create_record_key, create_request_key},
     request::{RequestContext, RestRequest, get_bearer_token},
     time::convert_to_api_time,
 };
@@ -217,7 +217,10 @@ fn compute_initial_token_id(tenant_id: TenantId, generation: u16) -> TokenId {
 pub(super) async fn revoke_token(
     RestRequest { context, path: (tenant, public_id), .. }: RestRequest<(String, String)>,
 ) -> RestResult<StatusCode> {
-    let (info, _) = context.run_with_access(&tenant, |access| context.fetch_tenant(access)).await?;
+    // Without its tenant, the record is unknown. A later copy is then refused as a different request.
+    let key = create_record_key(&context.headers, &("revoke", &public_id))?;
+    let (info, _) =
+        context.run_with_key(&tenant, key, |access| context.fetch_tenant(access)).await?;
     let token_id = parse_token_id(info.id, &public_id).ok_or_else(|| {
         // The message omits the ID, in case the caller passed the token itself.
         let message = format!("tenant {tenant:?} has no token with this id");

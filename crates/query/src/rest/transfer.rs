@@ -62,7 +62,8 @@ async fn run_import(
             .map(|key| ImportKey { key, is_inspected });
     let begin_import =
         |access| begin_import(&state, access, &name, key).map_ok(move |start| (access, start));
-    let (access, start) = context.run_with_access(&tenant, begin_import).await?;
+    let (access, start) =
+        context.run_with_key(&tenant, key.map(|key| key.key), begin_import).await?;
     let file_bytes = body.size_hint().exact();
     let chunks =
         supervise_stream(read_chunks(body, query.checksum), context.create_token_lease(access));
