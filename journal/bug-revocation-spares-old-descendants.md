@@ -15,8 +15,11 @@ Those tokens record no creator, and look like tokens that the admin token create
 The token that a tenant's creation or rotation returns has a computable ID. Its revocation is refused, with the advice to rotate, if its generation began under
 the first rules version. The catalog cannot tell 0.1.0 from 35b8736, so this covers both.
 
-The bug remains for further `tenant` tokens of 0.1.0. A revocation has only an ID, which shows neither the token's scope nor its age. Tokens that a `fork` token
-created share its ID, and always ended with it.
+For any other token of such a generation, the query node reads the audit log, where 0.1.0 recorded each new token's ID and creator. It revokes the token, and then
+its descendants. Tokens that a `fork` token created share its ID, and always ended with it.
+
+The bug remains if such an event is missing: the log evicts beyond 50,000 events, and 0.1.0 lost those that a dying query node had not delivered. No exact fix exists
+for that. The stored state and the token are then the same as if the administrator had created it, and the revoked ID shows neither a scope nor an age.
 
 ## Rejected options
 
@@ -25,9 +28,11 @@ keeps leaked `read` and `write` tokens valid, although their revocation is compl
 
 ## Tests
 
-`token_rotation::refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown` in the catalog's tests.
+`token_rotation::refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown` in the catalog's tests, and `revoke_descendants_from_the_audit_log` in the upgrade tests.
 `tests/known_issues/revocation_spares_old_descendants.py` shows the rest.
 
 ## Cost
 
 Such a token can be ended only by the administrator's `token rotate`. The catalog has a new record.
+Every revocation takes one more request to the log. Until an upgraded tenant's first rotation, it also reads the tenant's audit events. Without the controller it
+then revokes the token itself after that read's timeout, and returns `outcome_unknown`. A new token's audit event has the field `creator_count`.

@@ -11,14 +11,17 @@ use crate::{RulesVersion, Tenant, tenant::ApplyContext};
 const MIN_SKIPPED_GENERATION_COUNT: u16 = 4096;
 
 impl Tenant {
-    /// Fails if `token_id` belongs to a valid generation that may have begun under 0.1.0, whose tokens do not
-    /// record their creators. The first rotation since `RulesVersion::V2` skips beyond all of those.
+    /// Returns whether `token_id` belongs to a valid generation that may have begun under 0.1.0, whose tokens
+    /// do not record their creators. The first rotation since `RulesVersion::V2` skips beyond all of those.
+    pub fn may_have_legacy_descendants(&self, token_id: TokenId) -> bool {
+        self.creation_nonce.is_none()
+            && (self.token_generation..MIN_SKIPPED_GENERATION_COUNT)
+                .contains(&token_id.get_generation())
+    }
+
     pub(crate) fn check_descendants_are_known(&self, token_id: TokenId) -> Result<()> {
         ensure!(
-            self.creation_nonce.is_some()
-                || !(self.token_generation..MIN_SKIPPED_GENERATION_COUNT)
-                    .contains(&token_id.get_generation())
-                || self.revoked_tokens.contains(&token_id),
+            !self.may_have_legacy_descendants(token_id) || self.revoked_tokens.contains(&token_id),
             InvalidArgument,
             "nothing was revoked: this tenant token precedes an upgrade, so the tokens that it created may not \
              record their creator; revoke it together with all of them by `pagefork token rotate`"

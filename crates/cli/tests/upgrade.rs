@@ -12,6 +12,11 @@ use std::{
 use libtest_mimic::{Arguments, Completion, Failed, Trial};
 use pagefork_launcher::{Credentials, list_mark_directories, read_join_secret};
 use pagefork_node::get_cached_map;
+use pagefork_protocol::{
+    audit::{AppendAuditEvents, AuditEvent},
+    ticket::{IssueTicket, Ticketed},
+};
+use pagefork_sdk::{ApiClient, CreateTokenRequest, TokenAccess};
 use pagefork_test_support::{
     ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster,
     assert_contains, capture_output, create_client_command, use_single_nodes, wait_until,
@@ -23,7 +28,7 @@ const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tes
 const MISSING_POSTGRES_MESSAGES: [&str; 3] =
     ["is not installed", "cannot mount FUSE", "cannot create a sandbox"];
 
-async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<Completion, Failed> {
+fn extract_release_data(release_directory: &Path) -> Result<(fs::File, ClusterDirectory), Failed> {
     // The archive fixes the nodes' ports and the names of their marks, so only one copy can run.
     let lock_file = fs::File::create(env::temp_dir().join("pagefork-upgrade-test.lock"))?;
     lock_file.lock()?;
@@ -36,7 +41,12 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     // The marks of a killed run would show the archive's WALs as rolled back.
     let join_secret = read_join_secret(&Credentials::get_join_secret_path(data_directory))?;
     list_mark_directories(&join_secret)?.iter().try_for_each(fs::remove_dir_all)?;
+    Ok((lock_file, directory))
+}
 
+async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<Completion, Failed> {
+    let (_lock_file, directory) = extract_release_data(&release_directory)?;
+    let data_directory = directory.get_path();
     let cluster = LocalCluster::start(LocalClusterConfig::new(BINARY_PATH, data_directory)).await?;
     let description = cluster.get_description();
     let script_path = Path::new(RELEASES_DIRECTORY).join("read.sh");
@@ -78,6 +88,52 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     Ok(Completion::Completed)
 }
 
+/// A token of 0.1.0 is like one that the admin token creates, and only its audit event names its creator.
+async fn revoke_descendants_from_the_audit_log() -> Result<(), Failed> {
+    const TENANT: &str = "in-wal";
+    let (_lock_file, directory) =
+        extract_release_data(&Path::new(RELEASES_DIRECTORY).join("1f8eafa"))?;
+    let cluster =
+        LocalCluster::start(LocalClusterConfig::new(BINARY_PATH, directory.get_path())).await?;
+    let description = cluster.get_description();
+    let admin = ApiClient::new(&description.url, &description.admin_token)?;
+    let request =
+        CreateTokenRequest { access: TokenAccess::Tenant, branch: None, ttl_seconds: None };
+    let mut tokens = Vec::new();
+    for _ in 0..4 {
+        tokens.push(admin.create_token(TENANT, &request).await?);
+    }
+    let events = tokens.iter().zip(&tokens[1..]).map(|(creator, token)| AuditEvent {
+        time: Default::default(),
+        actor_tenant_id: None,
+        actor: format!("token:{}", creator.id),
+        tenant: Some(TENANT.into()),
+        action: format!("POST /v1/tenants/{TENANT}/tokens"),
+        detail: Some(serde_json::json!({ "id": token.id, "request": request }).to_string()),
+        outcome: "ok".into(),
+    });
+    let batch = AppendAuditEvents { batch_id: 1, events: events.collect() };
+    let mut controllers =
+        description.nodes.iter().filter(|node| node.role == NodeRole::Controller).cycle();
+    let append_events = async || {
+        let (rpc, address) = (cluster.get_rpc_client(), &controllers.next().unwrap().address);
+        let Ok(ticket) = rpc.call(address, &IssueTicket, TEST_TIMEOUT).await else { return false };
+        rpc.call(address, &Ticketed { ticket, request: batch.clone() }, TEST_TIMEOUT).await.is_ok()
+    };
+    wait_until(append_events, TEST_TIMEOUT).await;
+
+    let refusal = admin.with_token(&tokens[3].token)?.revoke_token(TENANT, &tokens[1].id).await;
+    assert_contains(&refusal.unwrap_err().to_string(), "was created from that token");
+    admin.revoke_token(TENANT, &tokens[1].id).await?;
+    admin.with_token(&tokens[0].token)?.get_branch(TENANT, "main").await?;
+    for token in &tokens[1..] {
+        let result = admin.with_token(&token.token)?.get_branch(TENANT, "main").await;
+        assert_contains(&result.unwrap_err().to_string(), "revoked");
+    }
+    cluster.stop().await;
+    Ok(())
+}
+
 fn read_all_files(directory: &Path) -> Vec<(PathBuf, Vec<u8>)> {
     let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter();
     let files = entries.map(Result::unwrap).filter(|entry| entry.file_type().is_file());
@@ -111,6 +167,9 @@ fn main() -> ExitCode {
     let mut trials = vec![Trial::test("refuse_newer_data_directory", || {
         tokio::runtime::Runtime::new()?.block_on(refuse_newer_data_directory())
     })];
+    trials.push(Trial::test("revoke_descendants_from_the_audit_log", || {
+        tokio::runtime::Runtime::new()?.block_on(revoke_descendants_from_the_audit_log())
+    }));
     let entries = fs::read_dir(RELEASES_DIRECTORY).expect("cannot list the releases");
     for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_dir()) {
         trials.extend(["sqlite", "postgres"].map(|engine| {

@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint, GetRestoreSource, PinAction},
-    lookup::{GetBranch, GetWrittenPages, IsTimelinePurged, ReleaseLock, RenewLock},
+    lookup::{
+        GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
+        RenewLock,
+    },
     record::{
         AppendRecord, AppendResponse, FindOutcome, GetSessionGeneration, MAX_RECORD_PAGE_BYTES,
         Record, RecordOutcome,
@@ -54,6 +57,13 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
         Ok(tenant.is_timeline_purged(request.timeline_id))
     });
+    router.add_route(
+        node.clone(),
+        async |node: Arc<LogNode>, request: MayHaveLegacyDescendants| {
+            let tenant = read_tenant(&node, request.tenant_id, Principal::Admin).await?;
+            Ok(tenant.may_have_legacy_descendants(request.token_id))
+        },
+    );
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: ListReplicas| {
         let partition = find_led_partition(&node, request.segment.tenant_id)?;
         let catalog = &partition.machine.0.read().catalog;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagefork_types::{
     BranchId, Lsn, NodeId, PageNumber, PageRange, PartitionId, Result, SegmentIndex, TenantId,
-    TenantLayout, TimelineId,
+    TenantLayout, TimelineId, TokenId,
 };
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -214,3 +214,11 @@ pub struct WrittenPages {
     /// Every page that changed on the timeline itself, ascending. `None` if there are too many.
     pub page_numbers: Option<Vec<PageNumber>>,
 }
+
+/// Returns whether tokens that were created from `token_id` may not record that, like those of 0.1.0.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MayHaveLegacyDescendants {
+    pub tenant_id: TenantId,
+    pub token_id: TokenId,
+}
+define_request!(224, MayHaveLegacyDescendants => bool);

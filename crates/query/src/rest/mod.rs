@@ -11,6 +11,7 @@ mod history;
 mod idempotency;
 mod import_key;
 mod keys;
+mod legacy_tokens;
 mod nodes;
 mod operations;
 mod page_response;

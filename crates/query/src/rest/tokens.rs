@@ -67,7 +67,8 @@ pub(super) async fn create_token(
     check_precondition(&context, access, &body, scope).await?;
     let Access { tenant_id, expires_at: creator_expires_at, .. } = access;
     let id = format_token_id(tenant_id, token_id);
-    context.set_audit_detail(&json!({ "id": id, "request": body }));
+    let creator_count = creators.list_ids().count();
+    context.set_audit_detail(&json!({ "id": id, "request": body, "creator_count": creator_count }));
 
     let now = context.state.environment.clock.get_time();
     let expires_at = body.ttl_seconds.map(|ttl_seconds| now + Duration::from_secs(ttl_seconds));
@@ -231,7 +232,8 @@ pub(super) async fn revoke_token(
     } else {
         Record::RevokeToken { token_id }
     };
-    context.append_record(&tenant, record).await?;
+    super::legacy_tokens::revoke_with_descendants(&context, &tenant, info.id, token_id, record)
+        .await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
@@ -239,7 +241,7 @@ pub(super) fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String 
     format!("{:016x}{:08x}", token_id.0, compute_hash(&(tenant_id, token_id)) as u32)
 }
 
-fn parse_token_id(tenant_id: TenantId, public_id: &str) -> Option<TokenId> {
+pub(super) fn parse_token_id(tenant_id: TenantId, public_id: &str) -> Option<TokenId> {
     let token_id = TokenId(u64::from_str_radix(public_id.get(..16)?, 16).ok()?);
     format_token_id(tenant_id, token_id).eq_ignore_ascii_case(public_id).then_some(token_id)
 }
