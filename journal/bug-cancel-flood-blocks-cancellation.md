@@ -16,3 +16,9 @@ None was built.
 | Check the key before the queue | Nothing would limit the guessing of 32-bit secrets, or the messages to other nodes |
 | Drop a request whose client has disconnected | Stock clients also disconnect at once |
 | Queue by source address | It does not help behind a load balancer |
+| Serve the newest request first | It ends the delay after a burst, but a steady flood still displaces most real requests |
+| Limit wrong secrets for each process ID | Process IDs are guessable, so a flood can use up the limit of each |
+| Issue 64 random bits as the key, and check it without a limit | Half of the key is the process ID, which clients compare with `pg_backend_pid()` and with the sender of a notification |
+
+A real request differs from a guess only in its 32-bit secret. Any bound on the secrets that are checked for a session therefore lets a flood displace it.
+Longer secrets need protocol 3.2, which clients before PostgreSQL 18 do not have.

@@ -14,4 +14,11 @@
 | `optimize` or `ANALYZE` in each commit that deletes | Not built. Deleting one row would rewrite or read the whole index |
 | Rebuild them in the export | Not built. The same token reads those tables with SQL or as raw pages |
 
+On a cluster, `secure-delete` removed all 200 terms of an FTS5 table from the export, and SQLite 3.40.1 then failed with "invalid fts5 file format (found 5,
+expected 4)". FTS3 refused that command. A plain `SELECT` on `sqlite_stat4` found the same 24 deleted samples as the export.
+
+No fix keeps all promises. A branch must answer like unmodified SQLite, where a `SELECT` on `sqlite_stat4` or on an index's shadow tables returns these
+values, so its pages must contain them. An export without them would protect nothing, because every token that can export can run that `SELECT`. It would also
+differ from its branch in those tables and in its query plans, and a contentless full-text index cannot be rebuilt.
+
 **Test.** `tests/known_issues/deleted_rows_stay_in_export.py`, an expected failure.
