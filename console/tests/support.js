@@ -87,9 +87,9 @@ export function launchBrowser() {
  * Opens a tab with its own storage.
  * @param {import("playwright-core").Browser} browser
  */
-export function createPage(browser) {
+export function createPage(browser, timezoneId = "Asia/Kolkata") {
   const permissions = ["clipboard-read", "clipboard-write"];
-  const options = { locale: "en-US", timezoneId: "Asia/Kolkata", permissions };
+  const options = { locale: "en-US", timezoneId, permissions };
   return browser.newPage(options).then((page) => {
     page.setDefaultTimeout(TIMEOUT_MILLIS);
     return page;

@@ -13,6 +13,9 @@ $INSTALL_DIRECTORY/venv/bin/pip install --quiet --requirement requirements.txt
 if [[ ! -x $INSTALL_DIRECTORY/postgresql/bin/postgres ]]; then
   micromamba create -y -q -p $INSTALL_DIRECTORY/postgresql -c conda-forge postgresql=18.1 icu=75
 fi
+if [[ ! -d $INSTALL_DIRECTORY/glibc/x86_64-conda-linux-gnu ]]; then
+  micromamba create -y -q -p $INSTALL_DIRECTORY/glibc -c conda-forge sysroot_linux-64=2.39
+fi
 if [[ ! -x $INSTALL_DIRECTORY/1f8eafa/bin/pagefork ]]; then
   source_directory=$(mktemp -d)
   trap 'rm -rf "$source_directory"' EXIT

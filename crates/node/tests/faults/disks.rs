@@ -1,16 +1,20 @@
 //! Fills the disks of log and storage nodes, and makes their writes and syncs fail.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_client::CommitBuilder;
-use pagefork_protocol::tenant::{Principal, TimelineAttributes};
+use pagefork_membership::ClusterHealth;
+use pagefork_protocol::{
+    record::MAX_RECORD_PAGE_BYTES,
+    tenant::{Engine, Position, Principal, TimelineAttributes},
+};
 use pagefork_simulated_platform::{DiskOperation, run_simulation};
-use pagefork_types::ErrorCode;
+use pagefork_types::{ErrorCode, Result};
 use tokio::time::{self, Instant};
 
 use crate::{
-    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
+    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode, create_request},
     tenant::{TestTenant, generate_page},
 };
 
@@ -282,20 +286,9 @@ fn leave_space_for_other_tenants_after_a_fast_load() {
             other_tenant.write_pages(0..PAGES_PER_COMMIT, version).await.unwrap();
         }
 
-        let commit_deletion = async |version| {
-            let mut commit =
-                CommitBuilder::new(loader.open_head().await?, Principal::Admin, Vec::new());
-            commit.allow_storage_reserve();
-            for page_number in 0..PAGES_PER_COMMIT {
-                commit.write_page(page_number, generate_page(page_number, version)).await?;
-            }
-            commit
-                .commit(TimelineAttributes { page_count: loader.page_count, engine_tag: 0 }, None)
-                .await
-        };
-        commit_deletion(2).await.unwrap();
+        commit_deletion(&loader, 0..PAGES_PER_COMMIT, 2).await.unwrap();
         for version in 3.. {
-            if let Err(error) = commit_deletion(version).await {
+            if let Err(error) = commit_deletion(&loader, 0..PAGES_PER_COMMIT, version).await {
                 assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
                 break;
             }
@@ -303,6 +296,103 @@ fn leave_space_for_other_tenants_after_a_fast_load() {
         }
         other_tenant.write_pages(0..1, 0).await.unwrap();
     });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the status lists no problem")]
+fn expect_failure_status_omits_failing_flushes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
+        }
+        write_until_storage_is_full(&mut tenant, COMMIT_INTERVAL).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let error = tenant.write_pages(0..1, 2).await.unwrap_err();
+        let problems = ClusterHealth::collect(&cluster.cluster).await.list_problems();
+        assert!(!problems.is_empty(), "the status lists no problem, but a write got: {error}");
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the staged deletion was refused")]
+fn expect_failure_rationed_tenant_cannot_stage_a_deletion() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(80 * MIB));
+        // A refusal can end with the next flush, because unflushed bytes count four times.
+        while tenant.write_pages(0..1, 1).await.is_ok() {
+            write_until_storage_is_full(&mut tenant, Duration::from_secs(1)).await;
+            time::sleep(Duration::from_secs(30)).await;
+        }
+        let page_count = (MAX_RECORD_PAGE_BYTES / 4096) as u32 + PAGES_PER_COMMIT;
+        let result = commit_deletion(&tenant, 0..page_count, 2).await;
+        // There is space for the same pages in two commits.
+        commit_deletion(&tenant, 0..page_count / 2, 3).await.unwrap();
+        commit_deletion(&tenant, page_count / 2..page_count, 3).await.unwrap();
+        let result = result.map_err(|error| error.code);
+        assert_ne!(result, Err(ErrorCode::StorageFull), "the staged deletion was refused");
+    });
+}
+
+/// A known issue. PostgreSQL allows the storage reserve for every commit, so its deletions look like its inserts.
+#[test]
+#[should_panic(expected = "the deletion of one page was refused")]
+fn expect_failure_rationed_postgres_tenant_cannot_delete() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut other_tenant = TestTenant::create(&cluster, 1).await;
+        let mut request = create_request(2, "shop");
+        request.engine = Engine::Postgres { major_version: 18 };
+        let mut address = other_tenant.get_main_address();
+        address.tenant_id = cluster.submit_request(&request).await.unwrap().id;
+        let client = other_tenant.client.clone();
+        let commit_pages = async |pages: Range<u32>| {
+            let base = client.open_snapshot(&address, Position::Head).await?;
+            let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
+            commit.allow_storage_reserve();
+            for page_number in pages {
+                let halves = [0, 1].map(|version| generate_page(page_number, version));
+                commit.write_page(page_number, halves.concat().into()).await?;
+            }
+            commit.commit(TimelineAttributes { page_count: 1 << 16, engine_tag: 0 }, None).await
+        };
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(80 * MIB));
+        for start in (0..).step_by(64) {
+            if let Err(error) = commit_pages(start..start + 64).await {
+                assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+                time::sleep(Duration::from_secs(30)).await;
+                if commit_pages(start..start + 64).await.is_err() {
+                    break;
+                }
+            }
+            time::sleep(Duration::from_secs(1)).await;
+        }
+        other_tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
+        let error_code = commit_pages(0..1).await.err().map(|error| error.code);
+        assert_ne!(
+            error_code,
+            Some(ErrorCode::StorageFull),
+            "the deletion of one page was refused"
+        );
+    });
+}
+
+/// Commits `pages` as the SQLite engine does for a transaction that adds no data.
+async fn commit_deletion(tenant: &TestTenant, pages: Range<u32>, version: u32) -> Result<()> {
+    let mut commit = CommitBuilder::new(tenant.open_head().await?, Principal::Admin, Vec::new());
+    commit.allow_storage_reserve();
+    for page_number in pages {
+        commit.write_page(page_number, generate_page(page_number, version)).await?;
+    }
+    let attributes = TimelineAttributes { page_count: tenant.page_count, engine_tag: 0 };
+    commit.commit(attributes, None).await.map(drop)
 }
 
 async fn write_until_storage_is_full(tenant: &mut TestTenant, commit_interval: Duration) {

@@ -127,6 +127,51 @@ fn copy_no_segment_into_the_last_space_of_a_new_replica() {
     });
 }
 
+/// Drains `old_node` to a target with `capacity_bytes`, and then adds a spare with enough space.
+async fn check_drain_with_small_target(
+    simulation: &Simulation,
+    cluster: &TestCluster,
+    old_node: &TestNode,
+    capacity_bytes: u64,
+) {
+    let [target, spare] = [3, 4].map(|index| create_successor(simulation, old_node, index));
+    target.host.get_disk().set_capacity(capacity_bytes);
+    join_cluster(cluster, &target).await;
+    drain_node(cluster, old_node).await;
+    time::sleep(Duration::from_secs(20)).await;
+    join_cluster(cluster, &spare).await;
+    time::sleep(Duration::from_secs(600)).await;
+    let replica_count = assess_node(cluster, old_node).await.replica_count;
+    assert_eq!(replica_count, 0, "the drain has not ended");
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn expect_failure_small_log_target_blocks_a_drain() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _) = start_with_tenant(&simulation).await;
+        let old_node = &cluster.log_nodes[0];
+        check_drain_with_small_target(&simulation, &cluster, old_node, LOW_FREE_BYTES).await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn expect_failure_small_storage_target_blocks_a_drain() {
+    run_simulation(0, async |simulation| {
+        let (cluster, mut tenant) = start_with_tenant(&simulation).await;
+        // The segment has 8 MiB.
+        for first_page in (0..2048).step_by(256) {
+            tenant.write_pages(first_page..first_page + 256, 2).await.unwrap();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let old_node = &cluster.storage_nodes[0];
+        check_drain_with_small_target(&simulation, &cluster, old_node, 9 << 20).await;
+    });
+}
+
 #[test]
 fn refuse_the_stop_of_a_required_voter_that_is_low_on_space() {
     run_simulation(0, async |simulation| {

@@ -136,6 +136,16 @@ impl Fixture {
         time::sleep(SETTLING_DURATION).await;
     }
 
+    async fn recover_superseded_staged_commit(&mut self) {
+        let commit = self.stage_pages().await;
+        // The chunks leave the backlog, so that the recovery cannot replay the commit.
+        time::sleep(Duration::from_secs(20)).await;
+        let common_disks = self.begin_superseded_entries().await;
+        let attributes = TimelineAttributes { page_count: self.tenant.page_count, engine_tag: 0 };
+        commit.commit(attributes, None).await.unwrap();
+        self.recover_superseded_entries(&common_disks).await;
+    }
+
     async fn append_record(&self, record: Record) -> RecordOutcome {
         let (client, tenant_id) = (&self.tenant.client, self.segment.tenant_id);
         client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap()
@@ -361,19 +371,26 @@ fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation).await;
         let mut other_tenant = fixture.create_tenant_in_same_partition().await;
-        let commit = fixture.stage_pages().await;
-        // The chunks leave the backlog, so that the recovery cannot replay the commit.
-        time::sleep(Duration::from_secs(20)).await;
-        let common_disks = fixture.begin_superseded_entries().await;
-        let attributes =
-            TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
-        commit.commit(attributes, None).await.unwrap();
-        fixture.recover_superseded_entries(&common_disks).await;
+        fixture.recover_superseded_staged_commit().await;
         let snapshot = fixture.tenant.open_head().await.unwrap();
         let error = snapshot.read_page_uncached(0).await.unwrap_err();
         assert!(error.message.contains("diverged"), "{error}");
         other_tenant.write_pages(0..1, 1).await.unwrap();
         other_tenant.verify_pages().await;
+    });
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the recovered tenant is fenced")]
+fn expect_failure_superseded_staged_commit_fences_its_tenant() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        fixture.recover_superseded_staged_commit().await;
+        let snapshot = fixture.tenant.open_head().await.unwrap();
+        if let Err(error) = snapshot.read_page_uncached(0).await {
+            assert!(!error.message.contains("diverged"), "the recovered tenant is fenced: {error}");
+        }
     });
 }
 
