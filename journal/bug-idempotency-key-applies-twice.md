@@ -29,3 +29,8 @@ Asking every partition makes each depend on all. A query node's copy of the dire
 
 A request with the admin token and a key takes one more round trip to the log. For ten minutes after a name's reuse it also needs the predecessors' partitions.
 The catalog and the controller have new records.
+
+## Not covered
+
+A node's removal and a key's retirement ignore the header. Repeating a successful one returns 204, but a copy of a refused one applies once the
+refusal's cause has ended. `tests/known_issues/removal_ignores_idempotency_key.py` shows it.

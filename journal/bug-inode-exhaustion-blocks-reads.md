@@ -15,3 +15,4 @@
 **Cost.** Transient write errors on two replicas at once refuse writes until a retry succeeds, a second later at the earliest.
 
 **Not covered.** `cluster status` does not report the condition.
+`expect_failure_status_omits_failing_flushes` shows it.

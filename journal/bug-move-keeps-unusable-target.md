@@ -12,3 +12,4 @@ because the map does not record that. Until then its partition begins no other m
 
 **Tests.** `placement::replace_a_target_that_is_draining_or_full` in `crates/catalog`, and `moves::leave_a_drained_log_target_that_is_low_on_space`
 in `crates/node`. Both failed before the fix.
+`expect_failure_small_log_target_blocks_a_drain` and `expect_failure_small_storage_target_blocks_a_drain` show the open cases.
