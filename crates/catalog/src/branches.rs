@@ -140,6 +140,7 @@ impl Tenant {
                     "replace requires a name other than parent, and excludes if_not_exists"
                 )
             })?;
+        self.find_branch(principal, &fork.parent, Permission::Fork)?;
         let Some(&timeline_id) = self.live_branches.get(name) else {
             return self.fork_branch(principal, fork, name_rule, false, context);
         };

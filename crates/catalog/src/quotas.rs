@@ -15,7 +15,7 @@ use pagefork_protocol::{
 use pagefork_types::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use crate::{RulesVersion, Tenant, timelines::BranchState};
+use crate::{RulesVersion, Tenant, access::Permission, timelines::BranchState};
 
 /// A tenant may have this many timelines without a live branch, or `max_branches` if that is more.
 const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
@@ -108,9 +108,20 @@ impl Tenant {
     }
 
     /// Fails if `record` would add a live branch, a timeline or a revocation beyond its limit.
-    pub(crate) fn check_catalog_limits(&self, principal: Principal, record: &Record) -> Result<()> {
+    pub(crate) fn check_catalog_limits(
+        &self,
+        principal: Principal,
+        record: &Record,
+        rules_version: RulesVersion,
+    ) -> Result<()> {
         let (adds_branch, adds_timeline) = match record {
             Record::Fork(fork) | Record::LegacyFork(fork) | Record::ReplaceBranch(fork) => {
+                if rules_version >= RulesVersion::V3
+                    && self.find_branch(principal, &fork.parent, Permission::Fork).is_err()
+                {
+                    // The record can add nothing, and a quota error would reveal whether `fork.name` exists.
+                    return Ok(());
+                }
                 let is_new =
                     fork.name.as_deref().is_none_or(|name| !self.live_branches.contains_key(name));
                 (is_new, is_new || matches!(record, Record::ReplaceBranch(_)))

@@ -248,7 +248,7 @@ impl Tenant {
         record: Record,
         context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
-        self.check_catalog_limits(principal, &record)?;
+        self.check_catalog_limits(principal, &record, context.rules_version)?;
         let name_rule = NameRule::select(self.engine, &record);
         match record {
             Record::CreateTenant { creation_nonce, .. }

@@ -37,6 +37,7 @@ pub enum RulesVersion {
     /// - The end of a deleted branch's retention period spares the timelines that its resets replaced.
     /// - A tenant's lists of written pages have a limit on their total length.
     /// - A commit that may use the storage reserve has a limit on the database's size.
+    /// - A fork's authorization precedes its quota check.
     V3,
 }
 

@@ -249,3 +249,32 @@ fn expect_failure_growing_commits_exhaust_log_memory() {
         measure_catalog(|index| index).saturating_sub(measure_catalog(|_| COMMIT_COUNT));
     assert!(added_bytes < COMMIT_COUNT as usize, "the commits left {added_bytes} uncharged bytes");
 }
+
+fn assert_fork_hides_branch_names(max_branches: u64, create_record: fn(Fork) -> Record) {
+    let mut fixture = Fixture::new();
+    set_quota(&mut fixture, "max_branches", max_branches);
+    let branch_id = Some(fixture.fork_branch("visible", "main").unwrap().id);
+    fixture.fork_branch("invisible", "main").unwrap();
+    for (scope, parent, expected_code) in [
+        (TokenScope::Read(branch_id), "main", ErrorCode::BranchNotFound),
+        (TokenScope::Write(branch_id), "visible", ErrorCode::PermissionDenied),
+        (TokenScope::Fork(branch_id), "main", ErrorCode::BranchNotFound),
+    ] {
+        fixture.principal = Principal::Token { id: TokenId(1), scope };
+        for name in ["invisible", "missing"] {
+            let result = fixture.append_record(create_record(create_fork(name, parent)));
+            assert_eq!(get_error_code(result), expected_code, "scope={scope:?}, name={name}");
+        }
+    }
+}
+
+#[test]
+fn authorize_a_replacement_before_the_name_lookup() {
+    assert_fork_hides_branch_names(100, Record::ReplaceBranch);
+}
+
+#[test]
+fn authorize_a_fork_before_the_max_branches_check() {
+    assert_fork_hides_branch_names(3, Record::Fork);
+    assert_fork_hides_branch_names(3, Record::ReplaceBranch);
+}
