@@ -267,8 +267,11 @@ impl Catalog {
             return Ok(false);
         }
         let tenant_bytes = store.tenants.get(&command.tenant_id).map_or(0, |it| it.size_bytes);
+        let free_bytes = (max_bytes / 4).saturating_sub(store.reserve_bytes);
+        // Each burst halves `free_bytes`, so a further eighth of the limit is allocated in small shares.
+        let min_share_bytes = (max_bytes / 8 * 3).saturating_sub(store.reserve_bytes) / 64;
         ensure!(
-            tenant_bytes <= (max_bytes / 4).saturating_sub(store.reserve_bytes),
+            tenant_bytes <= free_bytes.max(min_share_bytes),
             QuotaExceeded,
             "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \
              and its log partition has no memory for more; retry later"

@@ -3,11 +3,11 @@ use std::time::Duration;
 use pagefork_catalog::{Command, PartitionSettings, RecordCommand, RulesVersion};
 use pagefork_protocol::{
     record::{Fork, IdempotencyKey, Record, RecordOutcome},
-    tenant::{Principal, TokenScope},
+    tenant::{Engine, Principal, TokenScope},
 };
 use pagefork_types::{ErrorCode, Result, TenantId, TokenId, codec};
 
-use crate::fixture::*;
+use crate::{fixture::*, quotas::apply_record};
 
 const WINDOW: Duration = Duration::from_secs(600);
 
@@ -136,4 +136,34 @@ fn admit_a_quiet_tenant_beside_a_busy_and_many_idle_tenants() {
         assert!((1000..5000).contains(&admitted_count), "{admitted_count}");
         fixture.advance_time(WINDOW);
     }
+}
+
+/// Each of `tenant_count` tenants sends keyed requests until its first refusal. Selects a further tenant.
+fn create_fixture_after_bursts(tenant_count: u64) -> Fixture {
+    let mut fixture = Fixture::new();
+    for id in 2..=tenant_count + 1 {
+        fixture.tenant_id = TenantId(id);
+        let (engine, settings) = (Engine::Sqlite, Default::default());
+        let record = Record::CreateTenant { engine, layout: LAYOUT, settings, creation_nonce: 1 };
+        apply_record(&mut fixture, record);
+    }
+    for id in 1..=tenant_count {
+        fixture.tenant_id = TenantId(id);
+        assert!(count_admitted_deletions(&mut fixture, 0..100_000) < 100_000);
+    }
+    fixture.tenant_id = TenantId(tenant_count + 1);
+    fixture
+}
+
+#[test]
+fn admit_a_new_tenant_after_bursts_of_32_tenants() {
+    assert_eq!(count_admitted_deletions(&mut create_fixture_after_bursts(32), 0..10), 10);
+}
+
+/// The outcome memory is bounded, and no outcome is evicted.
+#[test]
+#[should_panic(expected = "admitted_count=1,")]
+fn expect_failure_admit_a_new_tenant_after_bursts_of_400_tenants() {
+    let admitted_count = count_admitted_deletions(&mut create_fixture_after_bursts(400), 0..10);
+    assert!(admitted_count == 10, "admitted_count={admitted_count}, expected 10");
 }
