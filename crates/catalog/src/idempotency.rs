@@ -33,14 +33,28 @@ pub(crate) struct OutcomeStore {
     /// The time at which each key expires, ascending.
     expiries: Vector<(Timestamp, TenantId, u64)>,
     size_bytes: u64,
-    /// The keys that use the reserve for tenants with few outcomes, in the order of `expiries`.
-    reserve_keys: Vector<(TenantId, u64)>,
-    /// The part of `size_bytes` that belongs to `reserve_keys`.
-    reserve_bytes: u64,
+    /// Indexed by [`ReserveKind`].
+    reserves: [Reserve; 2],
     /// The expiry time of each pair of a tenant and its predecessor.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
     predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
+}
+
+#[derive(Clone, Copy)]
+enum ReserveKind {
+    /// For tenants with few outcomes.
+    LowUsage,
+    /// For tenant tokens' records other than branch operations, such as revocations.
+    Management,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Reserve {
+    /// In the order of `OutcomeStore::expiries`.
+    keys: Vector<(TenantId, u64)>,
+    /// The part of `OutcomeStore::size_bytes` that belongs to `keys`.
+    size_bytes: u64,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,7 +100,7 @@ impl OutcomeStore {
         tenant_id: TenantId,
         key: u64,
         outcome: &StoredOutcome,
-        uses_reserve: bool,
+        reserve_kind: Option<ReserveKind>,
         now: Timestamp,
     ) {
         let bytes = codec::encode(outcome);
@@ -95,9 +109,10 @@ impl OutcomeStore {
         tenant.by_key.insert(key, bytes.into());
         tenant.size_bytes += size_bytes;
         self.size_bytes += size_bytes;
-        if uses_reserve {
-            self.reserve_keys.push_back((tenant_id, key));
-            self.reserve_bytes += size_bytes;
+        if let Some(kind) = reserve_kind {
+            let reserve = &mut self.reserves[kind as usize];
+            reserve.keys.push_back((tenant_id, key));
+            reserve.size_bytes += size_bytes;
         }
         self.expiries.push_back((now + IDEMPOTENCY_WINDOW, tenant_id, key));
     }
@@ -119,7 +134,7 @@ impl OutcomeStore {
                     tenant_id,
                     key,
                     &StoredOutcome { request_hash, result },
-                    false,
+                    None,
                     now,
                 );
             }
@@ -155,9 +170,11 @@ impl OutcomeStore {
             let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
             tenant.size_bytes -= size_bytes;
             self.size_bytes -= size_bytes;
-            if self.reserve_keys.front() == Some(&(tenant_id, key)) {
-                self.reserve_keys.pop_front();
-                self.reserve_bytes -= size_bytes;
+            for reserve in &mut self.reserves {
+                if reserve.keys.front() == Some(&(tenant_id, key)) {
+                    reserve.keys.pop_front();
+                    reserve.size_bytes -= size_bytes;
+                }
             }
             if tenant.by_key.is_empty() {
                 self.tenants.remove(&tenant_id);
@@ -187,7 +204,7 @@ impl Catalog {
             for (&key, (request_hash, outcome)) in &tenant.idempotent_outcomes {
                 let outcome =
                     StoredOutcome { request_hash: *request_hash, result: Ok(outcome.clone()) };
-                self.outcomes.add_outcome(tenant_id, key, &outcome, false, now);
+                self.outcomes.add_outcome(tenant_id, key, &outcome, None, now);
             }
         }
         self.modify_all_tenants(effects, |tenant, _| tenant.idempotent_outcomes.clear());
@@ -218,7 +235,7 @@ impl Catalog {
             (command.idempotency_key.take()).map(|IdempotencyKey { key_hash, request_hash }| {
                 (compute_key(principal, key_hash), request_hash)
             });
-        let mut uses_reserve = false;
+        let mut reserve_kind = None;
         if let Some((key, request_hash)) = key {
             self.find_tenant(tenant_id, principal)?;
             if let Some(outcome) = self.outcomes.get_outcome(tenant_id, key)? {
@@ -230,7 +247,7 @@ impl Catalog {
                 );
                 return outcome.replay_result(request_hash);
             }
-            uses_reserve = self.check_outcome_memory(&command)?;
+            reserve_kind = self.check_outcome_memory(&command)?;
         }
         let stores_refusal = !is_outside_scope(principal, &command.record);
         let mut result = self.apply_record(command, effects);
@@ -245,37 +262,41 @@ impl Catalog {
             .is_none_or(|error| stores_refusal && error.code.is_final_refusal());
         let Some((key, request_hash)) = key.filter(|_| is_final) else { return result };
         let outcome = StoredOutcome { request_hash, result };
-        self.outcomes.add_outcome(tenant_id, key, &outcome, uses_reserve, now);
+        self.outcomes.add_outcome(tenant_id, key, &outcome, reserve_kind, now);
         outcome.result
     }
 
-    /// Returns whether the outcome must use the reserve, a further quarter of the limit. The reserve admits
+    /// Returns the reserve that the outcome must use, if any. `LowUsage`, a further quarter of the limit, admits
     /// a tenant whose outcomes are no larger than its free part, so it refuses the largest tenants first.
-    fn check_outcome_memory(&self, command: &RecordCommand) -> Result<bool> {
+    fn check_outcome_memory(&self, command: &RecordCommand) -> Result<Option<ReserveKind>> {
         let store = &self.outcomes;
         let max_bytes = compute_memory_limit(self.get_settings().max_backlog_bytes);
         // A token cannot block a principal with a wider scope, nor branch operations a revocation.
-        let extra_bytes =
+        let (extra_bytes, is_management) =
             match (command.principal.get_token(), command.record.is_branch_operation()) {
-                (None, false) => return Ok(false),
-                (Some((_, TokenScope::Tenant)), false) => max_bytes / 4,
-                (None, true) => max_bytes / 8,
-                (Some((_, TokenScope::Tenant)), true) => max_bytes / 16,
-                (Some(_), _) => 0,
+                (None, false) => return Ok(None),
+                (None, true) => (max_bytes / 8, false),
+                (Some((_, TokenScope::Tenant)), false) => (max_bytes / 16, true),
+                (Some((_, TokenScope::Tenant)), true) => (max_bytes / 16, false),
+                (Some(_), _) => (0, false),
             };
-        if store.size_bytes - store.reserve_bytes < max_bytes + extra_bytes {
-            return Ok(false);
+        let [low_usage_bytes, management_bytes] = store.reserves.each_ref().map(|it| it.size_bytes);
+        if store.size_bytes - low_usage_bytes - management_bytes < max_bytes + extra_bytes {
+            return Ok(None);
+        }
+        if is_management && management_bytes < max_bytes / 8 {
+            return Ok(Some(ReserveKind::Management));
         }
         let tenant_bytes = store.tenants.get(&command.tenant_id).map_or(0, |it| it.size_bytes);
-        let free_bytes = (max_bytes / 4).saturating_sub(store.reserve_bytes);
+        let free_bytes = (max_bytes / 4).saturating_sub(low_usage_bytes);
         // Each burst halves `free_bytes`, so a further eighth of the limit is allocated in small shares.
-        let min_share_bytes = (max_bytes / 8 * 3).saturating_sub(store.reserve_bytes) / 64;
+        let min_share_bytes = (max_bytes / 8 * 3).saturating_sub(low_usage_bytes) / 64;
         ensure!(
             tenant_bytes <= free_bytes.max(min_share_bytes),
             QuotaExceeded,
             "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \
              and its log partition has no memory for more; retry later"
         );
-        Ok(true)
+        Ok(Some(ReserveKind::LowUsage))
     }
 }

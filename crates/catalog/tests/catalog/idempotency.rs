@@ -167,3 +167,29 @@ fn expect_failure_admit_a_new_tenant_after_bursts_of_400_tenants() {
     let admitted_count = count_admitted_deletions(&mut create_fixture_after_bursts(400), 0..10);
     assert!(admitted_count == 10, "admitted_count={admitted_count}, expected 10");
 }
+
+#[test]
+fn isolate_tenant_token_revocations_from_admin_branch_operations() {
+    let count_admitted_revocations = |fixture: &mut Fixture| {
+        fixture.principal = Principal::Token { id: TokenId(1 << 20), scope: TokenScope::Tenant };
+        let record = Record::RevokeToken { token_id: TokenId(7) };
+        (0..100_000)
+            .take_while(|&key| append_with_key(fixture, key, record.clone()).is_ok())
+            .count()
+    };
+    let count_admin_deletions = |fixture: &mut Fixture| {
+        fixture.principal = Principal::Admin;
+        count_admitted_deletions(fixture, 0..100_000)
+    };
+    let mut bursts = [count_admitted_revocations, count_admin_deletions];
+    let mut fixture = Fixture::new();
+    // The second iteration also requires that expiry frees the reserve.
+    for _ in 0..2 {
+        for send_burst in bursts {
+            let admitted_count = send_burst(&mut fixture);
+            assert!((100..100_000).contains(&admitted_count), "admitted_count={admitted_count}");
+        }
+        fixture.advance_time(WINDOW);
+        bursts.reverse();
+    }
+}
