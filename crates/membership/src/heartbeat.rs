@@ -14,10 +14,7 @@ use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, FoundingId, Result};
 use tokio::sync::watch;
 
-use crate::{
-    Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
-    relay::RelayNetwork,
-};
+use crate::{Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map};
 
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 3 };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
@@ -54,7 +51,7 @@ pub async fn join_cluster(
         .unwrap_or_default();
     founding_id.adopt_id(cached_map.founding_id)?;
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
-    let rpc = RpcClient::new(Arc::new(RelayNetwork(environment.network.clone())));
+    let rpc = RpcClient::new(environment.network.clone());
     let cluster = Cluster::new(rpc, join_addresses, map_receiver);
     let mut heartbeat = Heartbeat {
         environment: environment.clone(),

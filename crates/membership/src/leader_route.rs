@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, future::OptionFuture, stream::FuturesUnordered};
 use pagefork_protocol::Request;
-use pagefork_rpc::RpcClient;
+use pagefork_rpc::{RpcClient, split_relayed_address};
 use pagefork_types::{Error, ErrorCode, Result, error};
 use parking_lot::RwLock;
 use tokio::time::{self, Instant};
 
 use crate::{
     cluster::ClusterState,
-    relay::{find_relayed_address, is_reachable, split_relayed_address},
+    relay::{find_relayed_address, is_reachable},
 };
 
 const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);

@@ -1,7 +1,7 @@
 //! Reaches a leader through another member of its group, when the direct link is cut.
 //!
 //! The member copies the bytes of a whole connection, so every request can be relayed, and keeps its
-//! order and its errors. A relayed connection starts with `>`, the target's address and a newline.
+//! order and its errors.
 
 use std::{io, sync::Arc, time::Duration};
 
@@ -9,25 +9,17 @@ use async_trait::async_trait;
 use futures_util::{StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use pagefork_platform::{Listener, Network, Stream};
 use pagefork_protocol::cluster::Ping;
-use pagefork_rpc::RpcClient;
-use pagefork_types::FoundingId;
+use pagefork_rpc::{RELAY_HEADER_PREFIX, RpcClient, format_relayed_address};
 use tokio::{
-    io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader},
-    sync::{Mutex, watch},
+    io::{AsyncBufReadExt, AsyncReadExt, BufReader},
+    sync::Mutex,
     time,
 };
 
-const ADDRESS_SEPARATOR: &str = " via ";
-const HEADER_PREFIX: &str = ">";
 const MAX_HEADER_BYTES: u64 = 512;
 const SETUP_TIMEOUT: Duration = Duration::from_secs(10);
 const PING_TIMEOUT: Duration = Duration::from_millis(200);
 const COPY_BUFFER_BYTES: usize = 64 * 1024;
-
-/// Returns the target and the relay of a relayed address.
-pub(crate) fn split_relayed_address(address: &str) -> Option<(&str, &str)> {
-    address.split_once(ADDRESS_SEPARATOR)
-}
 
 pub(crate) async fn is_reachable(rpc: &RpcClient, address: &str) -> bool {
     rpc.call(address, &Ping, PING_TIMEOUT).await.is_ok()
@@ -39,31 +31,8 @@ pub(crate) async fn find_relayed_address(
     target: Arc<str>,
     relay: Arc<str>,
 ) -> Option<Arc<str>> {
-    let address = format!("{target}{ADDRESS_SEPARATOR}{relay}");
+    let address = format_relayed_address(&target, &relay);
     (!is_reachable(rpc, &target).await && is_reachable(rpc, &address).await).then(|| address.into())
-}
-
-/// Also connects to relayed addresses.
-pub(crate) struct RelayNetwork(pub Arc<dyn Network>);
-
-#[async_trait]
-impl Network for RelayNetwork {
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let Some((target, relay)) = split_relayed_address(address) else {
-            return self.0.connect(address).await;
-        };
-        let mut stream = self.0.connect(relay).await?;
-        stream.write_all(format!("{HEADER_PREFIX}{target}\n").as_bytes()).await?;
-        Ok(stream)
-    }
-
-    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        self.0.listen(address).await
-    }
-
-    fn subscribe_to_founding_id(&self) -> watch::Receiver<FoundingId> {
-        self.0.subscribe_to_founding_id()
-    }
 }
 
 type PendingStream = BoxFuture<'static, io::Result<Option<Box<dyn Stream>>>>;
@@ -113,13 +82,13 @@ async fn dispatch_stream(
     network: Arc<dyn Network>,
 ) -> io::Result<Option<Box<dyn Stream>>> {
     // Every read bypasses an empty buffer of this size.
-    let mut stream = BufReader::with_capacity(HEADER_PREFIX.len(), stream);
-    if stream.fill_buf().await? != HEADER_PREFIX.as_bytes() {
+    let mut stream = BufReader::with_capacity(RELAY_HEADER_PREFIX.len(), stream);
+    if stream.fill_buf().await? != RELAY_HEADER_PREFIX.as_bytes() {
         return Ok(Some(Box::new(stream)));
     }
     let mut header = String::new();
     (&mut stream).take(MAX_HEADER_BYTES).read_line(&mut header).await?;
-    let address = header[HEADER_PREFIX.len()..].strip_suffix('\n');
+    let address = header[RELAY_HEADER_PREFIX.len()..].strip_suffix('\n');
     let address = address.ok_or_else(|| io::Error::other("the relay header is incomplete"))?;
     let mut target = network.connect(address).await?;
     tokio::spawn(async move {
@@ -162,7 +131,7 @@ mod tests {
         let relay = start_server(&network, "relay").await;
         let target = start_server(&network, "target").await;
         let _silent_stream = TcpNetwork.connect(&relay).await.unwrap();
-        let rpc = RpcClient::new(Arc::new(RelayNetwork(network)));
+        let rpc = RpcClient::new(network);
         for length in [0, 3 << 20] {
             let request = AppendName("x".repeat(length));
             for (address, name) in [(&relay, "relay"), (&format!("{target} via {relay}"), "target")]

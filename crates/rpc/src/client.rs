@@ -17,6 +17,7 @@ use tokio::{sync::oneshot, time};
 use crate::{
     frame::{FrameQueue, FrameReader, PING_METHOD, split_stream},
     handshake::{Handshake, check_handshakes},
+    relayed_address::open_stream,
 };
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -33,7 +34,7 @@ const PING_REQUEST_ID: u64 = 0;
 /// Sends requests over one lazily opened connection per address. Clones share the connections; use
 /// a separate client for bulk traffic that must not delay other requests.
 ///
-/// An address is the one that the peer advertises. A space and a route for the [`Network`] may follow it.
+/// An address is the one that the peer advertises, or a result of [`crate::format_relayed_address`].
 #[derive(Clone)]
 pub struct RpcClient {
     network: Arc<dyn Network>,
@@ -192,7 +193,7 @@ impl RpcClient {
             accepts_upgrading_peers: false,
         };
         let connect = async {
-            let mut stream = self.network.connect(&address).await?;
+            let mut stream = open_stream(&*self.network, &address).await?;
             let peer = handshake.exchange_with_peer(&mut stream).await?;
             if let Err(error) = check_handshakes(&handshake, &peer) {
                 self.refused_peers.lock().insert(address.clone(), peer);

@@ -92,6 +92,23 @@ fn serve_through_a_follower_and_report_the_cut_link() {
 }
 
 #[test]
+fn create_a_tenant_while_the_controllers_cannot_reach_the_log_leader() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 0).await;
+        let leader = find_preferred_leader(&cluster, &tenant);
+        let hosts = Vec::from_iter(cluster.controllers.iter().map(|it| it.host.clone()));
+        simulation.partition_network(slice::from_ref(&leader.host), &hosts);
+        let mut partition_ids = Vec::new();
+        for index in 1..=cluster.cluster.get_map().partitions.len() as u128 {
+            partition_ids.push(get_partition_id(&TestTenant::create(&cluster, index).await));
+        }
+        assert!(partition_ids.contains(&get_partition_id(&tenant)));
+        assert!(is_leader(&cluster, &tenant, leader).await);
+    });
+}
+
+#[test]
 fn read_no_outdated_head_from_a_replaced_leader() {
     for seed in 0..4 {
         run_simulation(seed, async |simulation| {
