@@ -17,7 +17,10 @@ use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::{sync::watch, task::AbortHandle};
 
-use crate::leader_route::{LeaderRoute, RetryPolicy};
+use crate::{
+    leader_route::{LeaderRoute, RetryPolicy},
+    route_search::RouteSearches,
+};
 
 /// How long a request to a leader is retried, beyond any wait that the request itself asks for.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +33,7 @@ pub(crate) struct ClusterState {
     pub rpc: RpcClient,
     /// Has its own connections, so that a busy link is not taken for a cut one.
     pub probe_rpc: RpcClient,
+    pub route_searches: Arc<RouteSearches>,
     join_addresses: Vec<String>,
     map: watch::Receiver<Arc<ClusterMap>>,
     controller_route: Arc<LeaderRoute>,
@@ -49,6 +53,7 @@ impl Cluster {
     ) -> Self {
         Self(Arc::new(ClusterState {
             probe_rpc: rpc.create_separate_client(),
+            route_searches: Arc::new(RouteSearches::new(&rpc)),
             rpc,
             join_addresses,
             map,
@@ -66,6 +71,7 @@ impl Cluster {
         Self(Arc::new(ClusterState {
             rpc,
             probe_rpc: self.0.probe_rpc.clone(),
+            route_searches: self.0.route_searches.clone(),
             join_addresses: self.0.join_addresses.clone(),
             map: self.0.map.clone(),
             controller_route: self.0.controller_route.clone(),

@@ -10,6 +10,7 @@ mod heartbeat;
 mod leader_route;
 mod query_routes;
 mod relay;
+mod route_search;
 mod segment_statuses;
 mod token_keys;
 

@@ -42,6 +42,7 @@ pub struct RpcClient {
     /// The last handshake from each address, if it did not match.
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
     is_paced: bool,
+    idle_timeout: Duration,
 }
 
 #[derive(Default)]
@@ -80,6 +81,7 @@ impl RpcClient {
             connections: Arc::default(),
             refused_peers: Arc::default(),
             is_paced: false,
+            idle_timeout: IDLE_TIMEOUT,
         }
     }
 
@@ -92,6 +94,12 @@ impl RpcClient {
     /// connection, its next ones wait for up to a millisecond, and then leave in one write.
     pub fn create_paced_client(&self) -> Self {
         Self { is_paced: true, ..self.create_separate_client() }
+    }
+
+    /// Like [`Self::create_separate_client`], and closes a connection that is unused for one to two times
+    /// `idle_timeout`.
+    pub fn create_client_with_idle_timeout(&self, idle_timeout: Duration) -> Self {
+        Self { idle_timeout, ..self.create_separate_client() }
     }
 
     /// Returns a client of the same connections whose requests end a paced wait, and leave at once.
@@ -232,7 +240,7 @@ impl RpcClient {
     async fn remove_when_idle(&self, address: &str, connection: &Arc<Connection>) {
         loop {
             let previous_request_id = connection.requests.lock().last_request_id;
-            time::sleep(IDLE_TIMEOUT).await;
+            time::sleep(self.idle_timeout).await;
             let mut connections = self.connections.write();
             // Beside the map and the connection's task, each request holds a reference.
             if Arc::strong_count(connection) == 2

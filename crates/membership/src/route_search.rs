@@ -1,0 +1,105 @@
+//! Searches for relayed addresses of nodes that do not respond directly.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures_util::{
+    FutureExt,
+    future::{BoxFuture, Shared, join_all, select_ok},
+};
+use pagefork_protocol::cluster::Ping;
+use pagefork_rpc::{RpcClient, format_relayed_address};
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use tokio::{sync::oneshot, time};
+
+use crate::{cluster::ClusterState, relay::is_reachable};
+
+/// Includes the TLS handshake of each hop.
+const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// A search opens a connection for each route that it tries, and only a repeated search reuses them.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
+const RESULT_TTL: Duration = Duration::from_secs(1);
+
+/// Relayed addresses, by the address that their target advertises.
+pub(crate) type RelayedRoutes = BTreeMap<String, String>;
+
+/// The targets and the additional relays of a search.
+type SearchKey = (Vec<String>, Vec<String>);
+
+pub(crate) struct RouteSearches {
+    rpc: RpcClient,
+    /// The searches that are running, or that ended less than [`RESULT_TTL`] ago.
+    results: Mutex<FxHashMap<SearchKey, Shared<BoxFuture<'static, RelayedRoutes>>>>,
+}
+
+impl RouteSearches {
+    pub fn new(rpc: &RpcClient) -> Self {
+        Self { rpc: rpc.create_client_with_idle_timeout(IDLE_TIMEOUT), results: Mutex::default() }
+    }
+}
+
+impl ClusterState {
+    /// Returns a route to each of `targets` that responds only through other `targets` or `relays`.
+    /// Calls with equal arguments share one search, so the ping count is independent of the load.
+    pub async fn find_relayed_routes(
+        &self,
+        targets: Vec<String>,
+        relays: Vec<String>,
+    ) -> RelayedRoutes {
+        let start_search = |key: &SearchKey| {
+            let (searches, key) = (self.route_searches.clone(), key.clone());
+            let (sender, receiver) = oneshot::channel();
+            tokio::spawn(async move {
+                let _ = sender.send(search_routes(&searches.rpc, &key.0, &key.1).await);
+                time::sleep(RESULT_TTL).await;
+                searches.results.lock().remove(&key);
+            });
+            receiver.map(Result::unwrap_or_default).boxed().shared()
+        };
+        let key = (targets, relays);
+        let search =
+            self.route_searches.results.lock().entry(key).or_insert_with_key(start_search).clone();
+        search.await
+    }
+}
+
+/// Searches breadth-first, so each route has the fewest possible relays.
+async fn search_routes(rpc: &RpcClient, targets: &[String], relays: &[String]) -> RelayedRoutes {
+    let (mut routes, mut frontier, mut unreached_nodes) =
+        (RelayedRoutes::new(), Vec::new(), Vec::new());
+    for nodes in [targets, relays] {
+        let results = join_all(nodes.iter().map(|node| is_reachable(rpc, node))).await;
+        for (node, has_responded) in nodes.iter().zip(results) {
+            if has_responded { &mut frontier } else { &mut unreached_nodes }.push(node.clone());
+        }
+        if unreached_nodes.is_empty() {
+            return routes;
+        }
+    }
+    while !frontier.is_empty() && unreached_nodes.iter().any(|node| targets.contains(node)) {
+        let (nodes, relays) = (std::mem::take(&mut unreached_nodes), std::mem::take(&mut frontier));
+        let results =
+            join_all(nodes.iter().map(|node| ping_through_relays(rpc, node, &relays))).await;
+        for (node, result) in nodes.into_iter().zip(results) {
+            let Some(address) = result else {
+                unreached_nodes.push(node);
+                continue;
+            };
+            if targets.contains(&node) {
+                routes.insert(node, address.clone());
+            }
+            frontier.push(address);
+        }
+    }
+    routes
+}
+
+/// Returns the relayed address at which `target` responds first. `relays` must not be empty.
+async fn ping_through_relays(rpc: &RpcClient, target: &str, relays: &[String]) -> Option<String> {
+    let pings = relays.iter().map(|relay| {
+        let address = format_relayed_address(target, relay);
+        async move { rpc.call(&address, &Ping, RELAYED_PING_TIMEOUT).await.map(|()| address) }
+            .boxed()
+    });
+    select_ok(pings).await.ok().map(|(address, _)| address)
+}
