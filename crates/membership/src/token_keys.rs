@@ -11,7 +11,7 @@ use pagefork_protocol::{
     cluster::{NodeRole, PartitionInfo},
     keys::{GetCachedTokenKeys, GetTokenKeys, TokenKeys},
 };
-use pagefork_types::NodeId;
+use pagefork_types::{NodeId, PartitionId};
 use tokio::time;
 
 use crate::Cluster;
@@ -19,6 +19,8 @@ use crate::Cluster;
 /// The log nodes are asked if the controller has not answered within this time.
 const CONTROLLER_HEAD_START: Duration = Duration::from_millis(100);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
+/// Precedes each read through a relay.
+const RELAY_DELAY: Duration = Duration::from_millis(200);
 
 /// The stored version of each log node that has responded. `None` for an unverified node.
 type StoredVersions = BTreeMap<NodeId, Option<u64>>;
@@ -59,26 +61,51 @@ impl Cluster {
         install_keys: impl Fn(TokenKeys),
         is_done: impl Fn(&StoredVersions) -> bool,
     ) {
-        let read_from_node = async |node_id, delay| {
+        // With `relay_partition_id`, the request passes through other replicas of that partition.
+        let read_from_node = async |node_id, relay_partition_id, delay| {
             time::sleep(delay).await;
-            (node_id, self.send_to_node(node_id, &GetCachedTokenKeys).await)
+            let response = match relay_partition_id {
+                None => self.send_to_node(node_id, &GetCachedTokenKeys).await.ok(),
+                Some(partition_id) => self.read_relayed_keys(node_id, partition_id).await,
+            };
+            (node_id, relay_partition_id, response)
         };
-        let mut responses: FuturesUnordered<_> = (self.get_map().list_nodes(NodeRole::Log))
-            .map(|node| read_from_node(node.id, Duration::ZERO))
+        let map = self.get_map();
+        let mut responses: FuturesUnordered<_> = (map.list_nodes(NodeRole::Log))
+            .map(|node| read_from_node(node.id, None, Duration::ZERO))
             .collect();
+        for partition in map.partitions.iter() {
+            for &node_id in &partition.replicas {
+                responses.push(read_from_node(node_id, Some(partition.id), RELAY_DELAY));
+            }
+        }
         let mut versions = StoredVersions::new();
-        while let Some((node_id, response)) = responses.next().await {
-            if let Ok((keys, stored_version)) = response {
+        while let Some((node_id, relay_partition_id, response)) = responses.next().await {
+            if let Some((keys, stored_version)) = response {
                 versions.insert(node_id, stored_version);
                 install_keys(keys);
                 if is_done(&versions) {
                     return;
                 }
             }
-            responses.push(read_from_node(node_id, RETRY_DELAY));
+            let delay = if relay_partition_id.is_some() { RELAY_DELAY } else { RETRY_DELAY };
+            responses.push(read_from_node(node_id, relay_partition_id, delay));
         }
         // No log node has joined yet.
         std::future::pending().await
+    }
+
+    /// Returns `None` if `node_id` responds directly, or through no other replica of `partition_id`.
+    async fn read_relayed_keys(
+        &self,
+        node_id: NodeId,
+        partition_id: PartitionId,
+    ) -> Option<(TokenKeys, Option<u64>)> {
+        let map = self.get_map();
+        let routes =
+            self.0.find_relayed_routes(map.list_replica_addresses(partition_id), Vec::new()).await;
+        let address = routes.get(&map.get_node(node_id)?.descriptor.address)?;
+        self.0.rpc.send_request(address, &GetCachedTokenKeys).await.ok()
     }
 }
 

@@ -72,3 +72,22 @@ fn verify_the_keys_of_rebooted_log_nodes_without_a_controller() {
         assert_eq!(read_keys_version(&cluster).await, Some(version));
     });
 }
+
+#[test]
+fn read_the_keys_through_any_one_log_node() {
+    for index in 0..3 {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let version = confirm_rotation(&cluster).await;
+            let nodes = cluster.log_nodes.iter().chain(&cluster.controllers);
+            let mut hosts = Vec::from_iter(nodes.map(|node| node.host.clone()));
+            let relay = hosts.remove(index);
+            simulation.partition_network(std::slice::from_ref(&cluster.query_host), &hosts);
+            assert_eq!(read_keys_version(&cluster).await, Some(version));
+
+            // The relay alone is no quorum.
+            simulation.partition_network(&[relay], &hosts);
+            assert_eq!(read_keys_version(&cluster).await, None);
+        });
+    }
+}
