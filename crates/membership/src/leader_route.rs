@@ -12,12 +12,13 @@ use tokio::time::{self, Instant};
 
 use crate::{
     cluster::ClusterState,
-    relay::{find_relayed_address, is_reachable},
+    relay::{find_responding_address, is_reachable},
 };
 
 const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
+const RETRIES_PER_ROUTE_SEARCH: u32 = 10;
 
 #[derive(Clone, Copy)]
 pub(crate) struct RetryPolicy {
@@ -45,11 +46,12 @@ impl LeaderRoute {
     /// Returns the first definite response. `request` may reach several members, several times.
     pub async fn call_leader<R: Request>(
         self: &Arc<Self>,
-        ClusterState { rpc, probe_rpc, .. }: &ClusterState,
+        cluster: &ClusterState,
         list_addresses: impl Fn() -> Vec<String>,
         request: &R,
         RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
     ) -> Result<R::Response> {
+        let ClusterState { rpc, probe_rpc, .. } = cluster;
         let deadline = Instant::now() + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();
@@ -59,10 +61,19 @@ impl LeaderRoute {
         let (mut member_index, mut retry_delay) = (0, Duration::ZERO);
         let mut may_be_applied = false;
         let mut last_error = None;
+        // `relay_probe` needs a member that reaches the leader. The search finds the other routes.
+        let search_interval = max_retry_delay * RETRIES_PER_ROUTE_SEARCH;
+        let mut search_time = Instant::now() + expected_wait + search_interval;
+        let (mut route_search, mut relayed_addresses) = (None, Vec::new());
 
         while Instant::now() < deadline {
+            if route_search.is_none() && Instant::now() >= search_time {
+                let relays = Vec::new();
+                route_search = Some(cluster.find_relayed_routes(list_addresses(), relays).boxed());
+            }
             let address = next_address.take().or_else(|| {
-                let addresses = list_addresses();
+                let mut addresses = list_addresses();
+                addresses.extend_from_slice(&relayed_addresses);
                 let mut candidates = addresses.iter().map(|_| {
                     member_index += 1;
                     Arc::from(addresses[(member_index - 1) % addresses.len()].as_str())
@@ -80,13 +91,23 @@ impl LeaderRoute {
                 let (address, result) = tokio::select! {
                     biased;
                     Some(attempt) = attempts.next() => attempt,
-                    Some(relayed_address) = OptionFuture::from(relay_probe.as_mut()) => {
+                    Some(responding_address) = OptionFuture::from(relay_probe.as_mut()) => {
                         relay_probe = None;
-                        match relayed_address {
-                            Some(address) => next_address = Some(address),
-                            None => continue,
+                        let Some(address): Option<Arc<str>> = responding_address else { continue };
+                        // A reachable leader is holding the request, so no other route is needed.
+                        if pending_addresses.contains(&address) {
+                            search_time = Instant::now() + search_interval;
                         }
+                        if split_relayed_address(&address).is_none() {
+                            continue;
+                        }
+                        next_address = Some(address);
                         break;
+                    }
+                    Some(routes) = OptionFuture::from(route_search.as_mut()) => {
+                        (route_search, search_time) = (None, Instant::now() + search_interval);
+                        relayed_addresses = routes.into_values().collect();
+                        continue;
                     }
                     () = time::sleep_until(wake_time) => break,
                 };
@@ -105,7 +126,7 @@ impl LeaderRoute {
                                 && split_relayed_address(&address).is_none()
                             {
                                 let probe =
-                                    find_relayed_address(probe_rpc, leader.clone(), address);
+                                    find_responding_address(probe_rpc, leader.clone(), address);
                                 relay_probe = Some(Box::pin(probe));
                             }
                             next_address = Some(leader);

@@ -25,14 +25,17 @@ pub(crate) async fn is_reachable(rpc: &RpcClient, address: &str) -> bool {
     rpc.call(address, &Ping, PING_TIMEOUT).await.is_ok()
 }
 
-/// Returns the address of `target` through `relay`, if it responds there and not directly.
-pub(crate) async fn find_relayed_address(
+/// Returns `target` if it responds directly, or else its address through `relay` if it responds there.
+pub(crate) async fn find_responding_address(
     rpc: &RpcClient,
     target: Arc<str>,
     relay: Arc<str>,
 ) -> Option<Arc<str>> {
+    if is_reachable(rpc, &target).await {
+        return Some(target);
+    }
     let address = format_relayed_address(&target, &relay);
-    (!is_reachable(rpc, &target).await && is_reachable(rpc, &address).await).then(|| address.into())
+    is_reachable(rpc, &address).await.then(|| address.into())
 }
 
 type PendingStream = BoxFuture<'static, io::Result<Option<Box<dyn Stream>>>>;

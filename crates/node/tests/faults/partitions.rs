@@ -139,6 +139,26 @@ fn read_no_outdated_head_from_a_replaced_leader() {
 }
 
 #[test]
+fn reach_the_leader_through_two_relays() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let leader = &find_preferred_leader(&cluster, &tenant).host;
+        let mut followers = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
+        followers.retain(|host| host.get_name() != leader.get_name());
+        let query_hosts = slice::from_ref(&cluster.query_host);
+        simulation.partition_network(query_hosts, &[leader.clone(), followers[0].clone()]);
+        simulation.partition_network(slice::from_ref(leader), &followers[1..]);
+        for version in 2..20 {
+            tenant.write_pages(0..1, version).await.unwrap();
+            tenant.verify_pages().await;
+            time::sleep(Duration::from_secs(1)).await;
+        }
+    });
+}
+
+#[test]
 fn leave_no_lock_behind_when_a_witness_is_late() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
