@@ -24,6 +24,8 @@ use crate::{
 
 /// How long a request to a leader is retried, beyond any wait that the request itself asks for.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the pings of a route search in a large cluster.
+const MAX_EXTERNAL_RELAYS: usize = 8;
 
 /// A handle to the cluster. Clones share their state.
 #[derive(Clone)]
@@ -42,6 +44,23 @@ pub(crate) struct ClusterState {
     pub load_source: OnceLock<Box<dyn Fn() -> NodeLoad + Send + Sync>>,
     /// The node's address and heartbeat task, once it has joined.
     pub heartbeat: OnceLock<(String, AbortHandle)>,
+}
+
+impl ClusterState {
+    /// Returns the nodes outside a group that may relay this node's requests to its leader. A storage
+    /// node uses query nodes, because one that sends it a read has reached the log.
+    pub fn list_external_relays(&self) -> Vec<String> {
+        let map = self.map.borrow().clone();
+        let node = self.heartbeat.get().and_then(|(address, _)| map.find_node(address));
+        let Some(node) = node.filter(|node| node.descriptor.role == NodeRole::Storage) else {
+            return Vec::new();
+        };
+        let mut relays = Vec::from_iter(map.list_nodes(NodeRole::Query));
+        relays.sort_by_key(|it| {
+            (!it.is_assignable(), it.assignment.cell_id != node.assignment.cell_id)
+        });
+        relays.iter().take(MAX_EXTERNAL_RELAYS).map(|it| it.descriptor.address.clone()).collect()
+    }
 }
 
 impl Cluster {

@@ -16,6 +16,9 @@ use crate::{
 };
 
 const DIRECT_LINK_PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// Nodes outside the group multiply the connections of a search, so it includes them only after this
+/// many search intervals, by which time a direct connection has timed out.
+const EXTERNAL_RELAY_DELAY_INTERVALS: u32 = 4;
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(100);
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(2);
 const RETRIES_PER_ROUTE_SEARCH: u32 = 10;
@@ -68,7 +71,12 @@ impl LeaderRoute {
 
         while Instant::now() < deadline {
             if route_search.is_none() && Instant::now() >= search_time {
-                let relays = Vec::new();
+                let elapsed_time = timeout.saturating_sub(deadline - Instant::now());
+                let relays = if elapsed_time < search_interval * EXTERNAL_RELAY_DELAY_INTERVALS {
+                    Vec::new()
+                } else {
+                    cluster.list_external_relays()
+                };
                 route_search = Some(cluster.find_relayed_routes(list_addresses(), relays).boxed());
             }
             let address = next_address.take().or_else(|| {

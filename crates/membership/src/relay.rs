@@ -1,6 +1,6 @@
-//! Reaches a leader through another member of its group, when the direct link is cut.
+//! Reaches a node through another node, when the direct link is cut.
 //!
-//! The member copies the bytes of a whole connection, so every request can be relayed, and keeps its
+//! The relay copies the bytes of a whole connection, so every request can be relayed, and keeps its
 //! order and its errors.
 
 use std::{io, sync::Arc, time::Duration};

@@ -50,7 +50,9 @@ pub async fn start_node<T>(
     } = config;
     let address = descriptor.address.clone();
     let listener = match descriptor.role {
-        NodeRole::Log => Box::new(RelayListener::new(listener, environment.network.clone())),
+        NodeRole::Log | NodeRole::Query => {
+            Box::new(RelayListener::new(listener, environment.network.clone()))
+        }
         _ => listener,
     };
     let cluster =

@@ -191,6 +191,25 @@ fn leave_no_lock_behind_when_a_witness_is_late() {
 }
 
 #[test]
+fn read_a_nested_fork_while_storage_nodes_cannot_reach_the_log() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        let [storage_hosts, log_hosts] = [&cluster.storage_nodes, &cluster.log_nodes]
+            .map(|nodes| Vec::from_iter(nodes.iter().map(|node| node.host.clone())));
+        simulation.partition_network(&storage_hosts, &log_hosts);
+        tenant.fork_branch("child").await.unwrap();
+        tenant.fork_from_parent("grandchild", "child").await.unwrap();
+        let address = BranchAddress { name: "grandchild".to_owned(), ..tenant.get_main_address() };
+        let snapshot = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        let page = snapshot.read_page_uncached(0).await.unwrap();
+        assert!(page == crate::tenant::generate_page(0, 1));
+    });
+}
+
+#[test]
 fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;

@@ -92,9 +92,13 @@ impl TestTenant {
     }
 
     pub async fn fork_branch(&self, name: &str) -> Result<()> {
+        self.fork_from_parent(name, MAIN_BRANCH).await
+    }
+
+    pub async fn fork_from_parent(&self, name: &str, parent: &str) -> Result<()> {
         let fork = Fork {
             name: Some(name.to_owned()),
-            parent: MAIN_BRANCH.to_owned(),
+            parent: parent.to_owned(),
             position: Position::Head,
             ttl_seconds: None,
             if_not_exists: false,

@@ -1,6 +1,6 @@
 """A read succeeds if the query node reaches the log and a current storage replica, under one-way partitions too.
 
-The storage nodes cannot open connections to the log nodes, but still receive every record. Reads of main succeed, and reads of a fork
+The storage nodes cannot open connections to log or query nodes, but still receive every record. Reads of main succeed, and reads of a fork
 of a fork fail. The control blocks only two of the three storage nodes. Requires root.
 """
 
@@ -12,7 +12,8 @@ def main() -> None:
     with start_network_cluster() as (network, client):
         client.call_api("POST", "/v1/tenants", {"name": "acme"})
         storage_nodes = network.list_nodes("storage")[: 2 if IS_CONTROL else 3]
-        network.cut_links([(node, peer) for node in storage_nodes for peer in network.list_nodes("log")], mode="connections")
+        peers = network.list_nodes("log", "query")
+        network.cut_links([(node, peer) for node in storage_nodes for peer in peers], mode="connections")
         client.execute_sql("acme", "main", "CREATE TABLE t AS SELECT 1 AS v")
         assert client.execute_sql("acme", "main", "SELECT v FROM t", url=client.query_urls[1]) == [[1]]
         for name, parent in [("child", "main"), ("grandchild", "child")]:
