@@ -14,7 +14,10 @@ use pagefork_rpc::RpcClient;
 use pagefork_types::{ErrorCode, FoundingId, Result};
 use tokio::sync::watch;
 
-use crate::{Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map};
+use crate::{
+    Cluster, SharedFoundingId, cell::keep_peers_alive, founding::wait_for_upgraded_map,
+    peer_map::wait_for_newer_map,
+};
 
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 3 };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
@@ -121,10 +124,16 @@ impl Heartbeat {
             &known_map,
             &self.descriptor.address,
         );
+        let newer_map =
+            wait_for_newer_map(self.cluster.get_rpc_client(), &known_map, &self.descriptor.address);
         let update = tokio::select! {
             biased;
             update = self.cluster.wait_on_controller(&request) => update?,
             changes = peer_map, if request.founding_id == FoundingId::Legacy => {
+                Some(MapUpdate { changes, removed_node_ids: None })
+            }
+            // Only a final ID proves that a peer's map belongs to the same cluster.
+            changes = newer_map, if known_map.founding_id.is_final() => {
                 Some(MapUpdate { changes, removed_node_ids: None })
             }
         };

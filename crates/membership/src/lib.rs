@@ -8,6 +8,7 @@ mod founding;
 mod health;
 mod heartbeat;
 mod leader_route;
+mod peer_map;
 mod query_routes;
 mod relay;
 mod route_search;

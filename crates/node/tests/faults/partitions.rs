@@ -228,6 +228,29 @@ fn send_only_the_commits_of_the_locked_branch_with_a_grant() {
 }
 
 #[test]
+fn update_the_map_of_nodes_that_cannot_reach_the_controllers() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let (mut hosts, mut handles) =
+            (vec![cluster.query_host.clone()], vec![cluster.cluster.clone()]);
+        for node in [&cluster.log_nodes[0], &cluster.storage_nodes[0]] {
+            hosts.push(node.host.clone());
+            handles.push(node.start_process().await.unwrap());
+        }
+        let controller_hosts = Vec::from_iter(cluster.controllers.iter().map(|it| it.host.clone()));
+        simulation.partition_network(&hosts, &controller_hosts);
+        for index in 3..5 {
+            let node = TestNode::new(&simulation, NodeRole::Storage, index);
+            node.start_process().await.unwrap();
+            time::sleep(Duration::from_secs(5)).await;
+            for handle in &handles {
+                assert!(handle.get_map().find_node(&node.config.descriptor.address).is_some());
+            }
+        }
+    });
+}
+
+#[test]
 fn reach_the_controller_through_any_one_member() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
