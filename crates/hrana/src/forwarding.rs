@@ -201,6 +201,8 @@ pub async fn forward_request(
     request: &HttpRequest,
 ) -> Result<Reply> {
     let BranchAddress { tenant_id, principal, name } = request.target.branch.clone();
+    let node_address =
+        service.cluster.find_node_route(node_address, tenant_id.get_partition_id()).await;
     let mut remote_reply = RemoteReply {
         cluster: service.cluster.clone(),
         node_address,

@@ -7,6 +7,7 @@ mod branch_changes;
 mod consecutive_writes;
 mod control_statements;
 mod cursors;
+mod cut_link;
 mod deferred_transactions;
 mod equivalence;
 mod fixture;

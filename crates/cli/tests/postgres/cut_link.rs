@@ -1,6 +1,7 @@
 //! Cuts the link between a branch's owner and one log node.
 
-use std::{fs, net::SocketAddr};
+#[path = "../shared/process_sockets.rs"]
+mod process_sockets;
 
 use futures_util::future::join_all;
 use pagefork_test_support::NodeRole;
@@ -12,20 +13,6 @@ use tokio::{
 };
 
 use crate::fixture::*;
-
-/// Returns whether process `pid` has the TCP connection from `source` to `target`.
-fn has_connection(pid: u32, source: SocketAddr, target: SocketAddr) -> bool {
-    let [source_port, target_port] = [source, target].map(|it| format!(":{:04X}", it.port()));
-    let table = fs::read_to_string("/proc/net/tcp").unwrap();
-    let link = table.lines().find_map(|line| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        (fields[1].ends_with(&source_port) && fields[2].ends_with(&target_port))
-            .then(|| format!("socket:[{}]", fields[9]))
-    });
-    let files = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
-    let mut links = files.filter_map(|file| fs::read_link(file.path()).ok());
-    link.is_some_and(|link| links.any(|other| other.as_os_str() == link.as_str()))
-}
 
 /// Forwards connections to `target`. Those of process `pid` become silent while `cut_target` names it.
 async fn run_proxy(
@@ -42,7 +29,7 @@ async fn run_proxy(
             client.set_nodelay(true).and(server.set_nodelay(true))?;
             let is_cut = async {
                 cut_target.wait_for(|it| *it == target).await.is_ok()
-                    && has_connection(pid, source, address)
+                    && process_sockets::has_connection(pid, source, address)
             };
             tokio::select! {
                 biased;
