@@ -38,6 +38,12 @@ CASES: dict[str, tuple[bytes, bytes, bytes]] = {
         b"= on",
         b"= off",
     ),
+    "chained_rollback": (
+        b"BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK AND CHAIN; INSERT INTO results VALUES (1); END;",
+        b" AND CHAIN",
+        b"; BEGIN",
+    ),
+    "encoded_savepoint": (SET_LATIN1 + b"BEGIN; SAVEPOINT gr\xfcn; END;", b"\xfc", b"ue"),
     "encoded_owner": (
         SET_LATIN1
         + b"""CREATE ROLE j\xfcrgen; GRANT j\xfcrgen TO postgres; GRANT ALL ON SCHEMA public TO j\xfcrgen;

@@ -59,7 +59,17 @@ async fn run_check(session: &mut Session, pragma: &str) -> SqlResult<Option<bool
         }
         result => result?,
     };
-    Ok(Some(rows.iter().flatten().all(|value| matches!(value, Value::Text(text) if text == "ok"))))
+    Ok(Some(rows.iter().flatten().all(
+        |value| matches!(value, Value::Text(text) if text == "ok" || is_full_text_message(text)),
+    )))
+}
+
+/// A full-text index is stored in ordinary rows, so its state cannot make `REINDEX` unsafe. SQLite
+/// checks the b-trees and the freelist first, and reports them in separate messages.
+fn is_full_text_message(message: &str) -> bool {
+    ["unable to validate the inverted index", "malformed inverted index", "fts5: "]
+        .iter()
+        .any(|prefix| message.starts_with(prefix))
 }
 
 /// `name` is a table or an index, as an SQL literal.

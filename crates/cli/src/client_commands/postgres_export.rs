@@ -13,7 +13,7 @@ use pagefork_transfer::write_output_file;
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use tokio::{
     fs::File,
-    io::{self, AsyncSeekExt, AsyncWriteExt, SeekFrom},
+    io::{self, AsyncSeekExt, AsyncWrite, AsyncWriteExt, SeekFrom},
     process::Command,
 };
 
@@ -125,21 +125,20 @@ pub async fn export_dump(
         command.args(["--file=/dev/stdout", "--no-sync"]);
     }
     client.set_libpq_target(command.as_std_mut(), url);
-    let mut run_dump = async |output: Stdio| {
-        let status = command.stdout(output).status().await;
-        let status = status.context("cannot run pg_dump; install postgresql-client")?;
-        ensure!(status.success(), "pg_dump failed with {status}");
-        Ok(())
-    };
+    // pg_dump 15 ignores a failure of its last write to standard output, so a script is piped.
+    command.stdout(Stdio::piped());
     let Some(path) = path else {
         // `copy` also flushes.
         io::copy(&mut &header[..], &mut io::stdout()).await?;
-        run_dump(Stdio::inherit()).await?;
+        run_dump(&mut command, &mut io::stdout()).await?;
         return Ok(io::copy(&mut &properties[..], &mut io::stdout()).await.map(drop)?);
     };
     let write = async |file: &mut File| {
         io::copy(&mut &header[..], file).await?;
-        run_dump(file.as_fd().try_clone_to_owned()?.into()).await?;
+        if !is_script {
+            command.stdout(file.as_fd().try_clone_to_owned()?);
+        }
+        run_dump(&mut command, file).await?;
         if !is_script && !properties.is_empty() {
             mark_archive(&file.as_fd().try_clone_to_owned()?.into())?;
         }
@@ -148,4 +147,15 @@ pub async fn export_dump(
         Ok(file.flush().await?)
     };
     write_output_file(path, may_overwrite, write).await
+}
+
+/// Copies the standard output of `command` to `output`, if it is piped.
+async fn run_dump(command: &mut Command, output: &mut (impl AsyncWrite + Unpin)) -> Result<()> {
+    let mut child = command.spawn().context("cannot run pg_dump; install postgresql-client")?;
+    if let Some(pipe) = &mut child.stdout {
+        io::copy(pipe, output).await.context("cannot write the dump")?;
+    }
+    let status = child.wait().await?;
+    ensure!(status.success(), "pg_dump failed with {status}");
+    Ok(())
 }

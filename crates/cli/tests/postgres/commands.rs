@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, process::Stdio};
 
 use pagefork_sdk::TokenAccess;
 use serde_json::{Value, json};
@@ -93,6 +93,13 @@ pub async fn refuse_incomplete_exports(major_version: u8) -> TestResult {
     assert_contains(&export(&[]).await.unwrap(), "unlogged row");
     assert_contains(&export(&["--lsn", &lsn]).await.unwrap_err(), "past position: scratch");
     assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
+
+    // The dump is smaller than the stdio buffer of pg_dump, so only its last write can fail.
+    let mut command = fixture.create_pagefork_command(&["export", TENANT, "main", "-"]);
+    command.stdout(fs::File::options().write(true).open("/dev/full").unwrap());
+    let output = command.stderr(Stdio::piped()).spawn().unwrap().wait_with_output().await.unwrap();
+    assert!(!output.status.success(), "an export to /dev/full succeeded");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "No space left on device");
 
     run_query(&main, "CREATE DATABASE reports").await;
     assert_contains(&export(&[]).await.unwrap_err(), "the branch has reports");

@@ -98,7 +98,8 @@ pub async fn match_psql(major_version: u8) -> TestResult {
         BEGIN; SET client_encoding = 'LATIN1';
         SET client_encoding /* \xfc */ = 'UTF8'; INSERT INTO colors VALUES ('\xc3\xa2'); END;";
     let read_write_script = b"SET default_transaction_read_only = on;
-        BEGIN READ WRITE; INSERT INTO colors VALUES ('red'); COMMIT;";
+        BEGIN READ WRITE; INSERT INTO colors VALUES ('red'); COMMIT AND CHAIN;
+        DELETE FROM colors; ROLLBACK AND CHAIN; INSERT INTO colors VALUES ('blue'); COMMIT;";
     for script in
         [&latin1_script[..], encoding_change_script, read_write_script, lock_script.as_bytes()]
     {
@@ -108,7 +109,17 @@ pub async fn match_psql(major_version: u8) -> TestResult {
             .await;
     }
     let sql = "SET client_encoding = 'UTF8'; TABLE colors";
-    assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\nà\ná\nâ\nred\n");
+    assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\nà\ná\nâ\nred\nblue\n");
+
+    let path = get_path("savepoint");
+    let script = b"SET client_encoding = 'LATIN1';
+        BEGIN; SAVEPOINT /* \xfc */ s; ROLLBACK TO s; INSERT INTO colors VALUES ('\xc3\xa4'); END;";
+    fs::write(&path, script).unwrap();
+    let mut command = fixture.create_pagefork_command(&["import", TENANT, "sections", &path]);
+    assert_contains(
+        &try_command(&mut command).await.unwrap_err(),
+        "SAVEPOINT statement that is not UTF-8",
+    );
     Ok(())
 }
 
@@ -170,6 +181,7 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
             "SET default_transaction_read_only = on; BEGIN READ WRITE; END; DELETE FROM items;",
             "read-only transaction",
         ),
+        ("BEGIN READ ONLY; COMMIT AND CHAIN; DELETE FROM items; END;", "read-only transaction"),
         ("BEGIN READ ONLY; DELETE FROM items; COMMIT;", "read-only transaction"),
         ("GRANT SELECT ON pg_statistic TO other;", "no privileges were granted"),
         (

@@ -118,6 +118,31 @@ async fn rebuild_a_stale_index_of_an_upload_with_an_application_collation_or_fun
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn rebuild_a_stale_index_of_an_upload_with_an_unverifiable_full_text_index() {
+    let fixture = Fixture::start().await;
+    for (tenant, options) in
+        [("compressed", "compress=trim, uncompress=trim"), ("partial", "content=items")]
+    {
+        let sql = format!(
+            "CREATE TABLE items(price, name); INSERT INTO items VALUES (-1, 'a'), (2, 'b');
+             CREATE INDEX by_price ON items(round(price));
+             CREATE VIRTUAL TABLE item_names USING fts4(name, {options});
+             INSERT INTO item_names(docid, name) VALUES (1, 'a');
+             PRAGMA writable_schema = on;
+             UPDATE sqlite_schema SET sql = replace(replace(sql, 'round', 'abs'), 'trim', 'convert_text')"
+        );
+        fixture.create_database(tenant, "", 10).execute_batch(&sql).unwrap();
+        fixture.create_tenant(tenant).await;
+        let path = format!("/v1/tenants/{tenant}/branches/main/database");
+        let body = fs::read(fixture.get_path(tenant)).unwrap();
+        let response = fixture.cluster.client.send_raw(Method::PUT, &path, &[], body).await;
+        response.unwrap().check_status().unwrap();
+        let sql = "SELECT count(*) || '' FROM items WHERE abs(price) = 1";
+        assert_eq!(fixture.query_text(tenant, "main", sql).await, "1", "{tenant}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn keep_live_pages_of_a_corrupt_freelist_in_a_commit() {
     let fixture = Fixture::start().await;
     create_corrupt_freelist(&fixture, "app.db", "CREATE TABLE sessions AS SELECT zeroblob(5000)");

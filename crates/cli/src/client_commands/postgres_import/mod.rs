@@ -177,6 +177,11 @@ async fn run_encoded_statement(
     let row = client.query_typed_one(CONVERT_TEXT, &[(&bytes, Type::BYTEA)]).await;
     let row = row.map_err(convert_error)?;
     let (encoding, mut sql): (&str, _) = (row.try_get(0)?, String::from_utf8(row.try_get(1)?)?);
+    // `ROLLBACK TO` would restore the temporary `client_encoding` that is set below.
+    ensure!(
+        !list_tokens(&sql).next().is_some_and(|token| token.eq_ignore_ascii_case("savepoint")),
+        "a SAVEPOINT statement that is not UTF-8 is not supported; use ASCII in its name and comments"
+    );
     if is_copy(&sql) {
         // The rows are not converted.
         sql = add_encoding_option(&sql, encoding);

@@ -35,6 +35,9 @@ const FIND_PENDING_TRIGGER: &str = "SELECT EXISTS (
         OR tgtype & 16 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_updated(tgrelid) > 0))";
 const IS_DEFAULT_READ_ONLY: &str =
     "SELECT pg_catalog.current_setting('default_transaction_read_only') = 'on'";
+const IS_READ_ONLY: &str = "SELECT pg_catalog.current_setting('transaction_read_only') = 'on'";
+/// The server restores the mode when the block's savepoint ends.
+const SET_READ_ONLY: &str = "SET TRANSACTION READ ONLY";
 const ENABLE_WARNINGS: &str = "SET client_min_messages = warning";
 
 pub struct ImportTransaction<'a> {
@@ -114,12 +117,18 @@ impl<'a> ImportTransaction<'a> {
             }
             self.begin_block().await?;
         } else if let Some((end_sql, is_chained)) = parse_block_end(&tokens) {
+            // A chained block inherits the access mode, regardless of the default.
+            let is_read_only = is_chained && query_condition(client, IS_READ_ONLY).await?;
             if std::mem::take(&mut self.is_in_block) {
                 client.batch_execute(end_sql).await.map_err(convert_error)?;
             }
             if is_chained {
                 self.finish_statement(sql).await?;
+                self.enable_writes().await?;
                 self.begin_block().await?;
+            }
+            if is_read_only {
+                client.batch_execute(SET_READ_ONLY).await.map_err(convert_error)?;
             }
         } else if tokens.windows(4).any(|window| window == ["on", "commit", "delete", "rows"]) {
             bail!("ON COMMIT DELETE ROWS is not supported, because an import is one transaction");
@@ -134,8 +143,7 @@ impl<'a> ImportTransaction<'a> {
             && self.is_in_block
             && modes.windows(2).any(|window| window == ["read", "only"])
         {
-            // The server restores the mode when the block's savepoint ends.
-            client.batch_execute("SET TRANSACTION READ ONLY").await.map_err(convert_error)?;
+            client.batch_execute(SET_READ_ONLY).await.map_err(convert_error)?;
         }
         let (result, warnings_result) =
             join(self.finish_statement(sql), client.batch_execute(ENABLE_WARNINGS)).await;
