@@ -11,6 +11,27 @@ a new tenant read a lost one's row.
 **Fix, for emptied log nodes.** A report without a map [no longer counts](bug-controller-waits-for-empty-log-nodes.md).
 `controllers::elect_no_controller_beside_an_empty_one_when_most_log_disks_are_empty` in `crates/node` has the steps of a test that required the election before.
 
-**Open, for a rolled-back log node.** A's and B's old maps are a majority of the old partition. To A, B and C this equals a power loss before the move
-that destroyed C's disks, after which they must serve without an operator. Requiring a map from every replica would make that case wait forever. Requiring most
-storage nodes' maps too would help only where those run on other machines, and has not been built. `tests/known_issues/former_log_nodes_revive_controllers.py` shows it.
+**Fix, for a rolled-back log node.** A's and B's old maps are a majority of the old partition, so the storage nodes are a second source. A controller is removed only
+once most storage nodes have synced its drain, and controllers recover beside an empty disk only once half of those in the log nodes' map have reported. Draining and
+lost nodes do not count. While the storage nodes stay the same and keep their disks, the two sets share a node. Its map names D or E, for which A then waits.
+
+An emptied storage node counts as a report. Otherwise the loss of a machine with the only storage node, or beside one dead storage node, would need an operator.
+The rule only adds a condition, so it permits no recovery that was refused before.
+
+**Tests.** `revive_no_former_controllers_through_a_removed_and_a_rolled_back_log_node` and `remove_a_controller_only_after_the_storage_nodes_have_stored_its_drain`
+failed before the fix. `recover_from_a_power_loss_with_an_emptied_machine_and_a_dead_storage_node` checks availability.
+
+**Cost.** That recovery needs half of the storage nodes, and a controller's removal most of them. A controller without a leader fetches a log node's map once per version.
+No format or message changes.
+
+**Open, if half of the storage nodes are old or empty too,** as when A, B and C also run them. These executions give A, B and C the same disks and messages:
+
+1. The power fails at time T and destroys C's disks. D and E never existed. A, B and C must serve without an operator.
+2. At T, A's disks are copied and B dies. B and C are replaced, and C is emptied. After a power loss A boots from the copy, with B and C. They must not serve.
+
+No rule can separate them before a node with a newer map responds. `tests/known_issues/former_log_nodes_revive_controllers.py` shows the second.
+
+**Not built: keeping the successors' data in that case.** A leader resets each listed member whose replica is not in its membership, and `check_removal_proof` compares only
+the founding's ID, which both histories share. A replica could refuse a proof that precedes an entry it knows to be committed. But the leader of a forced recovery
+sends such proofs rightly, so a proof would need a stored count of forced recoveries. The two histories also reuse terms and indexes, so that comparison misses a revived
+group that has run for long enough. It would keep the data for an operator, and would not stop the revived controllers from reusing a tenant ID.

@@ -1,8 +1,8 @@
 """One rolled-back controller disk loses no tenant, although removed machines boot again.
 
-Machines A, B and C each run a controller and a log node. B dies. B and C are replaced by D and E with `drain` and `remove`, and C's
-directories are emptied. Tenant alice is created. Every node loses power. The machines A, B and C boot 12 s before the others.
-Both of A's directories return to an old copy. With --control, the log node of B stays down.
+Machines A, B and C each run a controller, a log node and a storage node. B dies. B and C are replaced by D and E with `drain` and
+`remove`, and C's directories are emptied. Tenant alice is created. Every node loses power. A, B and C boot 12 s before the others.
+A's directories return to an old copy. With --control, the log node of B stays down.
 """
 
 import shutil
@@ -14,10 +14,10 @@ from node_cluster import start_nodes
 
 def main() -> None:
     with start_nodes("--partitions", "1") as cluster:
-        controllers, log_nodes = cluster.list_nodes("controller"), cluster.list_nodes("log")
-        restored_nodes = [controllers[0], log_nodes[0]]
-        dead_nodes = [controllers[1], log_nodes[1]]
-        emptied_nodes = [controllers[2], log_nodes[2]]
+        restored_nodes, dead_nodes, emptied_nodes = (
+            [cluster.list_nodes(role)[index] for role in ("controller", "log", "storage")] for index in range(3)
+        )
+        former_nodes = restored_nodes + dead_nodes + emptied_nodes
         for node in restored_nodes:
             cluster.kill_node(node)
             shutil.copytree(node["data_dir"], node["volume"] / "copy")
@@ -40,20 +40,20 @@ def main() -> None:
                     f"{command} of {node['id']}",
                 )
         for node in emptied_nodes:
-            cluster.power_off_node(node)
+            (cluster.kill_node if node["role"] == "storage" else cluster.power_off_node)(node)
             shutil.rmtree(node["data_dir"])
         cluster.call_api("POST", "/v1/tenants", {"name": "alice"})
         cluster.execute_sql("alice", "main", "CREATE TABLE t (v)", "INSERT INTO t VALUES ('row of alice')")
         time.sleep(3)
         cluster.run_command("cluster", "status", "--wait", "--timeout", "30s")
 
-        other_nodes = [node for node in cluster.nodes if node not in controllers + log_nodes]
+        other_nodes = [node for node in cluster.nodes if node not in former_nodes]
         for node in restored_nodes + other_nodes:
             (cluster.power_off_node if node["role"] in ("controller", "log") else cluster.kill_node)(node)
         for node in restored_nodes:
             shutil.rmtree(node["data_dir"])
             shutil.copytree(node["volume"] / "copy", node["data_dir"])
-        for node in controllers + log_nodes:
+        for node in former_nodes:
             if not (IS_CONTROL and node["role"] == "log" and node in dead_nodes):
                 cluster.start_node(node)
         time.sleep(12)

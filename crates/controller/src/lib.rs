@@ -159,6 +159,7 @@ pub async fn start_controller(
     directory_service::add_routes(&controller, router);
     access_service::add_routes(&controller, router);
     router.add_route(controller.clone(), Controller::issue_ticket);
+    tokio::spawn(controller.clone().fetch_reported_maps());
     tokio::spawn(run_leader_tasks(controller));
     Ok(())
 }

@@ -383,3 +383,83 @@ fn elect_no_controller_beside_an_empty_one_when_most_log_disks_are_empty() {
         assert!(error.message.contains("--force-recovery"), "{error}");
     });
 }
+
+#[test]
+fn revive_no_former_controllers_through_a_removed_and_a_rolled_back_log_node() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(Duration::from_secs(5)).await;
+        let [restored_nodes, dead_nodes, emptied_nodes] =
+            [0, 1, 2].map(|index| [&cluster.controllers[index], &cluster.log_nodes[index]]);
+        let old_disks = restored_nodes.map(|node| node.host.get_disk().create_copy());
+        let stale_storage_node = &cluster.storage_nodes[0];
+        stale_storage_node.host.crash_process();
+        dead_nodes.iter().for_each(|node| node.host.crash_process());
+        let mut current_nodes = Vec::new();
+        for role in [NodeRole::Controller, NodeRole::Log] {
+            current_nodes.extend([3, 4].map(|index| TestNode::new(&simulation, role, index)));
+        }
+        join_all(current_nodes.iter().map(TestNode::start_process)).await;
+        for node in dead_nodes.iter().chain(&emptied_nodes) {
+            let map = cluster.cluster.get_map();
+            let node_id = map.find_node(&node.config.descriptor.address).unwrap().id;
+            cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+            time::sleep(RECOVERY_TIMEOUT / 2).await;
+            cluster.submit_request(&RemoveNode { node_id }).await.unwrap();
+        }
+        emptied_nodes.iter().for_each(|node| node.host.get_disk().wipe_content());
+        let entry = cluster.submit_request(&create_request(1, "alice")).await.unwrap();
+
+        current_nodes.extend_from_slice(&cluster.storage_nodes[1..]);
+        current_nodes.iter().for_each(|node| node.host.get_disk().lose_power());
+        cluster.query_host.pause_process();
+        for (node, old_disk) in restored_nodes.iter().zip(&old_disks) {
+            node.host.get_disk().restore_copy(old_disk);
+            node.host.get_disk().lose_power();
+        }
+        let former_nodes = cluster.controllers.iter().chain(&cluster.log_nodes);
+        former_nodes.chain([stale_storage_node]).for_each(|node| drop(node.start_process()));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        current_nodes.iter().for_each(|node| drop(node.start_process()));
+        cluster.query_host.resume_process();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let request = ResolveTenant { name: entry.name.clone() };
+        assert_eq!(cluster.submit_request(&request).await.as_ref(), Ok(&entry));
+        assert!(cluster.is_live_in_partition(entry.id).await);
+    });
+}
+
+#[test]
+fn recover_from_a_power_loss_with_an_emptied_machine_and_a_dead_storage_node() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let entry = cluster.submit_request(&create_request(1, "alice")).await.unwrap();
+        time::sleep(Duration::from_secs(5)).await;
+        cluster.storage_nodes[2].host.crash_process();
+        for nodes in [&cluster.controllers[..], &cluster.log_nodes, &cluster.storage_nodes[..2]] {
+            nodes.iter().for_each(|node| node.host.get_disk().lose_power());
+            nodes[0].host.get_disk().wipe_content();
+            nodes.iter().for_each(|node| drop(node.start_process()));
+        }
+        let request = ResolveTenant { name: entry.name.clone() };
+        assert_eq!(cluster.submit_request(&request).await, Ok(entry));
+        cluster.submit_request(&create_request(2, "bob")).await.unwrap();
+    });
+}
+
+#[test]
+fn remove_a_controller_only_after_the_storage_nodes_have_stored_its_drain() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        cluster.storage_nodes[1..].iter().for_each(|node| node.host.crash_process());
+        TestNode::new(&simulation, NodeRole::Controller, 3).start_process().await.unwrap();
+        let node_id = cluster.cluster.get_map().find_node("Controller2:1").unwrap().id;
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let request = RemoveNode { node_id };
+        let error = cluster.cluster.submit_to_controller(&request).await.unwrap_err();
+        assert!(error.message.contains("storage nodes"), "{error}");
+        cluster.storage_nodes[1].start_process();
+        cluster.submit_request(&request).await.unwrap();
+    });
+}
