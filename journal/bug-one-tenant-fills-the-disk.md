@@ -6,7 +6,7 @@
 
 **Cause.** Growth was limited only in the last tenth of the space, which a bulk load crossed before the log had a report. Concurrent compactions could each take all the free space. A refused tenant could not delete rows either.
 
-**Fix.** On a small disk, the limit starts at twice the limit on unflushed data, up to 512 MiB or half of the space. It is checked every 50 ms there, and unflushed bytes count four times, because replicas may share the disk. A refused SQLite tenant may delete rows until those commits have used as much as is still free. A compaction may take a quarter of the free space.
+**Fix.** On a small disk, the limit starts at twice the limit on unflushed data, up to 512 MiB or half of the space. It is checked every 50 ms there, and unflushed bytes count four times, because replicas may share the disk. A refused SQLite tenant may delete rows until those commits have used as much as is still free. Concurrent compactions [reserve their space](bug-postponed-compaction-blocks-all-merges.md).
 
 **Test.** `leave_space_for_other_tenants_after_a_fast_load` in `crates/node/tests/faults/disks.rs`.
 

@@ -50,6 +50,29 @@ pub(crate) struct CompactionQueue {
     new_workers: Mutex<Vec<TenantId>>,
     signal: Notify,
     merge_slots: FairSemaphore,
+    /// The bytes of each [`SpaceReservation`] by its ID, oldest first.
+    reservations: Mutex<BTreeMap<u64, u64>>,
+}
+
+/// Disk space for the output of one merge, released on drop.
+struct SpaceReservation {
+    node: Arc<Node>,
+    id: u64,
+}
+
+impl SpaceReservation {
+    /// Returns whether this is the oldest reservation, or fits in `free_bytes` with all older ones.
+    fn can_start_merge(&self, free_bytes: u64) -> bool {
+        let reservations = self.node.compaction_queue.reservations.lock();
+        let older_bytes: u64 = reservations.range(..self.id).map(|(_, bytes)| bytes).sum();
+        older_bytes == 0 || older_bytes + reservations[&self.id] < free_bytes
+    }
+}
+
+impl Drop for SpaceReservation {
+    fn drop(&mut self) {
+        self.node.compaction_queue.reservations.lock().remove(&self.id);
+    }
 }
 
 impl CompactionQueue {
@@ -59,8 +82,8 @@ impl CompactionQueue {
             max_light_cost: MAX_LIGHT_MERGE_BYTES,
             ..SemaphoreConfig::new(isolation, MERGE_SLOT_COUNT, usize::MAX)
         });
-        let (tenants, new_workers, signal) = Default::default();
-        Self { tenants, new_workers, signal, merge_slots }
+        let (tenants, new_workers, signal, reservations) = Default::default();
+        Self { tenants, new_workers, signal, merge_slots, reservations }
     }
 
     pub fn add_job(&self, key: SegmentKey, job: SegmentJob) {
@@ -92,6 +115,10 @@ impl CompactionQueue {
         None
     }
 
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.reservations.lock().values().sum()
+    }
+
     /// Returns the number of queued and running jobs.
     pub fn count_jobs(&self) -> u64 {
         let tenants = self.tenants.lock();
@@ -109,9 +136,22 @@ impl Node {
 
     /// Chooses among the first `layer_count` layers, above those that are being merged.
     pub fn plan_merge(&self, segment: &Segment, layer_count: usize) -> Option<RewritePlan> {
-        let (key, floor, mut sizes) =
+        self.plan_bounded_merge(segment, layer_count, u64::MAX)
+    }
+
+    /// Like [`Self::plan_merge`], among the newest layers whose total size is below `limit_bytes`.
+    fn plan_bounded_merge(
+        &self,
+        segment: &Segment,
+        layer_count: usize,
+        limit_bytes: u64,
+    ) -> Option<RewritePlan> {
+        let (key, mut floor, mut sizes) =
             (segment.key, segment.get_merge_floor(), segment.list_layer_sizes());
         sizes.truncate(layer_count);
+        while sizes.get(floor..)?.iter().sum::<u64>() >= limit_bytes {
+            floor += 1;
+        }
         let index = floor + choose_compaction(sizes.get(floor..)?, &self.config)?;
         let size_bytes = sizes[index..].iter().sum();
         (!self.is_damaged(key)).then_some(RewritePlan { key, merge_from: Some(index), size_bytes })
@@ -136,15 +176,23 @@ impl Node {
         }
     }
 
-    async fn run_segment_job(&self, segment: Arc<Segment>, job: SegmentJob) -> Result<()> {
+    async fn run_segment_job(
+        self: &Arc<Self>,
+        segment: Arc<Segment>,
+        job: SegmentJob,
+    ) -> Result<()> {
         let (key, tenant_id) = (segment.key, segment.key.tenant_id);
+        let queue = &self.compaction_queue;
         // The outputs of concurrent compactions that do not fit would take the space of every tenant.
-        let plan_compaction = || {
-            let plan = self.plan_merge(&segment, segment.count_leading_file_layers());
-            plan.filter(|plan| plan.size_bytes < self.get_free_disk_bytes() / MERGE_SLOT_COUNT)
+        let plan_compaction = |reservations: &BTreeMap<u64, u64>| {
+            let limit_bytes =
+                self.get_free_disk_bytes().saturating_sub(reservations.values().sum());
+            self.plan_bounded_merge(&segment, segment.count_leading_file_layers(), limit_bytes)
         };
         let (kind, plan) = match job {
-            SegmentJob::Compaction => (RewriteKind::Compaction, plan_compaction()),
+            SegmentJob::Compaction => {
+                (RewriteKind::Compaction, plan_compaction(&queue.reservations.lock()))
+            }
             SegmentJob::Collection => {
                 (RewriteKind::Collection, self.plan_collection(&segment).await)
             }
@@ -156,11 +204,27 @@ impl Node {
         let request = PermitRequest::new(tenant_id, Priority::Low, plan.size_bytes);
         let slot = self.compaction_queue.merge_slots.acquire_permit(request).await?;
         self.refresh_retention([tenant_id].into_iter()).await;
-        // The layers may have changed meanwhile.
-        let plan = if job == SegmentJob::Compaction { plan_compaction() } else { Some(plan) };
-        let Some((plan, index)) = plan.and_then(|plan| Some((plan, plan.merge_from?))) else {
-            return Ok(());
+        let (plan, index, reservation) = {
+            let mut reservations = queue.reservations.lock();
+            // The layers may have changed meanwhile.
+            let plan = if job == SegmentJob::Compaction {
+                plan_compaction(&reservations)
+            } else {
+                Some(plan)
+            };
+            let Some((plan, index)) = plan.and_then(|plan| Some((plan, plan.merge_from?))) else {
+                return Ok(());
+            };
+            let id = reservations.last_key_value().map_or(0, |(id, _)| id + 1);
+            reservations.insert(id, plan.size_bytes);
+            (plan, index, Arc::new(SpaceReservation { node: self.clone(), id }))
         };
+        // A collection frees space, so one whose input exceeds the free space still runs, but alone.
+        while job == SegmentJob::Collection
+            && !reservation.can_start_merge(self.get_free_disk_bytes())
+        {
+            time::sleep(LOCK_POLL_INTERVAL).await;
+        }
         let (rules, is_collecting) = self.choose_rules(kind, &plan);
         let is_free = index >= segment.get_merge_floor();
         let create_merge =
@@ -169,6 +233,15 @@ impl Node {
 
         let merge = self.run_job(&self.compaction_pacer, Some(tenant_id), merge).await;
         drop(slot);
+        // The measured space must include the output before its reservation ends. The measurement
+        // has its own task, so that it does not delay the installation of the output.
+        let task_reservation = reservation.clone();
+        tokio::spawn(async move {
+            if let Err(error) = task_reservation.node.measure_available_bytes().await {
+                tracing::debug!(%error, "cannot measure the available disk space after a merge");
+            }
+            drop(task_reservation);
+        });
         let merge = merge.inspect_err(|error| self.report_rewrite_error(kind, Some(key), error))?;
         let Some(merged_layers) = merge.into_result() else { return Ok(()) };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };

@@ -87,13 +87,19 @@ impl Node {
         available_bytes.saturating_sub(self.store.get_unflushed_bytes() + reserve_bytes)
     }
 
-    /// Measures the disk, and fails if `added_bytes` would reach its last tenth.
-    pub async fn check_unrationed_space(&self, added_bytes: u64) -> Result<()> {
+    /// Updates the measurement that [`Self::get_free_disk_bytes`] uses.
+    pub async fn measure_available_bytes(&self) -> Result<()> {
         let (file_system, directory) =
             (self.environment.file_system.clone(), self.data_directory.clone());
         let measure = move || file_system.get_available_bytes(&directory);
         let available_bytes = self.environment.run_blocking(measure).await?;
         *self.disk_space.available_bytes.lock() = Some(available_bytes);
+        Ok(())
+    }
+
+    /// Measures the disk, and fails if `added_bytes` would reach its last tenth.
+    pub async fn check_unrationed_space(&self, added_bytes: u64) -> Result<()> {
+        self.measure_available_bytes().await?;
         let free_bytes = self.get_free_disk_bytes();
         let used_bytes = self.store.get_disk_bytes().saturating_add(added_bytes);
         ensure!(
@@ -138,10 +144,23 @@ impl Node {
         }
     }
 
+    /// Returns the bytes of data files that no segment refers to, up to what merges have reserved.
+    fn estimate_merge_output_bytes(&self) -> u64 {
+        let reserved_bytes = self.compaction_queue.get_reserved_bytes();
+        if reserved_bytes == 0 {
+            return 0;
+        }
+        let segments = self.store.list_segments();
+        let live_bytes = segments.iter().map(|segment| segment.get_summary().file_bytes).sum();
+        self.store.get_disk_bytes().saturating_sub(live_bytes).min(reserved_bytes)
+    }
+
     /// `base_sizes` is `None` while space is not short.
     fn list_refused_tenants(&self, base_sizes: &mut Option<BaseSizes>) -> DiskSpaceStatus {
-        let free_bytes = self.get_free_disk_bytes();
-        let used_bytes = self.store.get_disk_bytes();
+        // A merge frees its input when it ends, so its output is no reason to refuse a tenant.
+        let output_bytes = self.estimate_merge_output_bytes();
+        let free_bytes = self.get_free_disk_bytes().saturating_add(output_bytes);
+        let used_bytes = self.store.get_disk_bytes().saturating_sub(output_bytes);
         // A bulk load would cross a tenth of a small disk before the log has received a report.
         let min_rationed_bytes =
             (2 * self.max_unflushed_bytes).min(MAX_SMALL_RATIONED_BYTES).min(used_bytes);

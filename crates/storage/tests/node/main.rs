@@ -3,6 +3,7 @@
 mod capped_disk;
 mod cluster;
 mod collection;
+mod compaction;
 mod durability;
 mod isolation;
 mod reads;

@@ -1,0 +1,87 @@
+//! Compaction with limited free disk space.
+
+use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_storage::StorageConfig;
+
+use crate::cluster::{TestCluster, wait_until};
+
+const INITIAL_LAYER_COUNT: u64 = 8;
+const PAGES_PER_LAYER: u32 = 256;
+/// The approximate size of each tenant's initial layers.
+const SEGMENT_BYTES: u64 = 2 << 20;
+
+/// Returns a cluster whose node 0 has one unmerged segment per tenant and `available_bytes` of space.
+async fn start_unmerged_cluster(
+    simulation: &Simulation,
+    tenant_count: u64,
+    available_bytes: u64,
+) -> TestCluster {
+    let mut cluster = TestCluster::start(simulation, |config| {
+        (config.min_merge_layers, config.compaction_bytes_per_second) = (usize::MAX, 1 << 20);
+    })
+    .await;
+    for tenant in 0..tenant_count {
+        for _ in 0..INITIAL_LAYER_COUNT {
+            write_layer(&cluster, tenant, PAGES_PER_LAYER).await;
+        }
+    }
+    let disk = cluster.hosts[0].get_disk();
+    disk.set_capacity(disk.get_used_bytes() + available_bytes);
+    cluster.config.min_merge_layers = StorageConfig::default().min_merge_layers;
+    cluster.restart_node(0).await;
+    cluster
+}
+
+async fn write_layer(cluster: &TestCluster, tenant: u64, page_count: u32) {
+    cluster.overwrite_pages(tenant, 0..page_count);
+    cluster.deliver_records(0, tenant).await;
+    cluster.wait_until_durable(0, tenant).await;
+}
+
+async fn count_layers(cluster: &TestCluster) -> u64 {
+    cluster.get_statistics(0).await.store.layer_count
+}
+
+#[test]
+fn merge_newer_layers_while_a_larger_compaction_is_postponed() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_unmerged_cluster(&simulation, 1, SEGMENT_BYTES / 2).await;
+        for _ in 0..40 {
+            write_layer(&cluster, 0, 1).await;
+        }
+        let layer_count = count_layers(&cluster).await;
+        assert!(layer_count <= 2 * cluster.config.max_layers as u64, "layer_count={layer_count}");
+        cluster.check_retained_positions(0, 0).await;
+    });
+}
+
+#[test]
+fn run_a_compaction_that_needs_most_of_the_free_space() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_unmerged_cluster(&simulation, 1, SEGMENT_BYTES * 5 / 4).await;
+        wait_until("all layers are merged", async || count_layers(&cluster).await == 1).await;
+    });
+}
+
+#[test]
+fn limit_concurrent_compactions_to_the_free_space() {
+    run_simulation(1, async |simulation| {
+        let tenant_count = 4;
+        let cluster =
+            start_unmerged_cluster(&simulation, tenant_count, SEGMENT_BYTES * 5 / 4).await;
+        let initial_files = cluster.list_data_files(0);
+        wait_until("all segments are merged", async || {
+            let mut output_files = cluster.list_data_files(0);
+            output_files.retain(|file| !initial_files.contains(file));
+            let merged_count = (tenant_count * INITIAL_LAYER_COUNT - count_layers(&cluster).await)
+                / (INITIAL_LAYER_COUNT - 1);
+            // The free space holds the output of only one running merge.
+            assert!(
+                output_files.len() as u64 <= merged_count + 1,
+                "output_files={output_files:?}, merged_count={merged_count}"
+            );
+            merged_count == tenant_count
+        })
+        .await;
+    });
+}
