@@ -23,3 +23,5 @@ Waiting ten minutes for every instance: a log outage would delay stops that can 
 ## Cost and limits
 
 A tenant can exceed its write quota by its dirty pages when a node stops. The service manager's stop timeout must allow 11 minutes.
+
+Two promises conflict here: a query node exits within 30 s of stopping its instances, and a clean stop keeps unlogged rows. The second protects data, so it stays.

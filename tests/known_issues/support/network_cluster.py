@@ -127,17 +127,6 @@ class NetworkCluster:
         for node in self.nodes:
             self.kill_node(node)
 
-    def find_log_leader(self, client: Cluster, tenant: str) -> Node:
-        """Returns the log node that sends the most bytes while the tenant commits 2 MB."""
-
-        def count_sent_bytes(node: Node) -> int:
-            output = subprocess.run(["ip", "-j", "-s", "-n", node.name, "link", "show", "eth0"], check=True, capture_output=True).stdout
-            return json.loads(output)[0]["stats64"]["tx"]["bytes"]
-
-        initial_counts = {node: count_sent_bytes(node) for node in self.list_nodes("log")}
-        client.execute_sql(tenant, "main", "CREATE TABLE leader_probe AS SELECT randomblob(2000000)", "DROP TABLE leader_probe")
-        return max(initial_counts, key=lambda node: count_sent_bytes(node) - initial_counts[node])
-
 
 @contextmanager
 def start_network_cluster(**options) -> Iterator[tuple[NetworkCluster, Cluster]]:

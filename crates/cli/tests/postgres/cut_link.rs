@@ -9,7 +9,7 @@ use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
     sync::watch,
-    task::JoinSet,
+    task::{JoinSet, block_in_place},
 };
 
 use crate::fixture::*;
@@ -29,7 +29,7 @@ async fn run_proxy(
             client.set_nodelay(true).and(server.set_nodelay(true))?;
             let is_cut = async {
                 cut_target.wait_for(|it| *it == target).await.is_ok()
-                    && process_sockets::has_connection(pid, source, address)
+                    && block_in_place(|| process_sockets::has_connection(pid, source, address))
             };
             tokio::select! {
                 biased;
