@@ -2,7 +2,6 @@
 
 import json
 import os
-import signal
 import subprocess
 import sys
 import time
@@ -78,12 +77,6 @@ class NetworkCluster:
     def kill_node(self, node: Node) -> None:
         node.process.kill()
         node.process.wait()
-
-    def pause_node(self, node: Node) -> None:
-        node.process.send_signal(signal.SIGSTOP)
-
-    def resume_node(self, node: Node) -> None:
-        node.process.send_signal(signal.SIGCONT)
 
     def cut_links(self, links: list[tuple[Node, Node]], mode: str = "packets") -> None:
         """Blocks each (source, destination). `packets` drops every packet in that direction; `connections` drops only the

@@ -132,10 +132,6 @@ class NodeCluster(Cluster):
             )
         run_program("nft", "flush chain inet faults input; add rule inet faults input meta mark 1 drop")
 
-    def restore_link(self, first: Node, second: Node) -> None:
-        for source, target in [(first, second), (second, first)]:
-            run_program("nft", f"add rule inet faults output meta skgid {source['port']} tcp dport {target['port']} meta mark set 0")
-
     def restore_links(self) -> None:
         run_program("nft", "flush chain inet faults output")
 

@@ -1,0 +1,9 @@
+# A login after an undelete failed once
+
+**Found by** a model tester of the PostgreSQL fixes.
+
+**Symptom.** A branch was reset and undeleted while its instance started. The next login to the undeleted branch failed, and a retry succeeded.
+
+**Cause.** By reading, `acquire_instance` returns the stop reason of the starting instance that the login joined, instead of resolving the name again.
+
+**Open.** No fix has been tried. `tests/known_issues/login_after_undelete_fails.py` shows it.
