@@ -524,6 +524,17 @@ def use_expression_indexes() -> None:
         "(name || coalesce(price, 0))",
         "(printf('%d %s', name, price))",
         "(substr(price, 2))",
+        "('EUR ' || -price)",
+        "('EUR ' || +(-abs(price)))",
+        "(printf('%*s', 30, price))",
+        "(printf('%*.*s', 30, 20, price))",
+        "(price COLLATE NOCASE || ' EUR')",
+        "(CAST(price * '[2]' ->> 0 AS TEXT))",
+        "(CAST(price * '[2]' -> 0 AS TEXT))",
+        "(CAST(price + 3 % 2 AS TEXT))",
+        "(name || (length(name) / 7.0))",
+        "(name || (length(name) * 1e-3))",
+        "(CAST(CAST(length(name) AS REAL) / 7 AS TEXT))",
         "(name) WHERE (price NOT LIKE '2%')",
         "(name) WHERE round(price, 1) > 0",
     ]
@@ -540,6 +551,9 @@ def use_expression_indexes() -> None:
         "(coalesce(json_extract(name, '$.p'), price))",
         "(name || (price > 0), name || CAST(price AS INTEGER))",
         "(printf('%s %d', name, price), substr(name, price))",
+        "(printf('%*s', price, name), name || -length(name), length(name || 'a') - price)",
+        "(price COLLATE NOCASE, name || (price -1 > 0.5), name || 0x1e)",
+        "(name) WHERE price > 0.5 AND t.name LIKE 'a%'",
     ]
     insert = "INSERT INTO t(price) VALUES (1.005)"
     for key in dependent_keys + other_keys:

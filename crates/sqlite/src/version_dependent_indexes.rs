@@ -204,7 +204,11 @@ impl Columns {
                     follows_text_operator = group.follows_text_operator;
                     group = outer_groups.pop().unwrap_or_default();
                 }
-                "=" | "<" | ">" | "&" | "|" | "~" | "%" => group.has_other_operator = true,
+                // The JSON operators `->` and `->>` are not comparisons.
+                "-" if next_token == ">" => while tokens.accept(&[">"]) {},
+                // A unary sign is part of the operand, so `follows_text_operator` keeps its value.
+                "+" | "-" if follows_text_operator => continue,
+                "=" | "<" | ">" | "&" | "|" | "~" => group.has_other_operator = true,
                 _ if is_any(token, OPERATOR_KEYWORDS) => group.has_other_operator = true,
                 _ if is_any(token, &["as"]) => {
                     if group.is_real_argument()
@@ -212,13 +216,17 @@ impl Columns {
                     {
                         return true;
                     }
-                    group.has_real_result =
-                        group.is_real_argument() && is_any(next_token, REAL_TYPES);
+                    group.has_real_result = is_any(next_token, REAL_TYPES);
                 }
                 // The operand is the whole call, so `follows_text_operator` keeps its value.
                 _ if next_token == "(" && is_function_name(&name) => {
                     previous_name = name;
                     continue;
+                }
+                // `Tokens` splits a numeric literal at its decimal point.
+                _ if token.starts_with(|it: char| it.is_ascii_digit()) => {
+                    let has_exponent = name.contains('e') && !name.starts_with("0x");
+                    is_real_operand = has_exponent || previous_name == "." || next_token == ".";
                 }
                 _ if self.dependent_names.contains(&name) => return true,
                 _ => is_real_operand = self.real_names.contains(&name),
@@ -249,7 +257,7 @@ struct Group {
     argument_index: usize,
     /// Whether the current argument has an operand that is a real number.
     has_real_operand: bool,
-    /// Whether the current argument has an operator other than `+`, `-`, `*` and `/`.
+    /// Whether the current argument has an operator other than `+`, `-`, `*`, `/`, `%`, `->` and `->>`.
     has_other_operator: bool,
 }
 
@@ -299,6 +307,9 @@ fn is_text_type(type_name: &str) -> bool {
 }
 
 fn starts_with_text_operator(mut tokens: Tokens<'_>) -> bool {
+    while tokens.accept(&["collate"]) {
+        tokens.next();
+    }
     tokens.accept(&["not"]);
     tokens.accept(&["like", "glob"]) || tokens.take(2).eq(["|", "|"])
 }
@@ -310,9 +321,14 @@ fn may_format_real(format_token: &str) -> bool {
 }
 
 /// Returns the type of each conversion in `format_token`, such as `d` for `%05lld`.
+/// A width or precision of `*` consumes an argument, so it has its own element.
 fn list_conversion_types(format_token: &str) -> Vec<char> {
-    let find_type = |text: &str| text.chars().find(|it| it.is_ascii_alphabetic() && *it != 'l');
-    format_token.replace("%%", "").split('%').skip(1).filter_map(find_type).collect()
+    let is_type = |it: char| it.is_ascii_alphabetic() && it != 'l';
+    (format_token.replace("%%", "").split('%').skip(1))
+        .filter_map(|text| text.split_inclusive(is_type).next())
+        .flat_map(str::chars)
+        .filter(|it| *it == '*' || is_type(*it))
+        .collect()
 }
 
 fn normalize_name(token: &str) -> String {
