@@ -7,12 +7,12 @@ s.
 as relays.
 
 **Fix.** Query nodes relay too, and a storage node's route search includes up to eight of them. That covers all its requests to
-leaders, so also those for retention and repair.
+log leaders, so also those for retention and repair.
 
 **Test.** `partitions::read_a_nested_fork_while_storage_nodes_cannot_reach_the_log`.
 
-**Cost.** The first such read waits over 4 s for the search. A storage node that is cut only from the controllers now stays
-healthy, because its heartbeats are relayed too.
+**Cost.** The first such read waits over 4 s for the search. At first heartbeats were relayed too, which
+[prevented replacements](bug-relayed-heartbeat-blocks-replacement.md).
 
 **Open.** The read still fails if no replica can connect to a log node or to one of those query nodes
 (`fork_read_needs_outbound_connection`). The query node would have to send the ancestry with a repeated read, which was not

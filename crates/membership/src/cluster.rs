@@ -47,9 +47,9 @@ pub(crate) struct ClusterState {
 }
 
 impl ClusterState {
-    /// Returns the nodes outside a group that may relay this node's requests to its leader. A storage
-    /// node uses query nodes, because one that sends it a read has reached the log.
-    pub fn list_external_relays(&self) -> Vec<String> {
+    /// Returns the nodes outside a log partition that may relay this node's requests to its leader. A
+    /// storage node uses query nodes, because one that sends it a read has reached the log.
+    fn list_external_relays(&self) -> Vec<String> {
         let map = self.map.borrow().clone();
         let node = self.heartbeat.get().and_then(|(address, _)| map.find_node(address));
         let Some(node) = node.filter(|node| node.descriptor.role == NodeRole::Storage) else {
@@ -209,8 +209,9 @@ impl Cluster {
             addresses.dedup();
             addresses
         };
+        // No external relays: their heartbeats would keep a storage node healthy that receives no records.
         let response =
-            self.0.controller_route.call_leader(&self.0, list_addresses, request, policy);
+            self.0.controller_route.call_leader(&self.0, list_addresses, Vec::new, request, policy);
         response
             .await
             .map_err(|error| name_unreachable_group(error, format_args!("the controller")))
@@ -264,8 +265,14 @@ impl Cluster {
         let route = route.unwrap_or_else(|| {
             self.0.partition_routes.write().entry(partition_id).or_default().clone()
         });
-        let response =
-            route.call_leader(&self.0, list_addresses, request, RetryPolicy::new(timeout));
+        let list_relays = || self.0.list_external_relays();
+        let response = route.call_leader(
+            &self.0,
+            list_addresses,
+            list_relays,
+            request,
+            RetryPolicy::new(timeout),
+        );
         response.await.map_err(|error| {
             name_unreachable_group(error, format_args!("log partition {partition_id}"))
         })

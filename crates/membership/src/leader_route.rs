@@ -51,6 +51,7 @@ impl LeaderRoute {
         self: &Arc<Self>,
         cluster: &ClusterState,
         list_addresses: impl Fn() -> Vec<String>,
+        list_external_relays: impl Fn() -> Vec<String>,
         request: &R,
         RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
     ) -> Result<R::Response> {
@@ -75,7 +76,7 @@ impl LeaderRoute {
                 let relays = if elapsed_time < search_interval * EXTERNAL_RELAY_DELAY_INTERVALS {
                     Vec::new()
                 } else {
-                    cluster.list_external_relays()
+                    list_external_relays()
                 };
                 route_search = Some(cluster.find_relayed_routes(list_addresses(), relays).boxed());
             }

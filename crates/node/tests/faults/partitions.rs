@@ -3,9 +3,10 @@
 use std::{slice, time::Duration};
 
 use pagefork_client::BranchAddress;
+use pagefork_controller::ControllerConfig;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
-    cluster::{GetPartitionStatus, NodeRole},
+    cluster::{GetPartitionStatus, NodeRole, NodeState},
     lookup::{LockRequest, OpenSnapshot, TimelineEvent},
     tenant::Position,
 };
@@ -14,7 +15,7 @@ use pagefork_types::{Lsn, PartitionId};
 use tokio::time::{self, Instant};
 
 use crate::{
-    cluster::{TestCluster, TestNode},
+    cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
     tenant::{TestTenant, create_client},
 };
 
@@ -206,6 +207,28 @@ fn read_a_nested_fork_while_storage_nodes_cannot_reach_the_log() {
         let snapshot = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
         let page = snapshot.read_page_uncached(0).await.unwrap();
         assert!(page == crate::tenant::generate_page(0, 1));
+    });
+}
+
+#[test]
+fn mark_a_storage_node_that_reaches_only_a_query_node_as_lost() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let node = &cluster.storage_nodes[0];
+        let mut maps = node.start_process().await.unwrap().subscribe_to_map();
+        maps.wait_for(|map| map.find_node("Query0:1").is_some()).await.unwrap();
+        let peers = [&cluster.controllers[..], &cluster.log_nodes, &cluster.storage_nodes[1..]];
+        let peer_hosts = Vec::from_iter(peers.into_iter().flatten().map(|it| it.host.clone()));
+        let address = &node.config.descriptor.address;
+        let get_state = || cluster.cluster.get_map().find_node(address).unwrap().state;
+
+        simulation.partition_network(slice::from_ref(&node.host), &peer_hosts);
+        time::sleep(ControllerConfig::default().replacement_timeout + RECOVERY_TIMEOUT).await;
+        assert_eq!(get_state(), NodeState::Lost);
+
+        simulation.heal_network();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(get_state(), NodeState::Healthy);
     });
 }
 
