@@ -35,4 +35,4 @@ keeps leaked `read` and `write` tokens valid, although their revocation is compl
 
 Such a token can be ended only by the administrator's `token rotate`. The catalog has a new record.
 Every revocation takes one more request to the log. Until an upgraded tenant's first rotation, it also reads the tenant's audit events. Without the controller it
-then revokes the token itself after that read's timeout, and returns `outcome_unknown`. A new token's audit event has the field `creator_count`.
+[revokes the token itself](bug-controller-outage-delays-revocation.md), and returns `outcome_unknown`. A new token's audit event has the field `creator_count`.

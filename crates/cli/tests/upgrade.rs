@@ -7,6 +7,7 @@ use std::{
     env, fs,
     path::{Path, PathBuf},
     process::{Command, ExitCode},
+    time::Duration,
 };
 
 use libtest_mimic::{Arguments, Completion, Failed, Trial};
@@ -130,6 +131,19 @@ async fn revoke_descendants_from_the_audit_log() -> Result<(), Failed> {
         let result = admin.with_token(&token.token)?.get_branch(TENANT, "main").await;
         assert_contains(&result.unwrap_err().to_string(), "revoked");
     }
+
+    // The client disconnects before the 10 s timeout of a request to the controller.
+    let token = admin.create_token(TENANT, &request).await?;
+    for node in description.nodes.iter().filter(|node| node.role == NodeRole::Controller) {
+        cluster.kill_node(node.id).await;
+    }
+    let (owner, client) = (admin.with_token(&tokens[0].token)?, admin.with_token(&token.token)?);
+    let _ =
+        tokio::time::timeout(Duration::from_secs(8), owner.revoke_token(TENANT, &token.id)).await;
+    let is_revoked = async || {
+        client.get_branch(TENANT, "main").await.is_err_and(|error| error.get_status() == Some(401))
+    };
+    wait_until(is_revoked, TEST_TIMEOUT).await;
     cluster.stop().await;
     Ok(())
 }

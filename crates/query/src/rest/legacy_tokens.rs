@@ -1,9 +1,12 @@
 //! Tokens of 0.1.0 do not record their creators, so a revocation finds them in the audit log.
 //! See journal/bug-revocation-spares-old-descendants.md.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use pagefork_protocol::{
     audit::{AuditEvent, ListAuditEvents},
     lookup::MayHaveLegacyDescendants,
@@ -12,6 +15,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{ErrorCode, Result, TenantId, TokenId, ensure, error};
 use serde_json::Value;
+use tokio::time;
 
 use super::{
     request::{RequestContext, get_bearer_token},
@@ -20,6 +24,9 @@ use super::{
 
 const EVENTS_PER_REQUEST: u32 = 1000;
 const MAX_CONCURRENT_REVOCATIONS: usize = 32;
+/// Bounds the check that the caller is no descendant, which is the only step before the revocation that reads
+/// from the controller.
+const DESCENDANT_CHECK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Appends `record`, which revokes `token_id`, and then revokes the descendants that do not record it.
 /// An unavailable audit log does not prevent the first step.
@@ -31,17 +38,23 @@ pub(super) async fn revoke_with_descendants(
     record: Record,
 ) -> Result<()> {
     let (state, request) = (&context.state, MayHaveLegacyDescendants { tenant_id, token_id });
-    let descendant_ids =
+    let may_have_descendants =
         match state.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
-            Ok(true) => fetch_children(context, tenant, tenant_id)
-                .await
-                .map(|children| collect_descendants(children, token_id)),
-            Err(error) if error.code != ErrorCode::TenantNotFound => return Err(error),
-            result => result.map(|_| BTreeSet::new()),
+            Err(error) if error.code == ErrorCode::TenantNotFound => false,
+            result => result?,
         };
+    let descendant_ids = async {
+        if !may_have_descendants {
+            return Ok(BTreeSet::new());
+        }
+        let children = fetch_children(context, tenant, tenant_id).await;
+        children.map(|children| collect_descendants(children, token_id))
+    }
+    .boxed()
+    .shared();
     let token = get_bearer_token(&context.headers).expect("RestRequest requires a token");
-    if let (Ok(ids), Some(grant)) =
-        (&descendant_ids, state.authenticator.get_signer().read_tenant_grant(token)?)
+    if let Some(grant) = state.authenticator.get_signer().read_tenant_grant(token)?
+        && let Ok(Ok(ids)) = time::timeout(DESCENDANT_CHECK_TIMEOUT, descendant_ids.clone()).await
     {
         ensure!(
             !grant.creators.list_ids().chain([grant.token_id]).any(|id| ids.contains(&id)),
@@ -55,7 +68,7 @@ pub(super) async fn revoke_with_descendants(
         let record = Record::RevokeToken { token_id };
         state.client.append_record(tenant_id, Principal::Admin, record, None).await.map(drop)
     };
-    let result = match descendant_ids {
+    let result = match descendant_ids.await {
         Ok(ids) => {
             stream::iter(ids)
                 .map(Ok)
@@ -68,7 +81,7 @@ pub(super) async fn revoke_with_descendants(
         error!(
             OutcomeUnknown,
             "the token is revoked, but those that it created under 0.1.0 may still be valid; repeat the \
-             request: {}",
+             request with the admin token: {}",
             cause.message
         )
     })
