@@ -145,3 +145,16 @@ async fn refuse_a_key_of_a_missing_tenant_after_its_creation() {
         admin.delete_tenant("beta", true).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn return_no_final_outcome_beyond_the_refusal_limit() {
+    let fixture = Fixture::start().await;
+    let owner = &fixture.owners[0];
+    fixture.admins[0].delete_tenant(TENANT, false).await.unwrap();
+    for _ in 0..150 {
+        assert_rejected(owner.delete_branch(TENANT, "work", true).await, 404, "tenant_not_found");
+    }
+    let result =
+        owner.with_idempotency_key("key").unwrap().delete_branch(TENANT, "work", true).await;
+    assert_eq!(result.unwrap_err().get_status(), Some(429));
+}

@@ -16,7 +16,7 @@ use axum::{
 use pagefork_api::{self as api, AuditEventList, AuditOptions};
 use pagefork_auth::{Actor, redact_tokens};
 use pagefork_protocol::audit::{AuditEvent, ListAuditEvents};
-use pagefork_types::RequestScope;
+use pagefork_types::{ErrorCode, RequestScope, error};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
 use tokio::sync::oneshot;
 
@@ -69,7 +69,17 @@ pub(super) async fn audit_request(
     let Some(actor) = state.authenticator.identify_actor(token).await else {
         return run_request(request).await;
     };
-    if let Err(error) = state.authenticator.check_refusal_limit(token).await {
+    if let Err(mut error) = state.authenticator.check_refusal_limit(token).await {
+        // `TenantNotFound` is final for a key, and only the handler can store that outcome.
+        if error.code == ErrorCode::TenantNotFound
+            && request.headers().contains_key(api::IDEMPOTENCY_KEY_HEADER)
+        {
+            error = error!(
+                QuotaExceeded,
+                "this token has too many refused requests, so no outcome is stored for the Idempotency-Key: {}",
+                error.message
+            );
+        }
         return RestError::from(error).into_response();
     }
     let event = create_event(&state, actor, method, uri);
