@@ -22,3 +22,6 @@ Appending first for every caller would always let a token of 0.1.0 revoke its cr
 ## Cost
 
 If the read takes over 1 s, such a descendant is not refused, and is revoked with its creator. Without a controller, the response still waits for the read's timeout.
+
+A model tester of this fix found two open cases. A disconnect between the two steps leaves the descendants valid
+(`interrupted_revocation_spares_descendants.py`), and a descendant can revoke its creator while the controllers pause (`controller_pause_permits_creator_revocation.py`).

@@ -300,6 +300,23 @@ fn leave_space_for_other_tenants_after_a_fast_load() {
 
 /// A known issue.
 #[test]
+#[should_panic(expected = "I/O errors are reported as a full disk")]
+fn expect_failure_io_errors_give_storage_full() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
+        }
+        tenant.write_pages(0..1, 1).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let result = tenant.write_pages(0..1, 2).await.map(drop).map_err(|error| error.code);
+        assert_ne!(result, Err(ErrorCode::StorageFull), "I/O errors are reported as a full disk");
+    });
+}
+
+/// A known issue.
+#[test]
 #[should_panic(expected = "the status lists no problem")]
 fn expect_failure_status_omits_failing_flushes() {
     run_simulation(1, async |simulation| {
