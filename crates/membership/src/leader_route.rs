@@ -78,7 +78,7 @@ impl LeaderRoute {
                 } else {
                     list_external_relays()
                 };
-                route_search = Some(cluster.find_relayed_routes(list_addresses(), relays).boxed());
+                route_search = Some(cluster.find_member_routes(list_addresses(), relays).boxed());
             }
             let address = next_address.take().or_else(|| {
                 let mut addresses = list_addresses();

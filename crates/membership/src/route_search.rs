@@ -39,6 +39,20 @@ impl RouteSearches {
 }
 
 impl ClusterState {
+    /// Like [`Self::find_relayed_routes`], for a request that has already tried `members`. If all of them
+    /// respond on its connections, the leader is only slow, and no further connection is opened.
+    pub async fn find_member_routes(
+        &self,
+        members: Vec<String>,
+        relays: Vec<String>,
+    ) -> RelayedRoutes {
+        let results = join_all(members.iter().map(|member| is_reachable(&self.rpc, member))).await;
+        if !results.contains(&false) {
+            return RelayedRoutes::new();
+        }
+        self.find_relayed_routes(members, relays).await
+    }
+
     /// Returns a route to each of `targets` that responds only through other `targets` or `relays`.
     /// Calls with equal arguments share one search, so the ping count is independent of the load.
     pub async fn find_relayed_routes(

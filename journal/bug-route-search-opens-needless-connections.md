@@ -1,0 +1,10 @@
+# A slow request searched for relays without any cut link
+
+**Found by** `run_100_nodes`, after [chains of relays](bug-relay-needs-two-hops.md) were added. Without a fault, a log node had 352 connections and a storage node 115.
+The test's limits are 336 and 100.
+
+**Cause.** A request that took a second started a route search, which opens a new connection to each member of the group.
+
+**Fix.** The request first pings the members on its own connections, and searches only if one does not respond. The test is unchanged.
+
+**Cost.** A search starts one ping timeout later.
