@@ -19,6 +19,12 @@ fn create_final_requests(statements: &[&str]) -> [Value; 3] {
     [batch, json!({"type": "get_autocommit"}), json!({"type": "close"})]
 }
 
+/// A log leader keeps the locks in memory. With several log nodes, leadership can move to the preferred one
+/// 10 s after the start, just when an idle transaction loses its lock.
+async fn start_with_one_log_node() -> Fixture {
+    Fixture::start_with_config(|config| config.log.node_count = Some(1)).await
+}
+
 /// Returns a transaction with one row before and one after the savepoint `s`, and a second transaction
 /// that has taken the lock from it.
 async fn create_displaced_transaction(fixture: &Fixture) -> [HttpStream; 2] {
@@ -34,7 +40,7 @@ async fn create_displaced_transaction(fixture: &Fixture) -> [HttpStream; 2] {
 
 #[tokio::test]
 async fn roll_back_to_a_savepoint_without_the_lock() {
-    let fixture = Fixture::start().await;
+    let fixture = start_with_one_log_node().await;
     let client = &fixture.clients[0];
     let [mut stream, mut writer] = create_displaced_transaction(&fixture).await;
     stream.query_rows(client, "ROLLBACK TO s").await;
@@ -45,7 +51,7 @@ async fn roll_back_to_a_savepoint_without_the_lock() {
 
 #[tokio::test]
 async fn abort_a_transaction_whose_savepoint_fails() {
-    let fixture = Fixture::start().await;
+    let fixture = start_with_one_log_node().await;
     let [mut stream, _] = create_displaced_transaction(&fixture).await;
     let requests = ["SAVEPOINT s", INSERT_ITEM].map(create_execute);
     let results = stream.run_pipeline(&fixture.clients[0], &requests).await;
@@ -69,7 +75,7 @@ async fn end_an_abort_with_any_form_of_rollback() {
 
 #[tokio::test]
 async fn end_the_transaction_of_a_failed_commit_before_a_close() {
-    let fixture = Fixture::start().await;
+    let fixture = start_with_one_log_node().await;
     let client = &fixture.clients[0];
     let check_commit = async |stream: &mut HttpStream, expected_code: &str| {
         let results = stream.run_pipeline(client, &create_final_requests(&["COMMIT"])).await;
