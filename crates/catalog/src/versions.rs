@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalog, Effects};
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 /// Selects the effects of records and deadlines. A log begins under the first version, and
 /// `Command::SetRulesVersion` raises it.
@@ -39,11 +39,12 @@ pub enum RulesVersion {
     /// - A commit that may use the storage reserve has a limit on the database's size.
     /// - A fork's authorization precedes its quota check.
     V3,
+    V4,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 impl Catalog {
