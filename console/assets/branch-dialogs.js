@@ -5,7 +5,7 @@
 import { findBranch, findSettings, formatBranchPath } from "./api.js";
 import { createElement, createName } from "./components.js";
 import { createField, showDialog } from "./dialog.js";
-import { formatDuration, formatTime } from "./format.js";
+import { formatDuration, formatTime, parseLocalTime } from "./format.js";
 
 /** @typedef {import("./api.js").Branch} Branch */
 
@@ -77,7 +77,7 @@ function createPositionFields(onChange) {
     elements: [createField("Position", kinds), slot],
     getPosition: () => ({
       lsn: kinds.value === "lsn" ? Number(lsn.value) : undefined,
-      timestamp: kinds.value === "time" ? new Date(time.value).toISOString() : undefined,
+      timestamp: kinds.value === "time" ? parseLocalTime(time.value) : undefined,
     }),
   };
 }

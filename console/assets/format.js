@@ -1,10 +1,11 @@
-// Formats numbers and times in the browser's locale and time zone.
+// Formats numbers and times, and parses times, in the browser's locale and time zone.
 
 const countFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 0 });
 const decimalFormat = new Intl.NumberFormat(undefined, { maximumFractionDigits: 1 });
 const timeFormat = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "long" });
 const relativeFormat = new Intl.RelativeTimeFormat("en", { style: "short" });
 const BYTE_UNITS = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+const DAY_MS = 86_400_000;
 
 /** @type {[Intl.RelativeTimeFormatUnit, number][]} */
 const TIME_UNITS = [
@@ -44,6 +45,27 @@ export function formatDuration(seconds) {
 /** @param {string} time RFC 3339 */
 export function formatTime(time) {
   return timeFormat.format(new Date(time));
+}
+
+/**
+ * Converts the value of a `datetime-local` input to RFC 3339. Throws if a change of the time zone's
+ * offset repeats or skips it, where `new Date` would choose an instant.
+ * @param {string} localTime
+ */
+export function parseLocalTime(localTime) {
+  const timeAsUtc = Date.parse(`${localTime}Z`);
+  const getOffset = (/** @type {number} */ time) => new Date(time).getTimezoneOffset() * 60_000;
+  const offsets = new Set([getOffset(timeAsUtc - DAY_MS), getOffset(timeAsUtc + DAY_MS)]);
+  const [first, second] = [...offsets]
+    .filter((offset) => getOffset(timeAsUtc + offset) === offset)
+    .map((offset) => new Date(timeAsUtc + offset).toISOString());
+  const { timeZone } = timeFormat.resolvedOptions();
+  if (!first) throw new Error(`This time does not exist in ${timeZone}.`);
+  if (second) {
+    const advice = "Use an LSN, or pass one of these to the command line's --timestamp.";
+    throw new Error(`This time occurs twice in ${timeZone}: ${first} and ${second}. ${advice}`);
+  }
+  return first;
 }
 
 /** @param {string} time RFC 3339 */

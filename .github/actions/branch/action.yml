@@ -12,7 +12,7 @@ inputs:
     description: The tenant's name.
     required: true
   branch:
-    description: The branch's name. Any Git branch name is valid.
+    description: The branch's name. Any Git branch name in UTF-8 is valid.
     default: pr-${{ github.event.pull_request.number || github.run_id }}
   parent:
     description: The branch to fork.

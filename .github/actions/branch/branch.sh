@@ -24,6 +24,12 @@ encode_segment() {
   jq --null-input --raw-output --arg text "$1" '$text | @uri'
 }
 
+# Takes an input's name and value. jq replaces invalid bytes, which would give two names one branch.
+require_utf8() {
+  [[ $(jq --null-input --raw-output --arg text "$2." '$text') == "$2." ]] ||
+    exit_with_error "the input $1 is not valid UTF-8"
+}
+
 read_field() {
   jq --raw-output ".$1 // empty" "$response_file"
 }
@@ -83,6 +89,8 @@ create_branch() {
   printf 'The branch is at %s\n' "$url"
 }
 
+require_utf8 branch "$PAGEFORK_BRANCH"
+require_utf8 parent "${PAGEFORK_PARENT:-}"
 case $PAGEFORK_OPERATION in
 create) create_branch if_not_exists ;;
 delete) delete_branch ;;

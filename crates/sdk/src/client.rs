@@ -1,4 +1,8 @@
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{
+    path::{self, Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use http::{HeaderMap, HeaderValue, Method, Request, StatusCode, Uri, header, response::Parts};
@@ -137,8 +141,8 @@ impl ApiClient {
         Self(Arc::new(ClientState { precondition, ..(*self.0).clone() }))
     }
 
-    pub(crate) fn get_ca_file(&self) -> Option<&Path> {
-        self.0.pool.ca_file.as_deref()
+    pub fn get_absolute_ca_file(&self) -> Option<PathBuf> {
+        path::absolute(self.0.pool.ca_file.as_deref()?).ok()
     }
 
     pub(crate) fn get_tls_connector(&self) -> Option<&tokio_rustls::TlsConnector> {

@@ -1,6 +1,6 @@
 //! Connections to the branches of PostgreSQL tenants.
 
-use std::{env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, path, process::Command};
+use std::{env, ffi::OsStr, future::poll_fn, os::unix::ffi::OsStrExt, process::Command};
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio_postgres::{
@@ -36,7 +36,7 @@ impl ApiClient {
     /// Makes libpq trust this client's CA file. Without one, it keeps `PGSSLROOTCERT`, or else uses the
     /// system's certificates, which libpq does not by itself.
     pub fn set_libpq_certificates(&self, command: &mut Command) {
-        let ca_file = (self.get_ca_file().and_then(|file| path::absolute(file).ok()))
+        let ca_file = (self.get_absolute_ca_file())
             .or_else(|| env::var_os("PGSSLROOTCERT").map(Into::into))
             .or_else(|| openssl_probe::probe().cert_file);
         command.envs(ca_file.map(|path| ("PGSSLROOTCERT", path)));

@@ -5,28 +5,21 @@
 //! - The fork has a TTL from its creation on, so it expires if this process is killed.
 //! - No request affects another branch with the fork's name, or the fork while it has no TTL.
 
-use std::{
-    ffi::OsString,
-    io::{self, IsTerminal},
-    os::unix::process::ExitStatusExt,
-    process::ExitCode,
-    time::Duration,
-};
+use std::{ffi::OsString, io, os::unix::process::ExitStatusExt, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result};
 use pagefork_sdk::{
     ApiClient, ApiError, Branch, CreateBranchRequest, CreateTokenRequest, TokenAccess,
     UpdateBranchRequest, is_postgres_url,
 };
-use rustix::process::{Pid, Signal, kill_process};
 use tokio::{
     process::Command,
-    signal::unix::{self, SignalKind},
     time::{self, Instant},
 };
 
 use super::{
     branch::PositionOptions, confirmation::restrict_to_temporary_fork, duration::parse_seconds,
+    signal_forwarder::SignalForwarder,
 };
 
 /// Outlasts a change of leader, or a burst above the tenant's quota.
@@ -98,14 +91,13 @@ impl RunCommand {
             ("PAGEFORK_TENANT", &self.tenant),
             ("PAGEFORK_BRANCH", &fork.name),
         ]);
+        command.envs(client.get_absolute_ca_file().map(|path| ("PAGEFORK_CA_FILE", path)));
         if is_postgres_url(&fork.url) {
             client.set_libpq_certificates(command.env("PGPASSWORD", &token).as_std_mut());
         }
 
-        let mut interrupts = unix::signal(SignalKind::interrupt())?;
-        let mut terminations = unix::signal(SignalKind::terminate())?;
-        let mut hangups = unix::signal(SignalKind::hangup())?;
-        let mut child = match command.spawn() {
+        let signal_forwarder = SignalForwarder::install_handlers(&mut command)?;
+        let child = match command.spawn() {
             Ok(child) => child,
             Err(error) => {
                 eprintln!("error: cannot run {:?}: {error}", self.command[0]);
@@ -115,19 +107,7 @@ impl RunCommand {
                 );
             }
         };
-        let pid =
-            child.id().and_then(|id| Pid::from_raw(id as i32)).context("the command has no ID")?;
-        // A terminal sends Ctrl-C to the command too, and many programs skip their cleanup on a second.
-        let forwards_interrupts = !io::stdin().is_terminal();
-        let status = loop {
-            let signal = tokio::select! {
-                status = child.wait() => break status?,
-                _ = interrupts.recv(), if forwards_interrupts => Signal::INT,
-                _ = terminations.recv() => Signal::TERM,
-                _ = hangups.recv() => Signal::HUP,
-            };
-            kill_process(pid, signal)?;
-        };
+        let status = signal_forwarder.forward_until_exit(child).await?;
         let signal_code = status.signal().map(|signal| SIGNAL_EXIT_CODE_BASE + signal);
         Ok((status.code().or(signal_code).context("the command has no status")? as u8).into())
     }

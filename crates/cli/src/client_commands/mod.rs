@@ -16,6 +16,7 @@ mod postgres_import;
 mod postgres_properties;
 mod postgres_splitter;
 mod postgres_sql;
+mod signal_forwarder;
 mod sql;
 mod sql_output;
 mod sql_progress;
@@ -136,7 +137,7 @@ pub struct ClientOptions {
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
     /// Trust these PEM certificates for an https URL [default: SSL_CERT_FILE, or the system's]
-    #[arg(long, global = true, value_name = "FILE")]
+    #[arg(long, global = true, env = "PAGEFORK_CA_FILE", value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Print one JSON document instead of a table.
     #[arg(long, global = true)]

@@ -94,6 +94,10 @@ async fn serve_rest_sql_and_websockets_over_tls() {
     assert_contains(&error, "--ca-file");
     let arguments = ["branch", "list", "acme", "--ca-file", &certificates.get_path("ca")];
     assert_contains(&run_pagefork(url, &created.token, &arguments).await.unwrap(), "main");
+    let runner = ["branch", "run", "acme", "--ca-file", &certificates.get_path("ca"), "--"];
+    let arguments =
+        [&runner[..], &[env!("CARGO_BIN_EXE_pagefork"), "branch", "list", "acme"]].concat();
+    assert_contains(&run_pagefork(url, &created.token, &arguments).await.unwrap(), "branch-");
 }
 
 #[tokio::test]

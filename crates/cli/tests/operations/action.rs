@@ -125,6 +125,24 @@ async fn refuse_permanent_branch_and_report_errors() {
 }
 
 #[tokio::test]
+async fn refuse_names_that_are_not_utf8() {
+    let fixture = &Fixture::start().await;
+    // jq would turn the Latin-1 name into this one.
+    run_action_with_inputs(fixture, &[("branch", "caf\u{fffd}")]).await.unwrap();
+    for (input, operation) in [("branch", "create"), ("branch", "delete"), ("parent", "create")] {
+        let script = format!(
+            r"export PAGEFORK_TENANT=acme PAGEFORK_BRANCH=pr-1 PAGEFORK_PARENT=main
+            export PAGEFORK_TTL_SECONDS=3600 PAGEFORK_OPERATION={operation} GITHUB_OUTPUT=output
+            PAGEFORK_{}=$'caf\xe9' bash '{REPOSITORY_PATH}/.github/actions/branch/branch.sh'",
+            input.to_uppercase()
+        );
+        let log = fixture.run_script(&script).await.unwrap_err();
+        assert_contains(&log, &format!("the input {input} is not valid UTF-8"));
+    }
+    assert_eq!(fixture.list_branch_names(false).await, ["caf\u{fffd}", "main"]);
+}
+
+#[tokio::test]
 async fn refuse_a_permanent_successor_of_the_branch() {
     let fixture = &Fixture::start().await;
     for (operation, suffix) in

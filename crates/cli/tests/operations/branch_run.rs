@@ -1,8 +1,8 @@
-use std::process::Stdio;
+use std::{io::Write, process::Stdio};
 
 use pagefork_sdk::{CreateBranchRequest, CreateTenantRequest, UpdateBranchRequest};
 use pagefork_test_support::{TEST_TIMEOUT, assert_contains, capture_output, wait_until};
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Pid, Signal, WaitOptions, kill_process, waitpid};
 use tokio::{
     io::{AsyncBufReadExt, BufReader},
     process::{Child, Command},
@@ -71,6 +71,46 @@ async fn forward_signals_and_delete_fork() {
         assert_eq!(runner.wait().await.unwrap().code(), Some(expected_code));
         fixture.assert_no_change().await;
     }
+}
+
+#[tokio::test]
+async fn deliver_each_interrupt_once() {
+    let fixture = Fixture::start().await;
+    let script = "trap 'echo INT' INT; trap 'echo TERM; exit' TERM; echo ready
+        for _ in $(seq 1000); do sleep 0.1; done";
+    for uses_ctrl_c in [true, false] {
+        let (terminal, mut master) = open_terminal();
+        let input = if uses_ctrl_c { "/dev/null" } else { "/dev/tty" };
+        let runner_script = format!(r#"exec "$0" branch run acme -- sh -c "$1" <{input}"#);
+        let arguments = ["--ctty", "sh", "-c", &runner_script, BINARY_PATH, script];
+        let mut command = fixture.create_command("setsid", &fixture.fork_token, &arguments);
+        let mut runner = command.stdin(terminal).stdout(Stdio::piped()).spawn().unwrap();
+        let pid = Pid::from_raw(runner.id().unwrap() as i32).unwrap();
+        let mut lines = BufReader::new(runner.stdout.take().unwrap()).lines();
+        let mut read_line = async || lines.next_line().await.unwrap().unwrap_or_default();
+        assert_eq!(read_line().await, "ready");
+        if uses_ctrl_c {
+            // Otherwise the kernel could merge a forwarded SIGINT with the terminal's.
+            kill_process(pid, Signal::STOP).unwrap();
+            waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
+            master.write_all(b"\x03").unwrap();
+        } else {
+            kill_process(pid, Signal::INT).unwrap();
+        }
+        assert_eq!(read_line().await, "INT", "uses_ctrl_c={uses_ctrl_c}");
+        kill_process(pid, Signal::CONT).unwrap();
+        kill_process(pid, Signal::TERM).unwrap();
+        assert_eq!(read_line().await, "TERM", "uses_ctrl_c={uses_ctrl_c}");
+        runner.wait().await.unwrap();
+    }
+    fixture.assert_no_change().await;
+}
+
+#[tokio::test]
+async fn keep_hangup_ignored_under_nohup() {
+    let fixture = Fixture::start().await;
+    let script = "nohup pagefork branch run acme -- sh -c 'kill -HUP $PPID $$; echo running'";
+    assert_contains(&fixture.run_script(script).await.unwrap(), "running");
 }
 
 #[tokio::test]

@@ -1,12 +1,7 @@
-use std::{
-    fs::File,
-    io::{BufRead, BufReader, Write},
-    os::{fd::OwnedFd, unix::fs::OpenOptionsExt},
-};
+use std::io::{BufRead, BufReader, Write};
 
 use pagefork_sdk::{CreateBranchRequest, HistoryEvent, PageOptions};
 use pagefork_test_support::{assert_contains, capture_output};
-use rustix::{fs::OFlags, pty};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -100,13 +95,7 @@ async fn answer_question(
     interfere: impl Future<Output = ()>,
     answer: &str,
 ) -> (String, bool) {
-    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
-    let master: OwnedFd = pty::openpt(flags).unwrap();
-    pty::unlockpt(&master).unwrap();
-    let path = pty::ptsname(&master, []).unwrap().into_string().unwrap();
-    let mut options = File::options();
-    options.read(true).write(true).custom_flags(OFlags::NOCTTY.bits() as i32);
-    let (terminal, mut master) = (options.open(path).unwrap(), File::from(master));
+    let (terminal, mut master) = open_terminal();
     let arguments: Vec<_> = arguments.split(' ').collect();
     let mut child = (fixture.create_command(BINARY_PATH, token, &arguments))
         .stdin(terminal.try_clone().unwrap())

@@ -1,5 +1,8 @@
+use std::{fs::File, os::unix::fs::OpenOptionsExt};
+
 use pagefork_sdk::{ApiClient, CreateTenantRequest, CreateTokenRequest, TokenAccess};
 use pagefork_test_support::{TestCluster, capture_output, create_client_command, use_single_nodes};
+use rustix::{fs::OFlags, pty};
 use tokio::process::Command;
 
 pub const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
@@ -63,4 +66,15 @@ impl Fixture {
         assert_eq!(self.list_branch_names(true).await, [""; 0]);
         assert_eq!(self.count_users("main").await, 1);
     }
+}
+
+/// Returns a pseudoterminal and its master side.
+pub fn open_terminal() -> (File, File) {
+    let flags = pty::OpenptFlags::RDWR | pty::OpenptFlags::NOCTTY | pty::OpenptFlags::CLOEXEC;
+    let master = pty::openpt(flags).unwrap();
+    pty::unlockpt(&master).unwrap();
+    let path = pty::ptsname(&master, []).unwrap().into_string().unwrap();
+    let mut options = File::options();
+    options.read(true).write(true).custom_flags(OFlags::NOCTTY.bits() as i32);
+    (options.open(path).unwrap(), File::from(master))
 }
