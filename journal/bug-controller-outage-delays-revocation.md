@@ -1,27 +1,28 @@
-# A controller outage delayed a revocation
+# A controller outage delayed or split a revocation
 
-A model tester found that, without a controller, an upgraded tenant's revocation began after 10 s, and never if its client disconnected first. No release had this bug.
+Model testers of the successive fixes found three bugs in the revocation of [a token of 0.1.0](bug-revocation-spares-old-descendants.md). No release had them.
 
-## Cause
+## Symptom and cause
 
-The handler read the audit log for [descendants of 0.1.0](bug-revocation-spares-old-descendants.md) before it appended the revocation.
+The handler read the token's descendants from the controller's audit log. Without a controller, the revocation began after 10 s, and never if its client
+disconnected first.
+
+The next version appended the revocation after at most 1 s, and those of the descendants later. A disconnect between the two steps then left the
+descendants valid, and a descendant could revoke its creator while the controllers paused.
 
 ## Fix
 
-With the admin token, the handler appends first. With a tenant's token, it waits at most 1 s for the audit log, to refuse a caller that is a descendant, and finishes
-the read after the append. The `outcome_unknown` error advises the admin token, because a token that revoked itself cannot repeat the request.
+The second step is gone. A revocation is one record, in which the catalog also checks that the caller is no descendant. That of a token whose descendants may
+not record it is refused.
 
 ## Rejected options
 
-Appending first for every caller would always let a token of 0.1.0 revoke its creator, and so itself.
+A spawned task survives a disconnect, but not a crash of the query node.
 
 ## Tests
 
-`revoke_descendants_from_the_audit_log` in the upgrade tests.
+`revoke_only_tokens_whose_descendants_are_known` in the upgrade tests.
 
 ## Cost
 
-If the read takes over 1 s, such a descendant is not refused, and is revoked with its creator. Without a controller, the response still waits for the read's timeout.
-
-A model tester of this fix found two open cases. A disconnect between the two steps leaves the descendants valid
-(`interrupted_revocation_spares_descendants.py`), and a descendant can revoke its creator while the controllers pause (`controller_pause_permits_creator_revocation.py`).
+Without a controller, the revocation of a token from before the upgrade gets 503. `token rotate` still works then.

@@ -27,8 +27,4 @@ Storing ranges leaves scattered writes unlimited. Charging the entries to `max_s
 
 A query node that has not seen the commits of a fork without a list cannot share its parent's cached pages. This was not timed.
 
-## Still open
-
-Each commit that changes a database's size keeps an entry in memory for the retention period, as `expect_failure_growing_commits_exhaust_log_memory` shows.
-A read at that position needs the entry, so it cannot be dropped, and a limit would refuse the ordinary commits of a growing database for days.
-The sizes have to move to the storage nodes. That was not attempted.
+[Commits that grow a database](bug-growing-commits-exhaust-log-memory.md) had a similar effect.

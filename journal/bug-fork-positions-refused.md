@@ -57,3 +57,6 @@ A name that a client chose counts as reused before the upgrade from 0.1.0, which
 ones, and before an overflow. So does a deleted branch's own name after 1,024 other releases. In the first two cases the information does not exist, and
 resolving the position could give a wrong answer. The others need memory for each name. The data stays readable at the fork point or the last commit.
 The `expect_failure_unused_name_*` tests show the upgrade and the overflow.
+
+A second review considered a fixed table of upper bounds, indexed by the name's hash. It only moves the overflow: 500 jobs a second release 130 million
+names in the default retention period, and an exact answer needs memory for each. It was not built.

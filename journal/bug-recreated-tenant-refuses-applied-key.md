@@ -6,4 +6,9 @@
 
 **Cause.** The successor inherits the stored refusal, and the lookup finds that before the predecessor's outcome.
 
-**Open.** No fix has been tried. `tests/known_issues/recreated_tenant_refuses_applied_key.py` shows it.
+**Fix.** The lookup continues past an inherited refusal, and returns it only if no former tenant has another outcome. Filtering the keys when the
+successor is created lost, because the creation would then depend on the predecessors' partitions.
+
+**Test.** `keep_an_applied_outcome_after_a_refusal_and_the_reuse_of_the_name` in the REST tests.
+
+**Cost.** A request with such a key takes one more lookup for each partition of a former tenant.

@@ -25,6 +25,10 @@ and the manual says that a position refers to the name's current branch. A token
 
 Refusing those positions breaks that undo, and the purpose of an undelete. Moving a head fork's `fork_lsn` past the deletion leaves forks at an explicit LSN.
 
+A second review considered an alias: refuse P, and serve the fork point under the LSN of the fork's own record. But a fork at P has `fork_lsn` P, and `fork_lsn` is
+readable. So these two promises alone require the second answer. The alias would also have to replace P in `head_lsn`, `Pagefork-Lsn` and the history, and a job that
+commits at P, forks under its usual name and reads the fork at P would fail from its second run on.
+
 ## Tests
 
 `refuse_positions_of_another_timeline_between_a_deletion_and_its_undelete` in the catalog's tests.

@@ -1,6 +1,6 @@
 # Revoking a token of 0.1.0 spared the tokens that it had created
 
-The manual admitted it, and a model tester of the known issues reproduced it. It is fixed only in part.
+The manual admitted it, and a model tester of the known issues reproduced it.
 
 ## Symptom
 
@@ -12,27 +12,28 @@ Those tokens record no creator, and look like tokens that the admin token create
 
 ## Fix
 
-The token that a tenant's creation or rotation returns has a computable ID. Its revocation is refused, with the advice to rotate, if its generation began under
-the first rules version. The catalog cannot tell 0.1.0 from 35b8736, so this covers both.
+A revocation is one record, and succeeds only if it is certain to end every descendant. Otherwise it changes nothing, and advises a rotation.
 
-For any other token of such a generation, the query node reads the audit log, where 0.1.0 recorded each new token's ID and creator. It revokes the token, and then
-its descendants. Tokens that a `fork` token created share its ID, and always ended with it.
+| Token of a tenant that has not rotated since the upgrade | Revocation |
+|---|---|
+| Created after the upgrade. Its ID has a separate generation | Applies, without the controller too |
+| Older, and its audit event shows `read`, `write` or `fork`. What a `fork` token creates shares its ID | Applies. It gets 503 without the controller |
+| Any other: it has tenant scope, or its event is lost | 400 |
 
-The bug remains if such an event is missing: the log evicts beyond 50,000 events, and 0.1.0 lost those that a dying query node had not delivered. No exact fix exists
-for that. The stored state and the token are then the same as if the administrator had created it, and the revoked ID shows neither a scope nor an age.
+The catalog cannot tell 0.1.0 from 35b8736, so this covers both. Reading the code showed two more cases. A tenant that 0.1.0 restored from a backup has a
+random generation, and was taken for a rotated one. Repeating a revocation of 0.1.0 returned 204, although its descendants were valid.
 
 ## Rejected options
 
-Ending every token without a creator silently stops the applications whose tokens the administrator created. Refusing every revocation in such a generation
+The first fix looked up the descendants in the audit log, and revoked them in a second step. It missed those whose events were lost, and
+[could be interrupted](bug-controller-outage-delays-revocation.md). One record with all their IDs would have ended only the latter.
+Ending every token without a creator silently stops the applications whose tokens the administrator created. Refusing every revocation of an older token
 keeps leaked `read` and `write` tokens valid, although their revocation is complete.
 
 ## Tests
 
-`token_rotation::refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown` in the catalog's tests, and `revoke_descendants_from_the_audit_log` in the upgrade tests.
-`tests/known_issues/revocation_spares_old_descendants.py` shows the rest.
+`token_rotation.rs` in the catalog's tests, and `revoke_only_tokens_whose_descendants_are_known` in the upgrade tests. None has a restored tenant of 0.1.0.
 
 ## Cost
 
-Such a token can be ended only by the administrator's `token rotate`. The catalog has a new record.
-Every revocation takes one more request to the log. Until an upgraded tenant's first rotation, it also reads the tenant's audit events. Without the controller it
-[revokes the token itself](bug-controller-outage-delays-revocation.md), and returns `outcome_unknown`. A new token's audit event has the field `creator_count`.
+Only the administrator's `token rotate` ends a token of the last row. Every revocation takes one more request to the log. The catalog's rules have version 4.

@@ -4,12 +4,11 @@
 
 **Cause.** The reserve admitted a tenant up to its free part, so each burst halved that part.
 
-**Fix.** A further eighth of the limit admits a tenant whose outcomes are at most 1/64 of the remaining bytes. A constant share for each
-tenant lost, because its total grows with the number of tenants.
+**Fix.** A further eighth of the limit admits a tenant whose outcomes are at most 1/64 of the remaining bytes. Bursts of 400 tenants still exhausted
+that, as they would any shared reserve, and eviction would let a retry apply twice. So each tenant may also keep 8 KiB, whatever the others use.
+That option had lost at first, because its total grows with the number of tenants. But so does the rest of the catalog, and only the administrator creates tenants.
 
-**Cost.** Outcomes can occupy a further eighth of their limit.
+**Cost.** Outcomes can occupy a further eighth of their limit, and 8 KiB for each tenant. While the shared memory is used up, a tenant gets the
+documented 429 after about 30 forks and their deletions in ten minutes.
 
-**Open.** Bursts of hundreds of tenants of one partition within ten minutes still exhaust the reserve, because memory is bounded and eviction
-would let a retry apply twice. `expect_failure_admit_a_new_tenant_after_bursts_of_400_tenants` shows it.
-
-**Test.** `admit_a_new_tenant_after_bursts_of_32_tenants` in the catalog's tests.
+**Tests.** `admit_a_new_tenant_after_bursts_of_32_tenants` and `admit_a_new_tenant_after_bursts_of_400_tenants` in the catalog's tests.

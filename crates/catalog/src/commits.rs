@@ -89,6 +89,9 @@ impl Tenant {
         if !may_use_storage_reserve || context.rules_version >= RulesVersion::V3 {
             self.check_database_size(base_attributes, attributes, may_use_storage_reserve)?;
         }
+        if attributes != base_attributes && context.rules_version >= RulesVersion::V4 {
+            self.check_head_index_size(may_use_storage_reserve)?;
+        }
         let written_bytes = pages.as_bytes().len() as u64;
         let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
         self.charge_storage(written_bytes, may_use_storage_reserve, context.rules_version)?;

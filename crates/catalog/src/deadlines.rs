@@ -23,6 +23,8 @@ pub(crate) enum Deadline {
     AdvanceRetention,
     ForgetIdempotencyKey(u64),
     ReleasePin(PinId),
+    /// See `outages.rs`.
+    ProbeLog,
 }
 
 impl Tenant {
@@ -31,8 +33,16 @@ impl Tenant {
     }
 
     pub(crate) fn apply_next_deadline(&mut self, context: &mut ApplyContext) {
-        let (_, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
+        let (time, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
+        if let Deadline::ProbeLog
+        | Deadline::AdvanceRetention
+        | Deadline::ReleaseLease(_)
+        | Deadline::ReleasePin(_) = deadline
+        {
+            self.detect_outage(time, context.now);
+        }
         match deadline {
+            Deadline::ProbeLog => {}
             Deadline::PurgeBranch(timeline_id) => self.expire_branch(timeline_id, context),
             Deadline::RemoveTimeline(timeline_id) => {
                 self.remove_unread_timelines(timeline_id, context);
@@ -47,8 +57,8 @@ impl Tenant {
             }
             Deadline::PurgeTenant => self.lifecycle = Lifecycle::Purged,
             Deadline::AbortStage(stage_id) => self.abort_stage(stage_id, context),
-            Deadline::ReleaseLease(lease_id) => self.release_lease(lease_id),
-            Deadline::ReleasePin(pin_id) => self.release_pin(pin_id),
+            Deadline::ReleaseLease(lease_id) => self.expire_lease(lease_id, context.now),
+            Deadline::ReleasePin(pin_id) => self.expire_pin(pin_id, context.now),
             Deadline::AdvanceRetention => self.advance_retention(context.now),
             Deadline::ForgetIdempotencyKey(key) => drop(self.idempotent_outcomes.remove(&key)),
         }

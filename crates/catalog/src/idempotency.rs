@@ -12,7 +12,7 @@ use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::{Principal, TokenScope},
 };
-use pagefork_types::{Result, TenantId, Timestamp, codec, ensure, error};
+use pagefork_types::{Result, TenantId, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Effects, RecordCommand, RulesVersion, access::require_admin};
@@ -24,6 +24,8 @@ const OUTCOME_OVERHEAD_BYTES: u64 = 88;
 const MIN_MEMORY_LIMIT_BYTES: u64 = 256 << 10;
 /// Holds the outcomes of 500 forks and 500 deletions a second.
 const BRANCH_JOB_MEMORY_BYTES: u64 = 96 << 20;
+/// Other tenants cannot take this from a tenant. Only the administrator can raise its total, by creating tenants.
+const GUARANTEED_TENANT_BYTES: u64 = 8 << 10;
 const MAX_EXPIRIES_PER_ENTRY: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -126,17 +128,8 @@ impl OutcomeStore {
         for (principal, IdempotencyKey { key_hash, request_hash }) in keys {
             let key = compute_key(principal, key_hash);
             if self.get_outcome(tenant_id, key) == Ok(None) {
-                let result = Err(error!(
-                    PreconditionFailed,
-                    "this Idempotency-Key was refused while the tenant did not exist; use a new key"
-                ));
-                self.add_outcome(
-                    tenant_id,
-                    key,
-                    &StoredOutcome { request_hash, result },
-                    None,
-                    now,
-                );
+                let outcome = StoredOutcome::create_tenant_refusal(request_hash);
+                self.add_outcome(tenant_id, key, &outcome, None, now);
             }
         }
     }
@@ -186,8 +179,9 @@ impl OutcomeStore {
 impl Catalog {
     pub fn find_outcome(&self, request: &FindOutcome) -> Result<OutcomeLookup> {
         let (store, key) = (&self.outcomes, compute_key(request.principal, request.key_hash));
-        let outcome =
-            request.tenant_ids.iter().find_map(|&id| store.get_outcome(id, key).transpose());
+        let outcome = (request.tenant_ids.iter())
+            .filter_map(|&id| store.get_outcome(id, key).transpose())
+            .min_by_key(|outcome| outcome.as_ref().is_ok_and(StoredOutcome::is_tenant_refusal));
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
             .map(|(&(_, predecessor_id), _)| predecessor_id);
@@ -292,7 +286,9 @@ impl Catalog {
         // Each burst halves `free_bytes`, so a further eighth of the limit is allocated in small shares.
         let min_share_bytes = (max_bytes / 8 * 3).saturating_sub(low_usage_bytes) / 64;
         ensure!(
-            tenant_bytes <= free_bytes.max(min_share_bytes),
+            tenant_bytes <= free_bytes.max(min_share_bytes)
+                || (self.rules_version >= RulesVersion::V4
+                    && tenant_bytes <= GUARANTEED_TENANT_BYTES),
             QuotaExceeded,
             "the tenant's requests with an Idempotency-Key of the last ten minutes occupy {tenant_bytes} bytes, \
              and its log partition has no memory for more; retry later"

@@ -53,12 +53,15 @@ impl Tenant {
             attributes: position.attributes,
             is_writable: is_head && has_permission(request.principal, branch, Permission::Write),
             is_protected: matches!(branch.state, BranchState::Protected),
+            needs_lease: self.is_in_grace_period(timeline, position.lsn, now),
         })
     }
 
     pub fn describe_tenant(&self, principal: Principal) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
         require_tenant_scope(principal)?;
-        Ok((self.get_info(), self.list_segments_changed_after(Lsn::ZERO)))
+        let info =
+            TenantInfo { token_generation: self.get_issuing_generation(), ..self.get_info() };
+        Ok((info, self.list_segments_changed_after(Lsn::ZERO)))
     }
 
     pub fn get_branch(&self, principal: Principal, name: &str) -> Result<BranchInfo> {

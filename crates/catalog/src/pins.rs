@@ -119,14 +119,20 @@ impl Tenant {
         self.release_pin(pin_id);
         if action != PinAction::Release {
             pin.expires_at = context.now + PIN_DURATION;
-            self.deadlines.insert((pin.expires_at, Deadline::ReleasePin(pin_id)));
+            self.schedule_expiry(pin.expires_at, Deadline::ReleasePin(pin_id), context.now);
             self.pins.insert(pin_id, pin);
             self.retention.increment_version();
         }
         Ok(RecordOutcome::Done)
     }
 
-    pub(crate) fn release_pin(&mut self, pin_id: PinId) {
+    pub(crate) fn expire_pin(&mut self, pin_id: PinId, now: Timestamp) {
+        let Some(time) = self.get_postponed_time(now) else { return self.release_pin(pin_id) };
+        self.pins[&pin_id].expires_at = time;
+        self.schedule_expiry(time, Deadline::ReleasePin(pin_id), now);
+    }
+
+    fn release_pin(&mut self, pin_id: PinId) {
         if let Some(pin) = self.pins.remove(&pin_id) {
             self.retention.increment_version();
             self.deadlines.remove(&(pin.expires_at, Deadline::ReleasePin(pin_id)));

@@ -22,6 +22,9 @@ const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
 const MAX_REVOKED_TOKEN_COUNT: usize = 1_000_000;
 /// Beyond its storage quota, a tenant can write this much plus twice its storage to delete data.
 const MIN_STORAGE_RESERVE_BYTES: u64 = 64 << 20;
+/// A tenant's `HeadIndex` may have this size, or its share of `max_storage_bytes` if that is more.
+const MIN_HEAD_INDEX_LIMIT_BYTES: u64 = 64 << 20;
+const STORAGE_BYTES_PER_HEAD_INDEX_BYTE: u64 = 1 << 16;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct StorageAccount {
@@ -62,6 +65,36 @@ impl Tenant {
     }
 
     pub fn get_storage_state(&self) -> StorageState {
+        match self.get_page_storage_state() {
+            _ if !self.has_head_index_capacity(true) => StorageState::ReserveExhausted,
+            StorageState::WithinQuota if !self.has_head_index_capacity(false) => {
+                StorageState::QuotaReached
+            }
+            state => state,
+        }
+    }
+
+    fn has_head_index_capacity(&self, may_use_reserve: bool) -> bool {
+        let max_bytes = (self.settings.quota.max_storage_bytes / STORAGE_BYTES_PER_HEAD_INDEX_BYTE)
+            .max(MIN_HEAD_INDEX_LIMIT_BYTES);
+        let reserve_bytes = if may_use_reserve { max_bytes / 8 } else { 0 };
+        self.retention.head_index.charged_bytes < max_bytes + reserve_bytes
+    }
+
+    /// A PostgreSQL tenant's query node refuses statements instead, by `get_storage_state`.
+    pub(crate) fn check_head_index_size(&self, may_use_reserve: bool) -> Result<()> {
+        ensure!(
+            self.engine != Engine::Sqlite || self.has_head_index_capacity(may_use_reserve),
+            StorageQuotaExceeded,
+            "the tenant's history of size and schema changes occupies {} bytes, the most that its quota \
+             max_storage_bytes={} allows; lower retention_seconds, or purge branches",
+            self.retention.head_index.charged_bytes,
+            self.settings.quota.max_storage_bytes
+        );
+        Ok(())
+    }
+
+    fn get_page_storage_state(&self) -> StorageState {
         if self.get_storage_bytes() < self.settings.quota.max_storage_bytes {
             StorageState::WithinQuota
         } else if self.storage.used_reserve_bytes < self.get_reserve_bytes() {

@@ -5,7 +5,10 @@
 //! a position stays readable until the commit that superseded it leaves the window, however old the
 //! position itself is, and the catalog needs no list of all commits.
 
-use std::{collections::VecDeque, ops::Bound, time::Duration};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
 use imbl::OrdMap;
 use pagefork_protocol::{
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     RulesVersion, Tenant,
     deadlines::Deadline,
+    head_index::{HeadEntry, HeadIndex},
     timelines::{ForkPoint, Timeline},
 };
 
@@ -38,15 +42,20 @@ pub(crate) struct RetentionState {
     has_open_epoch: bool,
     /// The time of the pending `Deadline::AdvanceRetention`.
     deadline: Option<Timestamp>,
-    /// The head that a commit superseded, for a timeline's first commit in an epoch and for every
-    /// commit that changed the attributes.
+    /// Empty, except in a snapshot from before format version 4. See `head_index`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     superseded_heads: OrdMap<(TimelineId, Lsn), (Lsn, TimelineAttributes)>,
-    /// The keys of `superseded_heads`, by LSN.
+    /// The first entry of each timeline in `head_index`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     commit_timelines: OrdMap<Lsn, TimelineId>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     leases: OrdMap<LeaseId, Lease>,
+    /// Has a timeline's first commit in each epoch, and every commit that changed the attributes.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub head_index: HeadIndex,
+    /// No epoch, lease or pin expires before it. `None` before `RulesVersion::V4`. See `outages.rs`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub min_expiry_time: Option<Timestamp>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -54,9 +63,33 @@ struct Lease {
     timeline_id: TimelineId,
     lsn: Lsn,
     expires_at: Timestamp,
+    /// The lease counts in its timeline's `child_count`, so it outlives the branch.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    is_export: bool,
 }
 
 impl RetentionState {
+    pub fn new(rules_version: RulesVersion) -> Self {
+        let min_expiry_time = (rules_version >= RulesVersion::V4).then_some(Timestamp(0));
+        Self { min_expiry_time, ..Self::default() }
+    }
+
+    /// Moves `superseded_heads` into `head_index`, whose blocks then depend only on its entries.
+    pub fn rebuild_head_index(&mut self) {
+        let timeline_ids: BTreeSet<_> = self.commit_timelines.values().copied().collect();
+        let legacy_heads = std::mem::take(&mut self.superseded_heads);
+        let previous_index = std::mem::take(&mut self.head_index);
+        self.commit_timelines.clear();
+        for id in timeline_ids {
+            let entries: Vec<_> = (legacy_heads.range((id, Lsn::ZERO)..(id, Lsn::MAX)))
+                .map(|(&(_, lsn), &head)| (lsn, head))
+                .chain(previous_index.list_entries(id, Lsn::MAX))
+                .collect();
+            self.commit_timelines.extend(entries.first().map(|&(lsn, _)| (lsn, id)));
+            self.head_index.insert_blocks(id, &entries);
+        }
+    }
+
     pub fn increment_version(&mut self) {
         self.version += 1;
     }
@@ -66,8 +99,8 @@ impl RetentionState {
     }
 
     pub fn remove_history(&mut self, timeline_id: TimelineId) {
-        while let Some((lsn, _)) = self.find_next_commit(timeline_id, Lsn::ZERO) {
-            self.superseded_heads.remove(&(timeline_id, lsn));
+        if let Some((lsn, _)) = self.find_next_commit(timeline_id, Lsn::ZERO) {
+            self.head_index.remove_entries(timeline_id, Lsn::MAX);
             self.commit_timelines.remove(&lsn);
         }
     }
@@ -81,23 +114,13 @@ impl RetentionState {
         &self,
         timeline_id: TimelineId,
         end_lsn: Lsn,
-    ) -> impl DoubleEndedIterator<Item = (Lsn, (Lsn, TimelineAttributes))> {
-        let commits = self.superseded_heads.range((timeline_id, Lsn::ZERO)..(timeline_id, end_lsn));
-        commits.map(|(&(_, commit_lsn), &head)| (commit_lsn, head))
+    ) -> impl DoubleEndedIterator<Item = HeadEntry> {
+        self.head_index.list_entries(timeline_id, end_lsn)
     }
 
     /// Returns the first recorded commit after `lsn`, with the head that it superseded.
-    pub fn find_next_commit(
-        &self,
-        timeline_id: TimelineId,
-        lsn: Lsn,
-    ) -> Option<(Lsn, (Lsn, TimelineAttributes))> {
-        let bounds =
-            (Bound::Excluded((timeline_id, lsn)), Bound::Included((timeline_id, Lsn::MAX)));
-        self.superseded_heads
-            .range(bounds)
-            .next()
-            .map(|(&(_, commit_lsn), &head)| (commit_lsn, head))
+    pub fn find_next_commit(&self, timeline_id: TimelineId, lsn: Lsn) -> Option<HeadEntry> {
+        self.head_index.find_next_entry(timeline_id, lsn)
     }
 }
 
@@ -124,8 +147,10 @@ impl Tenant {
             || base_lsn <= self.retention.last_closed_lsn
             || base_attributes != attributes
         {
-            self.retention.superseded_heads.insert((timeline_id, lsn), (base_lsn, base_attributes));
-            self.retention.commit_timelines.insert(lsn, timeline_id);
+            if !self.retention.head_index.has_entries(timeline_id) {
+                self.retention.commit_timelines.insert(lsn, timeline_id);
+            }
+            self.retention.head_index.append_entry(timeline_id, (lsn, (base_lsn, base_attributes)));
         }
         self.time_index.add_entry(now, lsn);
         if !std::mem::replace(&mut self.retention.has_open_epoch, true) {
@@ -145,15 +170,43 @@ impl Tenant {
             self.retention.last_closed_lsn = self.last_lsn;
         }
         let window = self.get_retention_period() + RETENTION_GRACE_PERIOD;
+        let min_expiry_time = self.retention.min_expiry_time.unwrap_or_default();
+        let get_expiry_time = |end_time: Timestamp| (end_time + window).max(min_expiry_time);
         while let Some((_, cutoff_lsn)) =
-            self.retention.epochs.pop_front_if(|(end_time, _)| *end_time + window <= now)
+            self.retention.epochs.pop_front_if(|(end_time, _)| get_expiry_time(*end_time) <= now)
         {
             self.retention.cutoff_lsn = cutoff_lsn;
             self.advance_cutoff(cutoff_lsn);
         }
-        self.schedule_retention(
-            self.retention.epochs.front().map(|&(end_time, _)| end_time + window),
-        );
+        let expiry_time = self.retention.epochs.front().map(|&(time, _)| get_expiry_time(time));
+        self.schedule_retention(expiry_time);
+        if let Some(time) = expiry_time {
+            self.schedule_probes(time, now);
+        }
+    }
+
+    pub(crate) fn enable_outage_detection(&mut self, now: Timestamp) {
+        self.retention.min_expiry_time = Some(Timestamp(0));
+        if let Some(time) = self.retention.deadline {
+            self.schedule_probes(time, now);
+        }
+    }
+
+    /// Returns whether the commit that superseded the retained position `lsn` has left the window.
+    pub(crate) fn is_in_grace_period(&self, timeline: &Timeline, lsn: Lsn, now: Timestamp) -> bool {
+        if lsn >= timeline.get_head_lsn() || lsn == timeline.link.fork_lsn {
+            return false;
+        }
+        (self.retention.epochs.iter())
+            .take_while(|&&(end_time, _)| end_time + self.get_retention_period() <= now)
+            .last()
+            .is_some_and(|&(_, cutoff_lsn)| lsn < self.compute_retained_from(timeline, cutoff_lsn))
+    }
+
+    /// Returns the timeline's head as of `cutoff_lsn`, which is the end of an epoch.
+    fn compute_retained_from(&self, timeline: &Timeline, cutoff_lsn: Lsn) -> Lsn {
+        let next_commit = self.retention.find_next_commit(timeline.link.id, cutoff_lsn);
+        next_commit.map_or(timeline.get_head_lsn(), |(_, (base_lsn, _))| base_lsn)
     }
 
     fn schedule_retention(&mut self, time: Option<Timestamp>) {
@@ -170,11 +223,12 @@ impl Tenant {
             && lsn <= cutoff_lsn
         {
             self.retention.commit_timelines.remove(&lsn);
-            self.retention.superseded_heads.remove(&(timeline_id, lsn));
+            self.retention.head_index.remove_entries(timeline_id, cutoff_lsn);
             let next_commit = self.retention.find_next_commit(timeline_id, cutoff_lsn);
-            let timeline = self.get_timeline_mut(timeline_id);
-            timeline.get_commits_mut().retained_from =
-                next_commit.map_or(timeline.get_head_lsn(), |(_, (base_lsn, _))| base_lsn);
+            self.retention.commit_timelines.extend(next_commit.map(|(lsn, _)| (lsn, timeline_id)));
+            let retained_from =
+                self.compute_retained_from(&self.timelines[&timeline_id], cutoff_lsn);
+            self.get_timeline_mut(timeline_id).get_commits_mut().retained_from = retained_from;
         }
     }
 
@@ -252,17 +306,18 @@ impl Tenant {
         Ok(lsn.clamp(min_lsn, timeline.get_head_lsn()))
     }
 
-    /// A lease ends with its branch.
+    /// A lease ends with its branch, unless `is_export`.
     pub(crate) fn set_lease(
         &mut self,
         lease_id: LeaseId,
         timeline_id: TimelineId,
         lsn: Lsn,
         duration: Duration,
+        is_export: bool,
         now: Timestamp,
     ) -> Result<RecordOutcome> {
         if duration.is_zero() {
-            self.release_lease(lease_id);
+            self.release_lease(lease_id, now);
             return Ok(RecordOutcome::Done);
         }
         let is_renewal = self
@@ -270,26 +325,46 @@ impl Tenant {
             .leases
             .get(&lease_id)
             .is_some_and(|lease| (lease.timeline_id, lease.lsn) == (timeline_id, lsn));
-        let timeline =
-            self.timelines.get(&timeline_id).filter(|timeline| timeline.branch.is_some());
+        let timeline = self
+            .timelines
+            .get(&timeline_id)
+            .filter(|timeline| is_export || timeline.branch.is_some());
         ensure!(
             lsn <= self.last_lsn
                 && timeline.is_some_and(|timeline| is_renewal || timeline.is_retained(lsn)),
             PositionNotRetained,
             "lsn={lsn} of timeline_id={timeline_id} is not retained"
         );
-        self.release_lease(lease_id);
-        let lease = Lease { timeline_id, lsn, expires_at: now + duration };
+        if is_export {
+            self.get_timeline_mut(timeline_id).child_count += 1;
+        }
+        self.release_lease(lease_id, now);
+        let lease = Lease { timeline_id, lsn, expires_at: now + duration, is_export };
         self.retention.leases.insert(lease_id, lease);
         self.retention.increment_version();
-        self.deadlines.insert((lease.expires_at, Deadline::ReleaseLease(lease_id)));
+        self.schedule_expiry(lease.expires_at, Deadline::ReleaseLease(lease_id), now);
         Ok(RecordOutcome::Done)
     }
 
-    pub(crate) fn release_lease(&mut self, lease_id: LeaseId) {
+    pub(crate) fn expire_lease(&mut self, lease_id: LeaseId, now: Timestamp) {
+        let Some(time) = self.get_postponed_time(now) else {
+            return self.release_lease(lease_id, now);
+        };
+        self.retention.leases[&lease_id].expires_at = time;
+        self.schedule_expiry(time, Deadline::ReleaseLease(lease_id), now);
+    }
+
+    fn release_lease(&mut self, lease_id: LeaseId, now: Timestamp) {
         if let Some(lease) = self.retention.leases.remove(&lease_id) {
             self.retention.increment_version();
             self.deadlines.remove(&(lease.expires_at, Deadline::ReleaseLease(lease_id)));
+            if lease.is_export {
+                let timeline = self.get_timeline_mut(lease.timeline_id);
+                timeline.child_count -= 1;
+                if timeline.child_count == 0 && timeline.branch.is_none() {
+                    self.deadlines.insert((now, Deadline::RemoveTimeline(lease.timeline_id)));
+                }
+            }
         }
     }
 
@@ -305,9 +380,11 @@ impl Tenant {
         });
         let leases = (self.retention.leases.values())
             .filter(|lease| {
-                self.timelines
-                    .get(&lease.timeline_id)
-                    .is_some_and(|timeline| timeline.branch.is_some())
+                lease.is_export
+                    || self
+                        .timelines
+                        .get(&lease.timeline_id)
+                        .is_some_and(|timeline| timeline.branch.is_some())
             })
             .map(|lease| (lease.timeline_id, lease.lsn))
             .chain(self.list_replay_bases());

@@ -155,7 +155,7 @@ impl Tenant {
             restorable_branches: OrdSet::new(),
             stages: OrdMap::new(),
             segments: Segments::default(),
-            retention: RetentionState::default(),
+            retention: RetentionState::new(context.rules_version),
             time_index: TimeIndex::default(),
             deadlines: OrdSet::new(),
             token_generation: 0,
@@ -215,7 +215,9 @@ impl Tenant {
                 | Record::LegacyCreateTenant { .. }
                 | Record::DeleteTenant { .. }
                 | Record::RestoreTenant { .. }
-        ) {
+        ) || (context.rules_version >= RulesVersion::V4
+            && matches!(record, Record::SetLease { .. } | Record::SetExportLease { .. }))
+        {
             require_admin(principal)?;
         } else if self.settings.is_restoring && record.is_part_of_restore() {
             self.check_is_live()?;
@@ -262,7 +264,7 @@ impl Tenant {
             Record::CreateTenant { .. } | Record::LegacyCreateTenant { .. } => {
                 Ok(RecordOutcome::Tenant(self.get_info().into()))
             }
-            Record::UpdateTenant(update) => self.update_settings(principal, update, context.now),
+            Record::UpdateTenant(update) => self.update_settings(principal, update, context),
             Record::DeleteTenant { directory_version, purge } => {
                 Ok(self.delete_tenant(directory_version, purge, context.now))
             }
@@ -307,13 +309,15 @@ impl Tenant {
                 self.abort_stage(stage_id, context);
                 Ok(RecordOutcome::Done)
             }
-            Record::SetLease { lease_id, timeline_id, lsn, duration_seconds } => {
+            Record::SetLease { lease_id, timeline_id, lsn, duration_seconds }
+            | Record::SetExportLease { lease_id, timeline_id, lsn, duration_seconds } => {
                 require_admin(principal)?;
                 self.set_lease(
                     lease_id,
                     timeline_id,
                     lsn,
                     Duration::from_secs(duration_seconds.into()),
+                    matches!(record, Record::SetExportLease { .. }),
                     context.now,
                 )
             }
@@ -346,7 +350,7 @@ impl Tenant {
                 Err(error!(InvalidArgument, "only the partition applies this record"))
             }
             Record::RevokeInitialToken { token_id } => {
-                self.check_descendants_are_known(token_id)?;
+                self.check_descendants_are_known(token_id, context.rules_version)?;
                 self.dispatch_record(principal, Record::RevokeToken { token_id }, context)
             }
             Record::RevokeToken { token_id } => {
@@ -380,6 +384,7 @@ impl Tenant {
         let Some((id, _)) = principal.get_token() else { return Ok(()) };
         let is_revoked = id.get_generation() < self.token_generation
             || (id.get_generation() > self.token_generation
+                && id.get_generation() != self.get_issuing_generation()
                 && (self.is_token_generation_latest || self.last_restore.is_some()))
             || self.revoked_tokens.contains(&id);
         ensure!(!is_revoked, Unauthenticated, "the token has been revoked");
@@ -395,7 +400,7 @@ impl Tenant {
         &mut self,
         principal: Principal,
         update: TenantSettingsUpdate,
-        now: Timestamp,
+        context: &ApplyContext,
     ) -> Result<RecordOutcome> {
         require_admin(principal)?;
         let settings = TenantSettings {
@@ -407,8 +412,11 @@ impl Tenant {
             is_restoring: false,
         };
         validate_settings(&settings)?;
+        if settings.retention_seconds < self.settings.retention_seconds {
+            self.postpone_expiries(context.now);
+        }
         self.settings = settings;
-        self.advance_retention(now);
+        self.advance_retention(context.now);
         Ok(RecordOutcome::Tenant(self.get_info().into()))
     }
 

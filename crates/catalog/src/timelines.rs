@@ -1,6 +1,6 @@
 //! The timeline tree, and the branches that name its nodes.
 //!
-//! Invariant: a timeline exists while it has a live or restorable branch, a child, or a pending
+//! Invariant: a timeline exists while it has a live or restorable branch, a child, an export's lease, or a pending
 //! `Deadline::RemoveTimeline`.
 
 use std::sync::Arc;
@@ -34,6 +34,7 @@ pub(crate) struct Timeline {
     pub link: TimelineLink,
     pub created_at: Timestamp,
     pub fork_attributes: TimelineAttributes,
+    /// Includes the leases of exports.
     pub child_count: u32,
     /// `None` until the first commit, undelete or ambiguous range, which keeps an idle branch small.
     commits: Option<Box<CommitState>>,

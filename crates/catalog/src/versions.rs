@@ -39,6 +39,11 @@ pub enum RulesVersion {
     /// - A commit that may use the storage reserve has a limit on the database's size.
     /// - A fork's authorization precedes its quota check.
     V3,
+    /// - A tenant with tokens of 0.1.0 issues new ones in a separate generation.
+    /// - Each tenant may keep a minimum of outcomes, even if its partition's memory for them is used up.
+    /// - A tenant's history of sizes has a limit.
+    /// - A log outage or a shorter retention period postpones the cutoff and the expiry of leases and pins.
+    /// - A restorable tenant's leases can be renewed.
     V4,
 }
 
@@ -54,6 +59,11 @@ impl Catalog {
         if format_version < 2 {
             catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
                 tenant.index_restorable_timelines();
+            });
+        }
+        if format_version < 4 {
+            catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
+                tenant.retention.rebuild_head_index();
             });
         }
         Ok(catalog)
@@ -79,6 +89,12 @@ impl Catalog {
                 tenant.charge_all_page_lists();
             });
             self.migrate_outcomes(effects);
+        }
+        if self.rules_version < RulesVersion::V4 && version >= RulesVersion::V4 {
+            // The block boundaries of a replica depend on the snapshot that it has decoded.
+            self.modify_all_tenants(effects, |tenant, _| tenant.retention.rebuild_head_index());
+            let time = self.get_time();
+            self.modify_all_tenants(effects, |tenant, _| tenant.enable_outage_detection(time));
         }
         self.rules_version = self.rules_version.max(version);
     }

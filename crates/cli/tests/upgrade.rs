@@ -7,9 +7,10 @@ use std::{
     env, fs,
     path::{Path, PathBuf},
     process::{Command, ExitCode},
-    time::Duration,
 };
 
+use aws_lc_rs::digest::{SHA256, digest};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use libtest_mimic::{Arguments, Completion, Failed, Trial};
 use pagefork_launcher::{Credentials, list_mark_directories, read_join_secret};
 use pagefork_node::get_cached_map;
@@ -22,7 +23,7 @@ use pagefork_test_support::{
     ClusterDirectory, LocalCluster, LocalClusterConfig, NodeRole, TEST_TIMEOUT, TestCluster,
     assert_contains, capture_output, create_client_command, use_single_nodes, wait_until,
 };
-use pagefork_types::FoundingId;
+use pagefork_types::{FoundingId, TenantId, TokenId, codec};
 
 const BINARY_PATH: &str = env!("CARGO_BIN_EXE_pagefork");
 const RELEASES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/releases");
@@ -89,8 +90,27 @@ async fn read_release_data(release_directory: PathBuf, engine: &str) -> Result<C
     Ok(Completion::Completed)
 }
 
-/// A token of 0.1.0 is like one that the admin token creates, and only its audit event names its creator.
-async fn revoke_descendants_from_the_audit_log() -> Result<(), Failed> {
+/// Returns the public ID and the value of the archive's token with `access`.
+async fn read_legacy_token(
+    admin: &ApiClient,
+    directory: &Path,
+    tenant: &str,
+    access: &str,
+) -> Result<(String, String), Failed> {
+    let token = fs::read_to_string(directory.join(format!("tokens/{tenant}.{access}")))?;
+    let payload = BASE64_URL_SAFE_NO_PAD.decode(token.split('.').nth(1).unwrap())?;
+    let claims: serde_json::Value = serde_json::from_slice(&payload)?;
+    let token_id = TokenId(claims["grant"]["tenant"]["id"].as_u64().unwrap());
+    let tenant_id = TenantId(admin.get_tenant(tenant).await?.id);
+    Ok((format_token_id(tenant_id, token_id), token.trim().to_owned()))
+}
+
+fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
+    let hash = digest(&SHA256, &codec::encode(&(tenant_id, token_id)));
+    format!("{:016x}{:08x}", token_id.0, u32::from_le_bytes(*hash.as_ref().first_chunk().unwrap()))
+}
+
+async fn revoke_only_tokens_whose_descendants_are_known() -> Result<(), Failed> {
     const TENANT: &str = "in-wal";
     let (_lock_file, directory) =
         extract_release_data(&Path::new(RELEASES_DIRECTORY).join("1f8eafa"))?;
@@ -98,22 +118,26 @@ async fn revoke_descendants_from_the_audit_log() -> Result<(), Failed> {
         LocalCluster::start(LocalClusterConfig::new(BINARY_PATH, directory.get_path())).await?;
     let description = cluster.get_description();
     let admin = ApiClient::new(&description.url, &description.admin_token)?;
+    let is_revoked = async |token: &str| {
+        let result = admin.with_token(token).unwrap().get_branch(TENANT, "main").await;
+        result.map_err(|error| assert_eq!(error.get_status(), Some(401))).is_err()
+    };
+
+    // Two tenant tokens of the archive's generation. The audit log has the event of only the first.
+    let tenant_id = TenantId(admin.get_tenant(TENANT).await?.id);
+    let legacy_ids = [1, 2].map(|index| format_token_id(tenant_id, TokenId::new(1, index << 16)));
     let request =
         CreateTokenRequest { access: TokenAccess::Tenant, branch: None, ttl_seconds: None };
-    let mut tokens = Vec::new();
-    for _ in 0..4 {
-        tokens.push(admin.create_token(TENANT, &request).await?);
-    }
-    let events = tokens.iter().zip(&tokens[1..]).map(|(creator, token)| AuditEvent {
+    let event = AuditEvent {
         time: Default::default(),
         actor_tenant_id: None,
-        actor: format!("token:{}", creator.id),
+        actor: "admin:0".into(),
         tenant: Some(TENANT.into()),
         action: format!("POST /v1/tenants/{TENANT}/tokens"),
-        detail: Some(serde_json::json!({ "id": token.id, "request": request }).to_string()),
+        detail: Some(serde_json::json!({ "id": legacy_ids[0], "request": request }).to_string()),
         outcome: "ok".into(),
-    });
-    let batch = AppendAuditEvents { batch_id: 1, events: events.collect() };
+    };
+    let batch = AppendAuditEvents { batch_id: 1, events: vec![event] };
     let mut controllers =
         description.nodes.iter().filter(|node| node.role == NodeRole::Controller).cycle();
     let append_events = async || {
@@ -122,28 +146,30 @@ async fn revoke_descendants_from_the_audit_log() -> Result<(), Failed> {
         rpc.call(address, &Ticketed { ticket, request: batch.clone() }, TEST_TIMEOUT).await.is_ok()
     };
     wait_until(append_events, TEST_TIMEOUT).await;
-
-    let refusal = admin.with_token(&tokens[3].token)?.revoke_token(TENANT, &tokens[1].id).await;
-    assert_contains(&refusal.unwrap_err().to_string(), "was created from that token");
-    admin.revoke_token(TENANT, &tokens[1].id).await?;
-    admin.with_token(&tokens[0].token)?.get_branch(TENANT, "main").await?;
-    for token in &tokens[1..] {
-        let result = admin.with_token(&token.token)?.get_branch(TENANT, "main").await;
-        assert_contains(&result.unwrap_err().to_string(), "revoked");
+    for id in legacy_ids {
+        let error = admin.revoke_token(TENANT, &id).await.unwrap_err();
+        assert_eq!(error.get_status(), Some(400));
+        assert_contains(&error.to_string(), "token rotate");
+    }
+    for access in ["read", "fork"] {
+        let (id, token) = read_legacy_token(&admin, directory.get_path(), TENANT, access).await?;
+        admin.revoke_token(TENANT, &id).await?;
+        assert!(is_revoked(&token).await);
     }
 
-    // The client disconnects before the 10 s timeout of a request to the controller.
-    let token = admin.create_token(TENANT, &request).await?;
+    let parent = admin.create_token(TENANT, &request).await?;
+    let owner = admin.with_token(&parent.token)?;
+    let child = owner.create_token(TENANT, &request).await?;
+    let (id, token) = read_legacy_token(&admin, directory.get_path(), TENANT, "write").await?;
     for node in description.nodes.iter().filter(|node| node.role == NodeRole::Controller) {
         cluster.kill_node(node.id).await;
     }
-    let (owner, client) = (admin.with_token(&tokens[0].token)?, admin.with_token(&token.token)?);
-    let _ =
-        tokio::time::timeout(Duration::from_secs(8), owner.revoke_token(TENANT, &token.id)).await;
-    let is_revoked = async || {
-        client.get_branch(TENANT, "main").await.is_err_and(|error| error.get_status() == Some(401))
-    };
-    wait_until(is_revoked, TEST_TIMEOUT).await;
+    assert_eq!(owner.revoke_token(TENANT, &id).await.unwrap_err().get_status(), Some(503));
+    assert!(!is_revoked(&token).await);
+    let refusal = admin.with_token(&child.token)?.revoke_token(TENANT, &parent.id).await;
+    assert_contains(&refusal.unwrap_err().to_string(), "was created from that token");
+    owner.revoke_token(TENANT, &parent.id).await?;
+    assert!(is_revoked(&parent.token).await && is_revoked(&child.token).await);
     cluster.stop().await;
     Ok(())
 }
@@ -181,8 +207,8 @@ fn main() -> ExitCode {
     let mut trials = vec![Trial::test("refuse_newer_data_directory", || {
         tokio::runtime::Runtime::new()?.block_on(refuse_newer_data_directory())
     })];
-    trials.push(Trial::test("revoke_descendants_from_the_audit_log", || {
-        tokio::runtime::Runtime::new()?.block_on(revoke_descendants_from_the_audit_log())
+    trials.push(Trial::test("revoke_only_tokens_whose_descendants_are_known", || {
+        tokio::runtime::Runtime::new()?.block_on(revoke_only_tokens_whose_descendants_are_known())
     }));
     let entries = fs::read_dir(RELEASES_DIRECTORY).expect("cannot list the releases");
     for entry in entries.map(Result::unwrap).filter(|entry| entry.path().is_dir()) {

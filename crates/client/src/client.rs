@@ -23,7 +23,7 @@ use crate::{
     page_cache::{PageCache, create_page_cache},
     quota::{Quotas, TenantQuota},
     recent_heads::RecentHeads,
-    renewal::Renewals,
+    renewal::{Renewals, SnapshotLease},
     request_ids::RequestIds,
     snapshot::SnapshotState,
     storage_reader::StorageReader,
@@ -113,8 +113,25 @@ impl Client {
     ) -> Result<Snapshot> {
         match position {
             Position::Head => self.look_up_head(branch, None).await,
-            _ => Box::pin(self.request_snapshot(branch, position, None)).await,
+            _ => {
+                let snapshot = Box::pin(self.request_snapshot(branch, position, None)).await?;
+                if snapshot.get_info().needs_lease {
+                    Box::pin(SnapshotLease::acquire_lease(&snapshot.0, false)).await?;
+                }
+                Ok(snapshot)
+            }
         }
+    }
+
+    /// Opens a snapshot that stays readable even if its branch expires or is purged.
+    pub async fn open_export_snapshot(
+        &self,
+        branch: &BranchAddress,
+        position: Position,
+    ) -> Result<Snapshot> {
+        let snapshot = self.open_snapshot(branch, position).await?;
+        SnapshotLease::acquire_lease(&snapshot.0, true).await?;
+        Ok(snapshot)
     }
 
     /// Waits up to `timeout` for the branch's write lock, then opens a snapshot of the head. Fails

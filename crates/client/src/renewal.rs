@@ -9,11 +9,12 @@ use std::{
 use pagefork_protocol::{
     lookup::{LOCK_LEASE_DURATION, ReleaseLock, RenewLock},
     record::{Record, STAGE_RENEWAL_INTERVAL},
+    retention::LeaseId,
     tenant::Principal,
 };
-use pagefork_types::{ErrorCode, StageId, TenantId};
+use pagefork_types::{Error, ErrorCode, Lsn, Result, StageId, TenantId, TimelineId};
 use parking_lot::Mutex;
-use tokio::time;
+use tokio::time::{self, Instant};
 
 use crate::{Client, lock::LockState, snapshot::SnapshotState};
 
@@ -42,7 +43,7 @@ impl Renewals {
         while let Some(renewals) = renewals.upgrade() {
             let snapshots = std::mem::take(&mut *renewals.new_snapshots.lock());
             for snapshot in snapshots.into_iter().filter(|snapshot| snapshot.strong_count() > 0) {
-                tokio::spawn(renew_lease(snapshot));
+                tokio::spawn(lease_after_delay(snapshot));
             }
             let locks = std::mem::take(&mut *renewals.new_locks.lock());
             for lock in locks.into_iter().filter(|lock| lock.strong_count() > 0) {
@@ -80,28 +81,68 @@ async fn renew_lock(lock: Weak<LockState>) {
     }
 }
 
-async fn renew_lease(snapshot: Weak<SnapshotState>) {
+async fn lease_after_delay(snapshot: Weak<SnapshotState>) {
     time::sleep(LEASE_DELAY).await;
-    let Some((client, tenant_id, info)) =
-        snapshot.upgrade().map(|state| (state.client.clone(), state.tenant_id, state.info))
-    else {
-        return;
-    };
-    let lease_id = client.0.environment.random.generate_u64();
-    loop {
-        let is_open = snapshot.strong_count() > 0;
-        let duration_seconds = if is_open { LEASE_DURATION_SECONDS } else { 0 };
-        let record = Record::SetLease {
-            lease_id,
-            timeline_id: info.timeline.id,
-            lsn: info.lsn,
-            duration_seconds,
-        };
-        let result = client.append_record(tenant_id, Principal::Admin, record, None).await;
-        if !is_open || result.is_err_and(|error| error.code == ErrorCode::PositionNotRetained) {
-            return;
+    if let Some(lease) = snapshot.upgrade().map(|state| SnapshotLease::new(&state, false)) {
+        lease.run_renewals(Duration::ZERO).await;
+    }
+}
+
+pub(crate) struct SnapshotLease {
+    snapshot: Weak<SnapshotState>,
+    client: Client,
+    tenant_id: TenantId,
+    lease_id: LeaseId,
+    position: (TimelineId, Lsn),
+    is_export: bool,
+}
+
+impl SnapshotLease {
+    fn new(state: &Arc<SnapshotState>, is_export: bool) -> Self {
+        Self {
+            snapshot: Arc::downgrade(state),
+            client: state.client.clone(),
+            tenant_id: state.tenant_id,
+            lease_id: state.client.0.environment.random.generate_u64(),
+            position: (state.info.timeline.id, state.info.lsn),
+            is_export,
         }
-        time::sleep(LEASE_RENEWAL_INTERVAL).await;
+    }
+
+    /// Takes a lease without `LEASE_DELAY`, and renews it while the snapshot exists.
+    pub async fn acquire_lease(state: &Arc<SnapshotState>, is_export: bool) -> Result<()> {
+        let lease = Self::new(state, is_export);
+        lease.set_duration(LEASE_DURATION_SECONDS).await.map_err(|error| match error.code {
+            // The caller's request changes nothing, and a lease that was stored expires.
+            ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
+            _ => error,
+        })?;
+        state.client.0.runtime.spawn(lease.run_renewals(LEASE_RENEWAL_INTERVAL));
+        Ok(())
+    }
+
+    async fn set_duration(&self, duration_seconds: u32) -> Result<()> {
+        let &Self { lease_id, position: (timeline_id, lsn), .. } = self;
+        let record = match self.is_export {
+            true => Record::SetExportLease { lease_id, timeline_id, lsn, duration_seconds },
+            false => Record::SetLease { lease_id, timeline_id, lsn, duration_seconds },
+        };
+        self.client.append_record(self.tenant_id, Principal::Admin, record, None).await.map(drop)
+    }
+
+    async fn run_renewals(self, initial_delay: Duration) {
+        let mut renewal_time = Instant::now() + initial_delay;
+        while self.snapshot.strong_count() > 0 {
+            if Instant::now() >= renewal_time {
+                match self.set_duration(LEASE_DURATION_SECONDS).await.map_err(|error| error.code) {
+                    Ok(()) => renewal_time = Instant::now() + LEASE_RENEWAL_INTERVAL,
+                    Err(ErrorCode::PositionNotRetained | ErrorCode::TenantNotFound) => break,
+                    Err(_) => {}
+                }
+            }
+            time::sleep(SWEEP_INTERVAL).await;
+        }
+        let _ = self.set_duration(0).await;
     }
 }
 

@@ -84,6 +84,8 @@ pub struct SnapshotInfo {
     pub is_writable: bool,
     /// Work on a protected branch precedes the tenant's other work.
     pub is_protected: bool,
+    /// The position has left the retention window, so less than `RETENTION_GRACE_PERIOD` remains to lease it.
+    pub needs_lease: bool,
 }
 
 /// What changed in a tenant after a client's `known_lsn`.

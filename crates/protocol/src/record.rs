@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use pagefork_types::{
     BranchId, Lsn, PageBatch, PageRange, PartitionId, Result, StageId, TenantId, TenantLayout,
-    TimelineId, Timestamp, TokenId, ensure,
+    TimelineId, Timestamp, TokenId, ensure, error,
 };
 use serde::{Deserialize, Serialize};
 
@@ -67,6 +67,20 @@ pub struct StoredOutcome {
 }
 
 impl StoredOutcome {
+    /// Returns the outcome that [`Record::AddRefusals`] stores.
+    pub fn create_tenant_refusal(request_hash: u64) -> Self {
+        let result = Err(error!(
+            PreconditionFailed,
+            "this Idempotency-Key was refused while the tenant did not exist; use a new key"
+        ));
+        Self { request_hash, result }
+    }
+
+    /// Another outcome of the same key, in a former tenant of the name, takes precedence over such a refusal.
+    pub fn is_tenant_refusal(&self) -> bool {
+        *self == Self::create_tenant_refusal(self.request_hash)
+    }
+
     /// Returns the response to a request with the same key.
     pub fn replay_result(self, request_hash: u64) -> Result<RecordOutcome> {
         ensure!(
@@ -204,14 +218,16 @@ pub enum Record {
     /// Names the tenants that recently had the tenant's name, and so may have outcomes of the administrator's
     /// requests for it. Precedes `CreateTenant` or `RestoreTenant`. Idempotent. Outcome: `Done`.
     AddPredecessors(Vec<TenantId>),
-    /// A `RevokeToken` for the first token of a generation. Rejected if tokens that were created from it
-    /// may not record that.
+    /// A `RevokeToken` for a token that may have tenant scope, such as the first of a generation. Rejected if
+    /// tokens that were created from it may not record that.
     RevokeInitialToken { token_id: TokenId },
     /// A `Fork` that also purges a live branch of its name, which must have a TTL. Outcome: `Branch`.
     ReplaceBranch(Fork),
     /// Gives a refusal to each of these keys, which got `TenantNotFound`, unless it has an outcome.
     /// Precedes `CreateTenant` or `RestoreTenant`. Idempotent. Outcome: `Done`.
     AddRefusals(Vec<(Principal, IdempotencyKey)>),
+    /// A `SetLease` whose lease outlives a purge of the branch. The timeline stays charged until it ends.
+    SetExportLease { lease_id: LeaseId, timeline_id: TimelineId, lsn: Lsn, duration_seconds: u32 },
 }
 
 /// What a client saw of the branches that its record names.

@@ -160,12 +160,10 @@ fn admit_a_new_tenant_after_bursts_of_32_tenants() {
     assert_eq!(count_admitted_deletions(&mut create_fixture_after_bursts(32), 0..10), 10);
 }
 
-/// The outcome memory is bounded, and no outcome is evicted.
 #[test]
-#[should_panic(expected = "admitted_count=1,")]
-fn expect_failure_admit_a_new_tenant_after_bursts_of_400_tenants() {
-    let admitted_count = count_admitted_deletions(&mut create_fixture_after_bursts(400), 0..10);
-    assert!(admitted_count == 10, "admitted_count={admitted_count}, expected 10");
+fn admit_a_new_tenant_after_bursts_of_400_tenants() {
+    let admitted_count = count_admitted_deletions(&mut create_fixture_after_bursts(400), 0..1000);
+    assert!((40..100).contains(&admitted_count), "admitted_count={admitted_count}");
 }
 
 #[test]

@@ -231,10 +231,8 @@ fn purge_a_branch_with_many_resets_in_slices() {
     assert_eq!(count_timelines(&fixture), 1);
 }
 
-/// A known issue: no quota counts the history that these commits leave in every log node's memory.
 #[test]
-#[should_panic(expected = "uncharged bytes")]
-fn expect_failure_growing_commits_exhaust_log_memory() {
+fn compress_the_history_of_growing_commits() {
     const COMMIT_COUNT: u32 = 500;
     let measure_catalog = |get_page_count: fn(u32) -> u32| {
         let mut fixture = Fixture::new();
@@ -247,7 +245,7 @@ fn expect_failure_growing_commits_exhaust_log_memory() {
     };
     let added_bytes =
         measure_catalog(|index| index).saturating_sub(measure_catalog(|_| COMMIT_COUNT));
-    assert!(added_bytes < COMMIT_COUNT as usize, "the commits left {added_bytes} uncharged bytes");
+    assert!(added_bytes < COMMIT_COUNT as usize, "the commits left {added_bytes} bytes");
 }
 
 fn assert_fork_hides_branch_names(max_branches: u64, create_record: fn(Fork) -> Record) {

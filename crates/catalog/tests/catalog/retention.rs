@@ -1,9 +1,10 @@
 use std::time::Duration;
 
 use pagefork_protocol::{
+    backup::{PIN_DURATION, PinAction},
     record::{Fork, Record},
     retention::{RETENTION_GRACE_PERIOD, RetentionSnapshot},
-    tenant::Position,
+    tenant::{Position, TenantSettingsUpdate},
 };
 use pagefork_types::{ErrorCode, Lsn, TimelineId, Timestamp, codec};
 use proptest::{collection::vec, prelude::*, sample::Index};
@@ -130,4 +131,135 @@ fn return_catalog_space_after_churn() {
         codec::encode(&fixture.catalog).len()
     };
     assert_eq!(measure_after_churn(200), measure_after_churn(200));
+}
+
+fn create_lease(lsn: Lsn) -> Record {
+    Record::SetLease { lease_id: 1, timeline_id: TimelineId(1), lsn, duration_seconds: 30 }
+}
+
+/// Returns a position of `main` whose epoch has just closed.
+fn write_superseded_position(fixture: &mut Fixture) -> Lsn {
+    let lsn = fixture.write_branch("main", 1).unwrap();
+    fixture.write_branch("main", 1).unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    lsn
+}
+
+/// No entry is appended for `seconds`.
+fn simulate_outage(fixture: &mut Fixture, seconds: u64) {
+    let time = fixture.catalog.get_time() + Duration::from_secs(seconds);
+    fixture.catalog.advance_time(time, &mut fixture.effects);
+}
+
+#[test]
+fn restart_the_grace_period_after_an_outage() {
+    for outage_seconds in [9, 15, 1000] {
+        let mut fixture = Fixture::new();
+        let lsn = write_superseded_position(&mut fixture);
+        fixture.advance_time(RETENTION);
+        for _ in 0..2 {
+            simulate_outage(&mut fixture, outage_seconds);
+        }
+        fixture.advance_time(Duration::from_secs(9));
+        fixture.append_record(create_lease(lsn)).unwrap();
+        fixture.advance_time(Duration::from_secs(1));
+        fixture.open_snapshot("main", Position::Lsn(lsn)).unwrap_err();
+    }
+}
+
+#[test]
+fn keep_a_lease_for_a_grace_period_after_an_outage() {
+    for outage_seconds in [29, 35, 1000] {
+        let mut fixture = Fixture::new();
+        let lsn = write_superseded_position(&mut fixture);
+        fixture.append_record(create_lease(lsn)).unwrap();
+        simulate_outage(&mut fixture, outage_seconds);
+        fixture.advance_time(Duration::from_secs(9));
+        assert_eq!(fixture.get_tenant().create_retention_snapshot().leases, [(TimelineId(1), lsn)]);
+        fixture.advance_time(Duration::from_secs(1));
+        assert_eq!(fixture.get_tenant().create_retention_snapshot().leases, []);
+    }
+}
+
+#[test]
+fn keep_a_pin_for_a_grace_period_after_an_outage() {
+    let mut fixture = Fixture::new();
+    fixture.append_record(Record::ChangePin { pin_id: 1, action: PinAction::Create }).unwrap();
+    simulate_outage(&mut fixture, 2 * PIN_DURATION.as_secs());
+    fixture.advance_time(Duration::from_secs(9));
+    assert!(fixture.get_tenant().describe_pin(1).is_ok());
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(fixture.get_tenant().describe_pin(1).is_err());
+}
+
+#[test]
+fn start_a_grace_period_when_the_retention_is_lowered() {
+    let mut fixture = Fixture::new();
+    let lsn = write_superseded_position(&mut fixture);
+    fixture.advance_time(RETENTION / 2);
+    let update = TenantSettingsUpdate { retention_seconds: Some(1), ..Default::default() };
+    fixture.append_record(Record::UpdateTenant(update)).unwrap();
+    fixture.advance_time(Duration::from_secs(9));
+    fixture.append_record(create_lease(lsn)).unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.open_snapshot("main", Position::Lsn(lsn)).unwrap_err();
+}
+
+#[test]
+fn require_an_immediate_lease_only_in_the_grace_period() {
+    let mut fixture = Fixture::new();
+    let lsn = write_superseded_position(&mut fixture);
+    fixture.write_branch("main", 1).unwrap();
+    let needs_lease = |fixture: &Fixture, lsn| {
+        fixture.open_snapshot("main", Position::Lsn(lsn)).unwrap().needs_lease
+    };
+    fixture.advance_time(RETENTION - Duration::from_secs(1));
+    assert!(!needs_lease(&fixture, lsn));
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(needs_lease(&fixture, lsn));
+    assert!(!needs_lease(&fixture, Lsn(lsn.0 + 1)));
+}
+
+#[test]
+fn renew_a_lease_of_a_restorable_tenant() {
+    let mut fixture = Fixture::new();
+    let lsn = write_superseded_position(&mut fixture);
+    fixture.append_record(Record::DeleteTenant { directory_version: 1, purge: false }).unwrap();
+    fixture.append_record(create_lease(lsn)).unwrap();
+}
+
+#[test]
+fn keep_a_purged_timeline_until_its_export_ends() {
+    for is_released in [true, false] {
+        let mut fixture = Fixture::new();
+        fixture.fork_branch("parent", "main").unwrap();
+        fixture.write_branch("parent", 1).unwrap();
+        let timeline_id = fixture.fork_branch("child", "parent").unwrap().timeline_id;
+        let lsn = fixture.write_branch("child", 1).unwrap();
+        let set_lease = |lease_id, duration_seconds| Record::SetExportLease {
+            lease_id,
+            timeline_id,
+            lsn,
+            duration_seconds,
+        };
+        fixture.append_record(set_lease(1, 30)).unwrap();
+        fixture.delete_branch("parent", true).unwrap();
+        fixture.delete_branch("child", true).unwrap();
+        fixture.append_record(set_lease(2, 30)).unwrap_err();
+        for _ in 0..10 {
+            fixture.advance_time(Duration::from_secs(20));
+            fixture.append_record(set_lease(1, 30)).unwrap();
+        }
+        let snapshot = fixture.get_tenant().create_retention_snapshot();
+        assert_eq!((snapshot.timelines.len(), snapshot.leases), (3, vec![(timeline_id, lsn)]));
+        assert!(fixture.get_tenant().get_storage_bytes() > 0);
+
+        if is_released {
+            fixture.append_record(set_lease(1, 0)).unwrap();
+        }
+        fixture.advance_time(Duration::from_secs(if is_released { 0 } else { 30 }));
+        let snapshot = fixture.get_tenant().create_retention_snapshot();
+        assert_eq!((snapshot.timelines.len(), snapshot.leases), (1, vec![]));
+        assert_eq!(fixture.get_tenant().get_storage_bytes(), 0);
+    }
 }

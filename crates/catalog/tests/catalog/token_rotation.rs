@@ -47,3 +47,25 @@ fn refuse_to_revoke_an_initial_token_whose_descendants_may_be_unknown() {
     fixture.append_record(Record::RevokeAllTokens).unwrap();
     revoke_token(&mut fixture).unwrap();
 }
+
+#[test]
+fn distinguish_new_tokens_from_those_before_an_upgrade() {
+    let mut fixture = Fixture::with_rules(pagefork_catalog::RulesVersion::V1);
+    let info = fixture.get_tenant().get_info();
+    fixture.tenant_id.0 += 1;
+    let (engine, layout, settings) = (info.engine, info.layout, info.settings);
+    fixture.append_record(Record::LegacyCreateTenant { engine, layout, settings }).unwrap();
+    let legacy_id = TokenId::new(0, u64::MAX);
+    fixture.append_record(Record::RevokeToken { token_id: legacy_id }).unwrap();
+    fixture.set_rules(pagefork_catalog::RulesVersion::CURRENT);
+    // The earlier revocation has spared the descendants, so its repetition must not succeed.
+    fixture.append_record(Record::RevokeInitialToken { token_id: legacy_id }).unwrap_err();
+
+    let (info, _) = fixture.get_tenant().describe_tenant(Principal::Admin).unwrap();
+    let id = TokenId::new(info.token_generation, u64::MAX);
+    assert!(!fixture.get_tenant().may_have_legacy_descendants(id));
+    let principal = Principal::Token { id, scope: TokenScope::Tenant };
+    assert!(fixture.catalog.find_tenant(fixture.tenant_id, principal).is_ok());
+    rotate_tokens(&mut fixture);
+    assert!(fixture.catalog.find_tenant(fixture.tenant_id, principal).is_err());
+}

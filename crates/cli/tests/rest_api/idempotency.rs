@@ -1,7 +1,7 @@
 //! A request with an `Idempotency-Key` has one outcome, whatever happens before its repetition.
 
 use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Method};
-use pagefork_test_support::{NodeRole, TestCluster};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -143,6 +143,25 @@ async fn refuse_a_key_of_a_missing_tenant_after_its_creation() {
         assert_rejected(client.create_branch("beta", &request).await, 412, "precondition_failed");
         assert_eq!(import_file(admin, "import", &file).await.0, 412);
         admin.delete_tenant("beta", true).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn keep_an_applied_outcome_after_a_refusal_and_the_reuse_of_the_name() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    let client = admin.with_idempotency_key("fork").unwrap();
+    let request = CreateBranchRequest::new("job", "main");
+    let fork = client.create_branch(TENANT, &request).await.unwrap();
+    for purge in [false, true, false] {
+        admin.delete_tenant(TENANT, purge).await.unwrap();
+        // The node replays the outcome until its copy of the directory has the deletion.
+        let send_retry = async || client.create_branch(TENANT, &request).await;
+        wait_until(async || send_retry().await.is_err(), TEST_TIMEOUT).await;
+        assert_rejected(send_retry().await, 404, "tenant_not_found");
+        admin.create_tenant(&CreateTenantRequest::new(TENANT)).await.unwrap();
+        assert_eq!(client.create_branch(TENANT, &request).await.unwrap().id, fork.id);
+        assert_rejected(admin.get_branch(TENANT, "job").await, 404, "branch_not_found");
     }
 }
 

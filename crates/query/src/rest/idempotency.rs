@@ -69,13 +69,13 @@ pub(super) async fn find_outcome(
         state.cluster.query_partition(partition_id, &request).await
     };
     let OutcomeLookup { mut outcome, mut predecessor_ids } = query_tenants(vec![tenant_id]).await?;
-    while outcome.is_none()
+    while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
         && principal == Principal::Admin
         && let Some(partition_id) = predecessor_ids.last().map(|id| id.get_partition_id())
     {
         let tenant_ids =
             predecessor_ids.extract_if(.., |id| id.get_partition_id() == partition_id).collect();
-        outcome = query_tenants(tenant_ids).await?.outcome;
+        outcome = query_tenants(tenant_ids).await?.outcome.or(outcome);
     }
     Ok(outcome)
 }

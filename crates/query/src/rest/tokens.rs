@@ -22,6 +22,7 @@ use serde_json::json;
 use super::{
     error::{RestError, RestResult, create_outcome_error},
     idempotency::{compute_hash, create_record_key, create_request_key},
+    legacy_tokens::may_have_unrecorded_descendants,
     request::{RequestContext, RestRequest, get_bearer_token},
     time::convert_to_api_time,
 };
@@ -227,13 +228,14 @@ pub(super) async fn revoke_token(
         let message = format!("tenant {tenant:?} has no token with this id");
         RestError::new(StatusCode::NOT_FOUND, "token_not_found", message)
     })?;
-    let record = if token_id == compute_initial_token_id(info.id, token_id.get_generation()) {
+    let record = if token_id == compute_initial_token_id(info.id, token_id.get_generation())
+        || may_have_unrecorded_descendants(&context.state, &tenant, info.id, token_id).await?
+    {
         Record::RevokeInitialToken { token_id }
     } else {
         Record::RevokeToken { token_id }
     };
-    super::legacy_tokens::revoke_with_descendants(&context, &tenant, info.id, token_id, record)
-        .await?;
+    context.append_record(&tenant, record).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 

@@ -139,7 +139,7 @@ pub(super) async fn export_database(
     let position = parse_position(query.lsn, query.timestamp)?;
     let open_snapshot = |access| {
         let (client, branch) = (&context.state.client, create_address(access, &name));
-        async move { Ok((access, client.open_snapshot(&branch, position).await?)) }
+        async move { Ok((access, client.open_export_snapshot(&branch, position).await?)) }
     };
     let (access, snapshot) = context.run_with_access(&tenant, open_snapshot).await?;
     let lsn = snapshot.get_info().lsn.0;

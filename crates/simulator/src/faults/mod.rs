@@ -58,6 +58,16 @@ pub enum Fault {
     StaleLeader,
 }
 
+impl Fault {
+    fn may_disconnect_client(self, role: NodeRole) -> bool {
+        use Fault::*;
+        matches!(
+            self,
+            Isolation | Partition | OneWayPartition | LinkCut | SlowNetwork | StaleLeader
+        ) || (matches!(self, Pause | ConnectionReset) && role == NodeRole::Query)
+    }
+}
+
 pub const FAULT_WEIGHTS: [(Fault, u32); 22] = [
     (Fault::Crash, 4),
     (Fault::PowerLoss, 4),
@@ -240,6 +250,9 @@ impl<'a> FaultInjector<'a> {
         let duration = Duration::from_millis(random.random_range(0..max_millis));
         tracing::info!(?fault, host = host.get_name(), ?duration, "injecting a fault");
         self.workload.count_event("faults");
+        if fault.may_disconnect_client(node.role) {
+            self.workload.faults.add_client_fault(self.get_interval_from_now(duration));
+        }
         let other_hosts = self.nodes.iter().map(|other| &other.host);
         let other_hosts = other_hosts.filter(|other| other.get_name() != host.get_name());
         match fault {

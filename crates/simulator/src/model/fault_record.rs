@@ -24,6 +24,8 @@ pub struct FaultRecord {
     /// From the first fault until the cluster must serve again. Empty in a run without faults.
     outage_interval: Mutex<Interval>,
     full_disk_intervals: Mutex<Vec<Interval>>,
+    /// The faults that can separate a client from a log that is up: its pauses, and those of the network.
+    client_fault_intervals: Mutex<Vec<Interval>>,
     /// Each partition's acknowledged records, in the order of their responses.
     acknowledged_records: Mutex<BTreeMap<PartitionId, Vec<(ClientHostId, Interval)>>>,
 }
@@ -48,6 +50,10 @@ impl FaultRecord {
 
     pub fn add_full_disk(&self, interval: Interval) {
         self.full_disk_intervals.lock().push(interval);
+    }
+
+    pub fn add_client_fault(&self, interval: Interval) {
+        self.client_fault_intervals.lock().push(interval);
     }
 
     pub fn add_acknowledged_record(
@@ -86,24 +92,57 @@ impl FaultRecord {
         next_record.map_or(outage.end, |(_, record)| record.end.min(outage.end)).max(timer.end)
     }
 
-    /// Returns whether the outage overlaps a part of `interval`, at least `min_duration` long, in which
+    /// Returns the latest time to which outages of the partition postpone the cutoff at `deadline`. Each
+    /// starts its `grace_period` again.
+    pub fn compute_postponed_deadline(
+        &self,
+        partition_id: PartitionId,
+        deadline: Timestamp,
+        grace_period: Duration,
+    ) -> Timestamp {
+        let outage = self.get_outage_interval();
+        if outage.start == outage.end {
+            return deadline;
+        }
+        let outage = Interval { end: outage.end + MAX_ELECTION_DURATION, ..outage };
+        let gaps = self.list_service_gaps(partition_id, None, outage, MAX_TIMER_DELAY);
+        gaps.into_iter().fold(deadline, |deadline, gap| {
+            if gap.start <= deadline { deadline.max(gap.end + grace_period) } else { deadline }
+        })
+    }
+
+    /// Returns whether a client fault overlaps a part of `interval`, at least `min_duration` long, in which
     /// the partition acknowledged no record of the host.
-    pub fn has_service_gap(
+    pub fn may_host_be_disconnected(
         &self,
         (partition_id, host_id): (PartitionId, ClientHostId),
         interval: Interval,
         min_duration: Duration,
     ) -> bool {
+        let gaps = self.list_service_gaps(partition_id, Some(host_id), interval, min_duration);
+        gaps.into_iter().any(|gap| has_overlap(&self.client_fault_intervals, gap))
+    }
+
+    /// Returns the parts of `interval` without an acknowledged record of `host_id`, or else of any host.
+    fn list_service_gaps(
+        &self,
+        partition_id: PartitionId,
+        host_id: Option<ClientHostId>,
+        interval: Interval,
+        min_duration: Duration,
+    ) -> Vec<Interval> {
         let partitions = self.acknowledged_records.lock();
         let records = (partitions.get(&partition_id).into_iter().flatten())
-            .filter(|(id, record)| *id == host_id && record.end < interval.end)
+            .filter(|(id, record)| host_id.is_none_or(|it| it == *id) && record.end < interval.end)
             .map(|&(_, record)| record);
         let mut start = interval.start;
-        records.chain([Interval { start: interval.end, end: interval.end }]).any(|record| {
-            let gap = Interval { start, end: record.end };
-            start = start.max(record.start);
-            gap.end >= gap.start + min_duration && self.get_outage_interval().overlaps(gap)
-        })
+        let gaps =
+            records.chain([Interval { start: interval.end, end: interval.end }]).map(|record| {
+                let gap = Interval { start, end: record.end };
+                start = start.max(record.start);
+                gap
+            });
+        gaps.filter(|gap| gap.end >= gap.start + min_duration).collect()
     }
 }
 

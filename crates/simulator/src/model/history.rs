@@ -281,8 +281,17 @@ impl<'a> History<'a> {
         let Some(next_commit) = self.find_next_commit(timeline_id, lsn) else { return false };
         let epoch_end = self.get_max_apply_time(next_commit.interval.end + EPOCH_DURATION);
         let cutoff_deadline = epoch_end + self.model.retention + RETENTION_GRACE_PERIOD;
+        let compute_postponed_deadline = || {
+            let partition_id = self.model.id.get_partition_id();
+            self.model.faults.compute_postponed_deadline(
+                partition_id,
+                cutoff_deadline,
+                RETENTION_GRACE_PERIOD,
+            )
+        };
         lsn != self.model.timelines[&timeline_id].link.fork_lsn
-            && self.get_max_apply_time(cutoff_deadline) < interval.start
+            && cutoff_deadline < interval.start
+            && self.get_max_apply_time(compute_postponed_deadline()) < interval.start
     }
 
     fn get_max_apply_time(&self, deadline: Timestamp) -> Timestamp {
@@ -411,15 +420,12 @@ impl<'a> History<'a> {
     }
 
     fn may_read_fail(&self, read: &FailedRead) -> bool {
-        let &FailedRead { timeline_id, lsn, opened_at, interval, .. } = read;
+        let &FailedRead { timeline_id, lsn, interval, .. } = read;
         let binding = self.list_timeline_bindings(timeline_id).last().expect("it was opened");
         let may_be_purged = binding.purge.unwrap_or(binding.get_end()).start < interval.end
             || self.model.is_deleted()
                 && self.model.deletions.last().is_some_and(|last| last.purge.start < interval.end);
-        // A deleted tenant refuses the renewals of the snapshot's lease.
-        let has_lease = self.is_retained(timeline_id, lsn, opened_at)
-            && !self.may_outage_end_lease(read)
-            && self.is_tenant_deleted(Interval { start: opened_at, ..interval }) == Certainty::No;
+        let has_lease = !self.may_disconnection_end_lease(read);
         may_be_purged
             || self.model.is_rate_refusal(&read.error, Rate::ReadPages)
             || self.model.faults.is_caused_by_faults(&read.error, interval)
@@ -429,11 +435,11 @@ impl<'a> History<'a> {
     }
 
     /// Returns whether the client may have been unable to take the lease within the grace period, or
-    /// to renew it.
-    fn may_outage_end_lease(&self, read: &FailedRead) -> bool {
+    /// to renew it, while the log was up. The log cannot distinguish it from a dead client.
+    fn may_disconnection_end_lease(&self, read: &FailedRead) -> bool {
         let has_gap = |interval, min_duration| {
             let route = (self.model.id.get_partition_id(), read.host_id);
-            self.model.faults.has_service_gap(route, interval, min_duration)
+            self.model.faults.may_host_be_disconnected(route, interval, min_duration)
         };
         let start = read.opened_at + MAX_LEASE_DELAY;
         let end = read.opened_at + RETENTION_GRACE_PERIOD;

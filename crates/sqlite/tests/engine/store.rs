@@ -154,6 +154,7 @@ async fn find_snapshot(state: &SharedState, request: &OpenSnapshot) -> Result<Sn
     let Branch { timeline, head_lsn, .. } = state.get_branch(&request.branch)?;
     let lsn = if let Position::Lsn(lsn) = request.position { lsn } else { head_lsn };
     Ok(SnapshotInfo {
+        needs_lease: false,
         engine: Engine::Sqlite,
         layout: LAYOUT,
         branch_id: BranchId(timeline.id.0),
