@@ -25,4 +25,4 @@ A larger reserve, which a longer queue fills too.
 
 ## Cost and limits
 
-On a full disk, writes still fail once `pg_subtrans` has filled the rest, which takes one open transaction across 12 million later ones.
+`pg_subtrans` could still fill the rest, until [a later fix](bug-subtransaction-state-exhausts-reserve.md).

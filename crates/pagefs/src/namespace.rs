@@ -53,9 +53,21 @@ impl Transaction<'_> {
         }
     }
 
+    fn is_local_parent(&self, directory: InodeId) -> FileResult<bool> {
+        if self.read_directory_inode(directory)?.role != Role::LocalParent {
+            return Ok(false);
+        }
+        for name in postgres::FORMER_LOCAL_PARENTS {
+            if self.find_entry(InodeId::ROOT, name)? == Some(directory) {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
     /// Returns the domain of a file with this name.
     fn select_domain(&self, parent: InodeId, name: &[u8]) -> FileResult<Domain> {
-        let is_local = self.read_directory_inode(parent)?.role == Role::LocalParent
+        let is_local = self.is_local_parent(parent)?
             || (parent.domain == Domain::Data && postgres::is_local_name(name));
         Ok(if is_local { Domain::Local } else { parent.domain })
     }

@@ -15,14 +15,11 @@ pub(crate) const CONTROL_PATH: [&[u8]; 2] = [b"global", b"pg_control"];
 
 /// These files and directory contents are also left out of a base backup.
 const LOCAL_NAME_PREFIXES: [&[u8]; 2] = [b"postmaster.", b"pg_internal.init"];
-const LOCAL_PARENTS: [&[u8]; 6] = [
-    b"pg_dynshmem",
-    NOTIFY_DIRECTORY,
-    b"pg_serial",
-    b"pg_snapshots",
-    b"pg_stat_tmp",
-    b"pg_subtrans",
-];
+const LOCAL_PARENTS: [&[u8]; 4] =
+    [b"pg_dynshmem", NOTIFY_DIRECTORY, b"pg_snapshots", b"pg_stat_tmp"];
+/// Earlier releases gave these `Role::LocalParent`. One open transaction lets them grow without a limit,
+/// and the server cannot work without them, so their files must be able to leave a full disk.
+pub(crate) const FORMER_LOCAL_PARENTS: [&[u8]; 2] = [b"pg_serial", b"pg_subtrans"];
 
 /// Offsets in `ControlFileData` and in `XLogPageHeaderData`.
 const CONTROL_STATE_OFFSET: usize = 16;

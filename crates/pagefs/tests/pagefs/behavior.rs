@@ -168,7 +168,7 @@ fn limit_the_size_of_temporary_files() {
 fn reserve_memory_for_server_files_when_pages_cannot_spill() {
     let budget = MemoryBudget::new(0, "/dev/null".into());
     let mut fixture = Fixture::open_with_budget(Default::default(), budget).unwrap();
-    for path in ["base", "base/pgsql_tmp", "base/pgsql_tmp/pgsql_tmp1.0.fileset", "pg_subtrans"] {
+    for path in ["base", "base/pgsql_tmp", "base/pgsql_tmp/pgsql_tmp1.0.fileset", "pg_snapshots"] {
         fixture.create_file(path, true).unwrap();
     }
     create_file(&mut fixture, "base/t1_1", &vec![1; 1 << 20]);
@@ -180,8 +180,8 @@ fn reserve_memory_for_server_files_when_pages_cannot_spill() {
         assert!(matches!(result, Err(FileError::NoSpace)), "{path}: {result:?}");
     }
     create_file(&mut fixture, "base/pg_internal.init.1", b"x");
-    create_file(&mut fixture, "pg_subtrans/0000", &vec![1; 64 << 20]);
-    let result = fixture.write_file("pg_subtrans/0000", 64 << 20, b"x");
+    create_file(&mut fixture, "pg_snapshots/0000", &vec![1; 64 << 20]);
+    let result = fixture.write_file("pg_snapshots/0000", 64 << 20, b"x");
     assert!(matches!(result, Err(FileError::NoSpace)), "{result:?}");
 }
 
@@ -189,10 +189,10 @@ fn reserve_memory_for_server_files_when_pages_cannot_spill() {
 fn keep_the_reserve_from_notifications_and_permit_a_shutdown_without_it() {
     let budget = MemoryBudget::new(0, "/dev/null".into());
     let mut fixture = Fixture::open_with_budget(Default::default(), budget).unwrap();
-    for path in ["global", "pg_notify", "pg_subtrans"] {
+    for path in ["global", "pg_notify", "pg_snapshots"] {
         fixture.create_file(path, true).unwrap();
     }
-    for (path, size_bytes) in [("pg_notify/0000", 16 << 20), ("pg_subtrans/0000", 48 << 20)] {
+    for (path, size_bytes) in [("pg_notify/0000", 16 << 20), ("pg_snapshots/0000", 48 << 20)] {
         create_file(&mut fixture, path, &vec![1; size_bytes]);
         let result = fixture.write_file(path, size_bytes, b"x");
         assert!(matches!(result, Err(FileError::NoSpace)), "{path}: {result:?}");
@@ -200,7 +200,28 @@ fn keep_the_reserve_from_notifications_and_permit_a_shutdown_without_it() {
     let mut page = [0; PAGE_SIZE];
     page[16] = 3;
     create_file(&mut fixture, "global/pg_control", &page);
-    fixture.write_file("pg_subtrans/0000", 48 << 20, b"x").unwrap();
+    fixture.write_file("pg_snapshots/0000", 48 << 20, b"x").unwrap();
+}
+
+/// The renamed directory has the role that earlier releases gave `pg_subtrans`.
+#[test]
+fn commit_subtransaction_state_when_pages_cannot_spill() {
+    const SEGMENT_BYTES: usize = 256 << 10;
+    for initial_name in ["pg_subtrans", "pg_snapshots"] {
+        let budget = MemoryBudget::new(0, "/dev/null".into());
+        let mut fixture = Fixture::open_with_budget(Default::default(), budget).unwrap();
+        fixture.create_file(initial_name, true).unwrap();
+        fixture.rename_file(initial_name, "pg_subtrans").unwrap();
+        for segment_number in 0..(80 << 20) / SEGMENT_BYTES {
+            let path = format!("pg_subtrans/{segment_number:04X}");
+            create_file(&mut fixture, &path, &vec![1; SEGMENT_BYTES]);
+            if fixture.file_system.requires_commit(Domain::Data) {
+                fixture.commit_domain(Domain::Data);
+            }
+            assert!(fixture.file_system.get_dirty_pages(Domain::Data).get_size_bytes() < 2 << 20);
+        }
+        assert!(fixture.read_file("pg_subtrans/0000").unwrap() == [1; SEGMENT_BYTES]);
+    }
 }
 
 #[test]

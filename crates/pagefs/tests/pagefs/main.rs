@@ -1,5 +1,4 @@
 mod behavior;
 mod fixture;
 mod fuzzing;
-mod known_issues;
 mod model;

@@ -7,13 +7,13 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use crate::fixture::{Fixture, Tree, split_path};
 
 const DIRECTORY_PATHS: [&str; 5] =
-    ["base/a", "base/a/b", "base/pgsql_tmp", "pg_subtrans", "pg_wal/archive_status"];
+    ["base/a", "base/a/b", "base/pgsql_tmp", "pg_snapshots", "pg_wal/archive_status"];
 const FIXED_DIRECTORY_PATHS: [&str; 3] = ["base", "global", "pg_wal"];
 const FILE_NAMES: [&str; 6] =
     ["x", "y", "t3_9", "pg_internal.init", "AAAAAAAAAAAAAAAAAAAAAAAA", "BBBBBBBBBBBBBBBBBBBBBBBB"];
 
 fn get_domain(path: &str) -> Domain {
-    let local_parts = ["pgsql_tmp", "pg_subtrans/", "t3_9", "pg_internal.init"];
+    let local_parts = ["pgsql_tmp", "pg_snapshots/", "t3_9", "pg_internal.init"];
     if path.starts_with("pg_wal/") {
         Domain::Wal
     } else if local_parts.iter().any(|part| path.contains(part)) {
