@@ -72,8 +72,12 @@ const SCHEMA: &str = r#"
     ALTER ROLE "Schema Creator" IN DATABASE postgres SET search_path = '';
     GRANT CREATE ON DATABASE postgres TO "Schema Creator" WITH GRANT OPTION;
     REVOKE TEMPORARY ON DATABASE postgres FROM PUBLIC;
+    ALTER DATABASE postgres CONNECTION LIMIT 50;
+    CREATE ROLE "Database Owner" ROLE postgres;
+    ALTER DATABASE postgres OWNER TO "Database Owner";
     SELECT lo_from_bytea(7, 'large')"#;
-const LIST_PROPERTIES: &str = "SELECT array_agg(concat(datacl, setrole::regrole,
+const LIST_PROPERTIES: &str =
+    "SELECT array_agg(concat(datacl, datconnlimit, datdba::regrole, setrole::regrole,
         ARRAY(SELECT unnest(setconfig) ORDER BY 1)) ORDER BY setrole)
     FROM pg_database JOIN pg_db_role_setting ON setdatabase = oid";
 const SUMMARIZE: &str =
