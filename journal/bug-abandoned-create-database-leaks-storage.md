@@ -6,5 +6,9 @@
 
 **Cause.** `finish_database_copy` waits after the server has dropped its cleanup callback. The session's end then refuses the commit, so the transaction aborts without a cleanup.
 
-**Open.** Authorizing the commit before the wait would let it follow a revocation, which is worse. Removing the directory on abort has not been tried.
-`tests/known_issues/abandoned_create_database_leaks_storage.py` shows it.
+**Fix.** On such an abort, the preloaded library repeats that callback's steps: it drops the buffers and sync requests, removes the directory, and
+logs the removal for forks and recoveries. Authorizing the commit before the wait lost, because the commit could then follow a revocation.
+
+**Test.** `database_copies::remove_the_copy_of_an_aborted_statement` in `crates/cli/tests/postgres`.
+
+**Limits.** A kill of the instance or a fork during the statement keeps the files, as a crash of any PostgreSQL server does.

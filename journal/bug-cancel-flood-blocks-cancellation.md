@@ -1,15 +1,25 @@
-# A flood of cancel requests blocks cancellation
+# A flood of cancel requests blocked cancellation
 
 Found by a model tester of isolation. 4,000 requests with wrong keys delayed a tenant's cancel request until its statement had committed.
-The bug is open: see `tests/known_issues/cancel_flood_blocks_cancellation.py`.
 
 ## Cause
 
 A request takes one of the node's 32 permits before its key is checked, and a wrong key holds the permit for 250 ms.
 
-## Options
+## Fix
 
-None was built.
+A request that finds no free permit is compared at once with the sessions whose clients have its IP address. Only the comparison with other
+sessions waits for a permit. The requests of 10 ms share one message to each other node, so a flood cannot multiply the messages.
+
+`clients::cancel_after_many_wrong_keys` in `crates/cli/tests/postgres` tests it.
+
+## Cost and limits
+
+A sender that shares a session's address, as behind a load balancer that hides addresses, can guess its 32-bit secret as fast as it can connect,
+as with any PostgreSQL server. A right guess cancels one statement and reveals nothing. During a flood, a request from another address than
+its session's still waits.
+
+## Options that lost
 
 | Option | Drawback |
 |---|---|

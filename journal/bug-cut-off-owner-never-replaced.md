@@ -21,6 +21,15 @@ Taking over after one refusal or after 2 s: an election of the log would depose 
 
 ## Cost and limits
 
-The takeover needs two timeouts of 5 s. The cut from storage is open, and no fix was built: see
-`tests/known_issues/cut_off_owner_never_replaced.py`. To tell it from an outage of storage, the other node would have to read the failing
-pages itself, bypassing its cache.
+The takeover needs two timeouts of 5 s.
+
+## The cut from storage
+
+During a forwarded login, the other node asks the owner for a read that has failed and is being repeated. It reads those pages itself,
+bypassing its cache. If it can, both before and after 10 s in which the owner still cannot, it takes over. In an outage of storage its own
+read fails, so the owner keeps its sessions and unlogged tables. A node that cannot read the first pages of a branch releases it.
+
+Letting the owner give up after a timeout lost, because it cannot tell a cut from an outage.
+
+`cut_link::read_while_the_owner_cannot_reach_storage` tests it. Each forwarded login costs one more request. A read fails after 10 s, so the
+takeover follows the first stalled read by at least 20 s. Without a new login, open sessions wait until the owner gives up after 120 s.

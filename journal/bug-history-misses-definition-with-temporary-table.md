@@ -22,4 +22,4 @@ Counting every object outside a temporary schema: a temporary table's defaults, 
 
 ## Cost and limits
 
-`CREATE TYPE pg_temp.name AS (...)` is listed as a schema change.
+`CREATE TYPE pg_temp.name AS (...)` was listed as a schema change, until [a later fix](bug-history-misclassifies-temporary-objects.md).

@@ -36,4 +36,4 @@ Checking as the superuser, also after `SET ROLE`. A tenant's function could then
 ## Cost and limits
 
 A row that violates a constraint because its function was replaced is refused like one that the libraries caused. A
-partition whose keys include both text and a domain over an enum still fails its check.
+partition whose keys include both text and a domain over an enum needed [a later fix](bug-icu-change-skips-domain-constraints.md).

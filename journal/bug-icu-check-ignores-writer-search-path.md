@@ -21,5 +21,5 @@ Either order alone refuses the rows of the other writer.
 
 ## Cost and limits
 
-A row does not record its writer's `search_path`. A table whose rows need both orders, or a third one, is still refused: its function is not
+A row does not record its writer's `search_path`. A table whose rows need a third order is still refused: its function is not
 immutable.

@@ -21,5 +21,5 @@ Skipping constraints with casts of enums, which [missed real violations](bug-icu
 
 ## Cost and limits
 
-A constraint with any other collatable operation, such as `lower` or `IN`, is still checked. A row that violates it after a rename is
+A constraint with any other collatable operation, such as `lower`, is still checked. A row that violates it after a rename is
 reported like any other.

@@ -10,9 +10,20 @@
 
 **Test.** `imports::match_psql` has these three.
 
-**Open.** `tests/known_issues/` has the other cases, for which no fix was tried:
+The other cases were fixed later, mostly with commands of the preloaded library.
 
-- A function's DDL fails on the pending key checks of a preceding `INSERT`. Checking them earlier would refuse circular rows.
-- A function keeps a dropped domain constraint, probably because PL/pgSQL caches it for the real transaction.
-- Refusals of role names and result columns that are not UTF-8, of a trailing byte 0x5c in an escape string, and of a statement named `s1`.
-- `SET TRANSACTION READ WRITE` under a read-only default, and a statement in a block that is not UTF-8 and assigns `UNICODE`.
+| Symptom | Cause | Fix |
+|---|---|---|
+| Wrong text after an assignment of `UNICODE`; refused savepoints, role names and result columns | The import switched `client_encoding`, and only for statements that are not UTF-8 | It switches the connection's encoding and leaves the setting alone |
+| A function kept a dropped domain constraint | PL/pgSQL keeps an expression's state for the real transaction | Plans are discarded after each transaction with a utility command |
+| A function's DDL failed on pending key checks, and its handler stored other rows | Checks are postponed for circular rows | The import is refused. Checking earlier would refuse those rows |
+| `SET TRANSACTION READ WRITE` was refused, and `ROLLBACK AND CHAIN` kept a savepoint's mode | The script's transaction is a savepoint | The library sets the mode |
+| A trailing byte 0x5c was taken for a backslash | The splitter ignored the encoding | It skips the byte after a lead byte |
+| A statement named `s1` was refused | The driver's prepared statements have such names | Syntax checks use the unnamed statement, and `COPY` tries the next name |
+| A new enum value was refused | It is uncommitted | It is accepted if the import has created every enum that it alters |
+
+A new value of an enum that existed before stays refused, because a failed import would leave it in indexes.
+
+**Tests.** `imports::match_psql_in_session_state` and `imports::leave_nothing_after_failure`.
+
+**Cost.** One more round trip for each statement other than `INSERT`.

@@ -32,8 +32,7 @@ Tests of the fix showed two older defects, which are fixed too: `RESET ALL` made
 statements took 20.5 s instead of 14.3 s, and 500 tables 8.9 s instead of 9.5 s. With a deferred trigger in the database, circular
 references need `BEGIN` and `COMMIT`, as they do in `psql`. The library depends on more of the server's exported functions.
 
-**Remaining.** A script is refused if it uses an enum value that it adds, or prepares a statement under one of the driver's names, such
-as `s1`. `tests/known_issues/import_refuses_new_enum_values.py` shows both.
+New enum values and statement names such as `s1` needed [a later fix](bug-import-differs-from-psql.md).
 
 **Tests.** `imports::match_psql` compares these cases with `psql -f`. The scripts that `imports::leave_nothing_after_failure`
 expected to be refused for the emulation's sake have their counterparts there.

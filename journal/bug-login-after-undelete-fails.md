@@ -6,4 +6,6 @@
 
 **Cause.** By reading, `acquire_instance` returns the stop reason of the starting instance that the login joined, instead of resolving the name again.
 
-**Open.** No fix has been tried. `tests/known_issues/login_after_undelete_fails.py` shows it.
+**Fix.** A login whose instance was fenced during its start resolves the branch's name again.
+
+**Test.** `sessions::log_in_after_an_undelete_during_the_start` in `crates/cli/tests/postgres`.

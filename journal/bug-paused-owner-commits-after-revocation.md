@@ -27,6 +27,5 @@ token is confirmed or refused. It also refuses a backend that it has sent `SIGTE
 
 ## Cost and limits
 
-One FUSE request for each writing transaction. A commit that was authorized before a pause completes after it, like one that is
-already in the network.
-`tests/known_issues/authorized_commit_outlasts_revocation.py` shows it.
+One FUSE request for each writing transaction. A commit that was authorized before a pause needed
+[a further fix](bug-authorized-commit-outlasts-revocation.md).

@@ -24,6 +24,14 @@ transaction that the catalog's head could contain was visible. That included com
 - Making the fork wait. It would depend on the parent's owner, and a later fork at an earlier LSN shows the same.
 - Waiting inside the server. It has no hook before it takes a snapshot.
 
+## What any fix needs
+
+A fork contains a commit from the instant at which the log applies its WAL, and the owner learns of that instant only later. So while such
+WAL is in flight, the owner cannot start a statement without first asking the log, and if the log has applied it, without waiting for the
+committing backend. Every fix therefore adds a round trip before reads beside writers, and lets one paused backend hold all requests of its branch.
+Nodes without cgroups pause backends routinely. Holding requests for less than that leaves the bug, and holding them for more is the
+undone fix. The exact set needs the commit records decoded from WAL. Such a fix is possible, and has not been built.
+
 ## Test
 
 `tests/known_issues/postgres_fork_ahead_of_parent.py` shows the bug. The fault test's readers wait for the writers' table lock to avoid it.

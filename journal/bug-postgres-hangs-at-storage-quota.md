@@ -40,4 +40,5 @@ reserve is used up.
 One FUSE request for each writing statement. Updates and definitions, including those of temporary tables, now fail at the quota.
 Only the write quota bounds what is never refused: background writes, transactions that only take an ID, `DROP` and `TRUNCATE`.
 A loop of them therefore passes the reserve, which `tests/known_issues/repeated_truncate_exceeds_reserve.py` shows. Any fixed bound on them
-would again leave a tenant unable to free space.
+would again leave a tenant unable to free space. Refusing only a `TRUNCATE` of empty tables bounds nothing: `BEGIN; DROP TABLE t; ROLLBACK` writes
+WAL each time, and cannot be told from a real deletion before that WAL exists.

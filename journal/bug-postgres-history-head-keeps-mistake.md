@@ -33,4 +33,5 @@ One more field for each written timeline in the catalog's snapshot. Transactions
 entries can still be background writes. A transaction with an ID is marked also if its writing statement matched no row,
 or its sequence is temporary. Size changes after the last transaction, as by a checkpoint or an aborted
 insert, have no entries of their own until the next one. The head's entry has the current size.
-`tests/known_issues/history_head_hides_size_changes.py` shows that.
+`tests/known_issues/history_head_hides_size_changes.py` shows that. An entry for such a change would be the newest one, and its `previous_lsn`
+would keep the last transaction, which is this bug. Both cannot hold, so the manual promises the undo, which protects data.

@@ -1,11 +1,13 @@
-# A cut link between query nodes makes PostgreSQL logins abort transactions
+# A cut link between query nodes made PostgreSQL logins abort transactions
 
-Open. Found by a model tester of the relays. Two query nodes reached all log and storage nodes, but not each other. Each login
+Found by a model tester of the relays. Two query nodes reached all log and storage nodes, but not each other. Each login
 through the non-owner took the branch over, and 4 of 4 open transactions on the former owner failed at `COMMIT`.
 
-**Cause.** From reading, not traced: PostgreSQL's forwarding uses only the direct link, and treats an unreachable owner as failed.
+**Cause.** PostgreSQL's forwarding used only the direct link, and treated an unreachable owner as failed.
 
-**Possible fix, not attempted.** Call `Cluster::find_node_route` before a takeover, as
-[Hrana's forwarding](bug-query-link-cut-aborts-transactions.md) does before a request.
+**Fix.** Logins and cancel requests call `Cluster::find_node_route`, as [Hrana's forwarding](bug-query-link-cut-aborts-transactions.md) does.
+The search counts towards the 2 s after which an owner is replaced.
 
-**Script.** `tests/known_issues/postgres_link_cut_ends_sessions.py`.
+**Test.** `cut_link::forward_and_cancel_without_a_link_to_the_owner` in `crates/cli/tests/postgres`.
+
+**Cost and limits.** At most one ping a second for each owner and partition. A session that was using the link when it was cut still ends.

@@ -1,12 +1,13 @@
-# Revoking `CONNECT` from `PUBLIC` locks out read tokens
+# Revoking `CONNECT` from `PUBLIC` locked out read tokens
 
-Found by a model tester of the PostgreSQL engine. The bug is open: see `tests/known_issues/revoked_connect_locks_out_read_tokens.py`.
+**Found by** a model tester of the PostgreSQL engine. After `REVOKE ALL ON DATABASE postgres FROM PUBLIC`, a read token got `permission denied`.
 
-## Cause
+**Cause.** `pg_read_all_data` does not include `CONNECT`.
 
-`pagefork_reader` has `pg_read_all_data`, which does not include `CONNECT`.
+**Fix.** If the server refuses a read token's login for that reason, the node grants `CONNECT` to `pagefork_reader` and repeats the login.
 
-## Options
+**Options that lost.** A grant when a database is created misses existing databases. The server has no hook for the check itself.
 
-None was built. A grant at the reader's login would let a read token change a branch, and would open databases that a tenant has closed
-on purpose. A grant at the creation of each database would not cover existing ones.
+**Test.** `access::connect_reader_without_the_public_privilege` in `crates/cli/tests/postgres`.
+
+**Cost.** That login adds an entry to the database's privileges. A revocation can no longer hide a database from read tokens.

@@ -18,8 +18,8 @@ simulates it: it edits the recorded versions and redefines an indexed function.
 The rebuild is durable through WAL, but the file only when it is persisted. A crash between the two, followed by a move back, would
 pair new indexes with the old versions. So the file is first persisted with a value that matches nothing.
 
-A branch without the file is rebuilt only if PostgreSQL's record of ICU's version differs. Rebuilding all of them would make every
-fork of an old position copy its indexes. A change of glibc before such a branch's first start is therefore not detected.
+A branch without the file was at first rebuilt only if PostgreSQL's record of ICU's version differed, so that forks of old positions
+would not copy their indexes. That [missed changes of glibc](bug-glibc-change-skips-unstarted-branch.md).
 
 ## Partition bounds and constraints
 
@@ -28,4 +28,4 @@ table is scanned, and a violation fails the start as a duplicate in a unique ind
 
 `ALTER TABLE ... VALIDATE CONSTRAINT` would run the tenant's functions as the superuser, so the superuser only lists the queries, and the
 tenant's role runs them in a read-only transaction. A constraint with a function that is not immutable is skipped: one that compares
-with `now()` is violated on any machine, and would lock its owner out. Constraints of domains, which the planner does not use, are skipped too.
+with `now()` is violated on any machine, and would lock its owner out. Constraints of domains, which the planner does not use, were [added later](bug-icu-change-skips-domain-constraints.md).

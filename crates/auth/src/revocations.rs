@@ -36,7 +36,13 @@ impl RevocationStatus {
     }
 
     pub fn is_confirmed(&self, max_age: Duration) -> bool {
-        matches!(self.state.borrow().answer, Some((time, Ok(()))) if time.elapsed() < max_age)
+        self.get_confirmation_time().is_some_and(|time| time.elapsed() < max_age)
+    }
+
+    /// Returns when the last answer's lookup began, if that answer is a confirmation.
+    pub fn get_confirmation_time(&self) -> Option<Instant> {
+        let state = self.state.borrow();
+        state.answer.as_ref().and_then(|(time, answer)| answer.is_ok().then_some(*time))
     }
 
     /// Returns the last answer if it is a refusal. An undelete or a restore can outdate it.

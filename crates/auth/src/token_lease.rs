@@ -48,6 +48,11 @@ impl TokenLease {
         }
     }
 
+    /// Returns when the last revocation check ceases to confirm the token. `None` means a refusal or no check.
+    pub fn get_deadline(&self) -> Option<time::Instant> {
+        Some(self.status.get_confirmation_time()? + LEASE_DURATION)
+    }
+
     /// Returns whether the token is known to be invalid, without waiting. Starts a revocation check
     /// for a later call unless one has passed within `max_age`.
     pub fn poll_invalidity(&self, max_age: Duration) -> bool {

@@ -14,6 +14,7 @@ use pagefork_types::{
     TenantId, TenantLayout, ensure, error,
 };
 use tokio::{
+    sync::watch,
     task::JoinSet,
     time::{self, Instant},
 };
@@ -56,6 +57,7 @@ pub struct CommitBuilder {
     may_use_storage_reserve: bool,
     /// Whether the write quota may only slow this commit from now on, and no longer refuse it.
     is_admitted: bool,
+    is_urgent: Option<watch::Receiver<bool>>,
     idempotency_key: Option<IdempotencyKey>,
 }
 
@@ -67,6 +69,7 @@ impl CommitBuilder {
         Self {
             may_use_storage_reserve: is_postgres,
             is_admitted: is_postgres,
+            is_urgent: None,
             base,
             principal,
             discards,
@@ -84,6 +87,11 @@ impl CommitBuilder {
     /// Lets a change that deletes data exceed the tenant's storage quota. Precedes the first page.
     pub fn allow_storage_reserve(&mut self) {
         self.may_use_storage_reserve = true;
+    }
+
+    /// While `is_urgent` is true, the write quota does not delay an admitted commit.
+    pub fn set_urgency(&mut self, is_urgent: watch::Receiver<bool>) {
+        self.is_urgent = Some(is_urgent);
     }
 
     /// The commit fails with `OutcomeUnknown`, and is not applied, if `key` already has an outcome.
@@ -205,10 +213,14 @@ impl CommitBuilder {
         let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
         let is_admitted = std::mem::replace(&mut self.is_admitted, true);
         if is_admitted {
+            let wait_until_urgent = async {
+                self.is_urgent.as_mut()?.wait_for(|&is_urgent| is_urgent).await.map(drop).ok()
+            };
             tokio::select! {
                 biased;
                 () = quota.throttle_work(Rate::WriteBytes, bytes as u64, priority) => {}
                 _ = self.base.0.client.0.is_write_throttling_disabled.wait() => {}
+                Some(()) = wait_until_urgent => {}
             }
             return Ok(());
         }

@@ -16,6 +16,13 @@ enum { CHECKPOINT_IMMEDIATE = 4, CHECKPOINT_FORCE = 8, CHECKPOINT_WAIT = 32 };
 enum { RELKIND_SEQUENCE = 'S', BUFFER_LOCK_EXCLUSIVE = 2, IO_ERROR = 5 + (8 << 6) + (3 << 18) };
 /* The stored formats of storage/bufpage.h, access/htup_details.h and commands/sequence.h */
 enum { BLOCK_BYTES = 8192, PAGE_UPPER_OFFSET = 14, TUPLE_HEADER_SIZE_OFFSET = 22, LOG_COUNT_OFFSET = 8 };
+/* access/rmgrlist.h, access/xlogrecord.h, commands/dbcommands_xlog.h, catalog/pg_tablespace.h and storage/procsignal.h */
+enum { RM_DBASE_ID = 4, XLR_SPECIAL_REL_UPDATE = 1, XLOG_DBASE_DROP = 0x20, DEFAULT_TABLESPACE_ID = 1663 };
+enum { PROCSIGNAL_BARRIER_SMGRRELEASE = 0 };
+
+struct DatabaseDropRecord {
+    uint32_t database_id, tablespace_count, tablespace_id;
+};
 
 struct RelFileLocator {
     uint32_t tablespace_id, database_id, file_number;
@@ -33,10 +40,19 @@ extern int ReadBuffer(void *relation, uint32_t block_number);
 extern void LockBuffer(int buffer, int mode), MarkBufferDirty(int buffer), UnlockReleaseBuffer(int buffer);
 extern uint64_t GetRedoRecPtr(void);
 extern void RequestCheckpoint(int flags);
+extern void DropDatabaseBuffers(uint32_t database_id), ForgetDatabaseSyncRequests(uint32_t database_id);
+extern uint64_t EmitProcSignalBarrier(int type);
+extern char *GetDatabasePath(uint32_t database_id, uint32_t tablespace_id);
+extern bool rmtree(const char *path, bool must_remove_root);
+extern void XLogBeginInsert(void), XLogRegisterData(const void *data, uint32_t size_bytes);
+extern uint64_t XLogInsert(uint8_t resource_manager_id, uint8_t info);
 extern char *BufferBlocks;
 extern volatile uint32_t InterruptHoldoffCount;
 
 static const char *const SEQUENCE_COPYING_COMMANDS[] = {"ALTER SEQUENCE", "ALTER TABLE", NULL};
+
+/* The last database that CREATE DATABASE has inserted, and the one whose copy is complete but uncommitted. */
+static uint32_t created_database_id, uncommitted_database_id;
 
 /* The state before a statement. */
 struct CopyState {
@@ -65,8 +81,23 @@ static void reset_log_count(uint32_t sequence_id) {
     relation_close(relation, ACCESS_SHARE_LOCK);
 }
 
+/* The server removes the copy only if it aborts within createdb(). This repeats the steps of its callback. */
+static void end_database_copy(bool is_committed) {
+    struct DatabaseDropRecord record = {uncommitted_database_id, 1, DEFAULT_TABLESPACE_ID};
+    uncommitted_database_id = 0;
+    if (record.database_id != 0 && !is_committed) {
+        DropDatabaseBuffers(record.database_id);
+        ForgetDatabaseSyncRequests(record.database_id);
+        EmitProcSignalBarrier(PROCSIGNAL_BARRIER_SMGRRELEASE);
+        rmtree(GetDatabasePath(record.database_id, record.tablespace_id), true);
+        XLogBeginInsert();
+        XLogRegisterData(&record, sizeof record);
+        XLogFlush(XLogInsert(RM_DBASE_ID, XLOG_DBASE_DROP | XLR_SPECIAL_REL_UPDATE));
+    }
+}
+
 static void finish_database_copy(uint64_t previous_redo_position) {
-    /* An abort would no longer remove the new database's files. */
+    uncommitted_database_id = created_database_id;
     InterruptHoldoffCount++;
     /*
      * STRATEGY file_copy takes checkpoints, because its replay would copy the template's later changes.

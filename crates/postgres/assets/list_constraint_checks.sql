@@ -1,5 +1,5 @@
--- For each partition bound and CHECK constraint of this database that may depend on libc or ICU, returns
--- a transaction that formats its check. Formatting locks the table, and the lock table cannot hold all.
+-- For each partition bound, and each CHECK constraint of a table or domain, that may depend on libc or ICU,
+-- returns a transaction that formats its check. Formatting locks the table, and the lock table cannot hold all.
 -- A check is a query that describes a row that violates the constraint. The planner would skip such a row.
 WITH RECURSIVE byte_orders (collations) AS (SELECT ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[]),
 containers (container_type, element_type) AS MATERIALIZED (
@@ -18,9 +18,36 @@ mutable_types (mutable_type, is_input) AS (
 -- These can compare text although the column has no collation. IS TRUE makes the planner hash text_types.
 container_columns (relation, column_number) AS NOT MATERIALIZED (
     SELECT attrelid, attnum FROM pg_attribute WHERE attcollation = 0 AND (atttypid IN (TABLE text_types)) IS TRUE),
-constraints (relation, description, expression_sql) AS (
-    SELECT oid, 'its partition bound', format('pg_get_partition_constraintdef(%s)', oid)
-    FROM pg_class, byte_orders
+domain_containers (type_id) AS (
+    SELECT contypid FROM pg_constraint WHERE contype = 'c' AND contypid <> 0 AND connamespace::regnamespace::text <> 'information_schema'
+    UNION SELECT container_type FROM containers JOIN domain_containers ON element_type = type_id),
+-- `source` has a row (ctid, value) for each value of type_id in a column, at any depth.
+stored_values (relation, type_id, source) AS (
+    SELECT attrelid, atttypid, format('(SELECT ctid, %I FROM ONLY %s) AS _ (ctid, value)', attname, attrelid::regclass) COLLATE "C"
+    FROM pg_attribute JOIN pg_class ON oid = attrelid
+    WHERE relkind = 'r' AND (atttypid IN (TABLE domain_containers)) IS TRUE
+    UNION ALL
+    SELECT relation, part_type, format('(SELECT ctid, %s FROM %s) AS _ (ctid, value)', part_sql, source)
+    FROM stored_values, LATERAL (
+        SELECT typbasetype, 'value::' || format_type(typbasetype, -1) FROM pg_type WHERE oid = type_id AND typtype = 'd'
+        UNION ALL SELECT typelem, 'pg_catalog.unnest(value)' FROM pg_type WHERE oid = type_id
+        UNION ALL SELECT rngtypid, 'pg_catalog.unnest(value)' FROM pg_range WHERE rngmultitypid = type_id
+        UNION ALL SELECT rngsubtype, unnest('{pg_catalog.lower(value),pg_catalog.upper(value)}'::text[]) FROM pg_range WHERE rngtypid = type_id
+        UNION ALL SELECT atttypid, format('(value).%I', attname) FROM pg_type JOIN pg_attribute ON attrelid = typrelid WHERE oid = type_id
+    ) AS _ (part_type, part_sql)
+    WHERE (part_type IN (TABLE domain_containers)) IS TRUE),
+enum_domains (domain_id, enum_id) AS (
+    SELECT oid, typbasetype FROM pg_type WHERE typbasetype IN (SELECT enumtypid FROM pg_enum)
+    UNION ALL SELECT oid, enum_id FROM pg_type JOIN enum_domains ON typbasetype = domain_id),
+-- No operator accepts a domain over an enum, so both operands of such a comparison in a bound are cast to the enum.
+enum_casts (prefix_sql, suffix_sql) AS MATERIALIZED (
+    SELECT string_agg('regexp_replace(', ''), string_agg(format(', %L, %L, ''g'')',
+        format($$ (OPERATOR\(pg_catalog\.[<=>]+\) (?:ANY \(ARRAY\[)?'(?:[^']|'')*')::%s(?=[]),])$$, regexp_replace(domain_id::regtype::text, '[][\\^$.|?*+(){}]', '\\\&', 'g')),
+        format('::%1$s \1::%1$s', replace(enum_id::regtype::text, '\', '\\'))), '')
+    FROM enum_domains),
+constraints (relation, domain_id, description, expression_sql) AS (
+    SELECT oid, 0::oid, 'its partition bound', format('%spg_get_partition_constraintdef(%s)%s', prefix_sql, oid, suffix_sql)
+    FROM pg_class, byte_orders, enum_casts
     WHERE relispartition AND EXISTS (
         SELECT FROM pg_partition_ancestors(oid) JOIN pg_partitioned_table ON partrelid = relid
         WHERE partexprs IS NOT NULL OR EXISTS (
@@ -32,17 +59,18 @@ constraints (relation, description, expression_sql) AS (
         ) OR EXISTS (
             SELECT FROM container_columns WHERE relation = partrelid AND column_number = ANY (partattrs)))
     UNION ALL
-    SELECT conrelid, format('constraint %I', conname),
+    SELECT conrelid, contypid, format('constraint %I', conname),
         format('SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid = %s', oid)
     FROM pg_constraint, byte_orders
-    WHERE contype = 'c' AND convalidated AND conrelid <> 0
+    WHERE contype = 'c' AND convalidated
         AND (EXISTS (
             SELECT FROM regexp_matches(conbin::text,
-                '(?:opfuncid (67|157) :opresulttype 16 :opretset false :opcollid 0 :)?inputcollids? \(?o? ?([0-9 ]+)', 'g') AS match
+                '(?:opfuncid (67|157) :(?:opresulttype 16 :opretset false :opcollid 0|hashfuncid 0 :negfuncid 0 :useOr [a-z]+) :)?inputcollids? \(?o? ?([0-9 ]+)', 'g') AS match
             JOIN pg_collation ON pg_collation.oid = ANY (string_to_array(trim(match[2]), ' ')::oid[])
             -- With a deterministic collation, texteq (67) and textne (157) compare only bytes.
             WHERE pg_collation.oid <> ALL (collations) AND (match[1] IS NULL OR NOT collisdeterministic))
             OR 0 = ANY (conkey)
+            OR EXISTS (SELECT FROM pg_type WHERE oid = contypid AND typcollation = 0 AND (oid IN (TABLE text_types)) IS TRUE)
             OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))
         -- A constraint that depends on the time, a setting or other rows can be violated on any machine.
         AND conbin::text NOT LIKE '%SQLVALUEFUNCTION%'
@@ -56,20 +84,31 @@ constraints (relation, description, expression_sql) AS (
             JOIN mutable_types ON mutable_type = match[1]::oid WHERE is_input)
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type ([1-9][0-9]*)', 'g') AS match
-            JOIN mutable_types ON mutable_type = match[1]::oid WHERE NOT is_input))
+            JOIN mutable_types ON mutable_type = match[1]::oid WHERE NOT is_input)),
+checks (relation, source, description, expression_sql) AS (
+    SELECT relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
+    UNION ALL
+    -- VALUE has the type and the collation of the domain's base type. A null does not depend on a library.
+    SELECT stored_values.relation,
+        format('(SELECT ctid, value::%s%s FROM %s WHERE pg_catalog.num_nonnulls(value)::boolean OFFSET 0) AS _ (ctid, value)',
+            format_type(base.oid, -1), ' COLLATE ' || nullif(base.typcollation, 0)::regcollation, source),
+        description, expression_sql
+    FROM constraints JOIN stored_values ON type_id = domain_id
+    JOIN pg_type ON pg_type.oid = domain_id JOIN pg_type AS base ON base.oid = pg_type.typbasetype)
 SELECT format('BEGIN; SELECT %L || expression || %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
         WHERE expression IS NOT NULL; COMMIT',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.
     format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
             concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
-        SELECT FROM set_config('pagefork.has_violation', EXISTS (SELECT FROM ONLY %s WHERE NOT ($$,
-        relowner::regrole, relation::regclass),
-    -- The owner may have written the rows, so a violation must also exist with its order of the schemas.
+        SELECT FROM set_config('pagefork.violating_rows', ARRAY(SELECT ctid FROM %s WHERE NOT ($$,
+        relowner::regrole, source),
+    -- The owner may have written a row, so that row must also violate the constraint with its order of the schemas.
     format($$))::text, true);
         SELECT FROM set_config('search_path', replace(current_setting('search_path'), '"$user"', %L), true);
-        SELECT %L FROM ONLY %s WHERE current_setting('pagefork.has_violation')::boolean AND NOT ($$,
-        relowner::regrole, format('a row of %s violates %s', relation::regclass, description), relation::regclass),
-    ') LIMIT 1', expression_sql)
-FROM constraints JOIN pg_class ON oid = relation
+        SELECT %L FROM %s WHERE current_setting('pagefork.violating_rows') <> '{}' AND CASE
+            WHEN ctid IN (SELECT pg_catalog.unnest(current_setting('pagefork.violating_rows')::pg_catalog.tid[])) THEN NOT ($$,
+        relowner::regrole, format('a row of %s violates %s', relation::regclass, description), source),
+    ') END LIMIT 1', expression_sql)
+FROM checks JOIN pg_class ON oid = relation
 WHERE relkind = 'r' AND relpersistence <> 't'

@@ -1,11 +1,11 @@
 -- Rebuilds each index of this database that may depend on libc or ICU, and records their versions.
 -- An expression, a predicate or a container type can compare text without an entry in indcollation.
--- src/collations.rs replaces the placeholder in braces.
+-- src/collations.rs replaces the placeholders in braces.
 DO $$
 DECLARE
-    statement text;
-    statements text[] := ARRAY(
-        SELECT format('REINDEX INDEX %s', indexrelid::regclass)
+    index_id oid;
+    index_ids oid[] := ARRAY(
+        SELECT indexrelid
         FROM pg_index JOIN pg_class ON oid = indexrelid
         WHERE relkind = 'i' AND relpersistence <> 't' AND indisvalid
             AND relnamespace <> 'pg_catalog'::regnamespace
@@ -20,11 +20,22 @@ BEGIN
     WHERE collversion IS NOT NULL AND collprovider <> 'd';
     UPDATE pg_database SET datcollversion = pg_database_collation_actual_version(oid)
     WHERE datcollversion IS NOT NULL AND datname = current_database();
-    -- An index's functions run as the table's owner, and may name objects without their schema. The
-    -- superuser resolves no further name.
+    -- An index's functions run as the table's owner, and may name objects without their schema. Every
+    -- further name that the superuser resolves has its schema.
     PERFORM {apply_tenant_settings};
-    FOREACH statement IN ARRAY statements LOOP
-        EXECUTE statement;
+    FOREACH index_id IN ARRAY index_ids LOOP
+        BEGIN
+            EXECUTE pg_catalog.format('REINDEX INDEX %s'::pg_catalog.text, index_id::pg_catalog.regclass);
+        EXCEPTION WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name OR plpgsql_error
+            OR assert_failure OR sql_routine_exception OR syntax_error_or_access_rule_violation
+            OR cardinality_violation OR case_not_found OR feature_not_supported OR program_limit_exceeded
+        THEN
+            IF {must_check} THEN
+                RAISE;
+            END IF;
+            -- No other versions are known with which the tenant could correct it. No query uses an invalid index.
+            UPDATE pg_catalog.pg_index SET indisvalid = false WHERE indexrelid OPERATOR(pg_catalog.=) index_id;
+        END;
         -- The lock table cannot hold the locks of all indexes.
         COMMIT;
     END LOOP;

@@ -13,15 +13,15 @@ enum {
     DISK_FULL = 5 + (3 << 6) + (1 << 12),
 };
 /* access/xact.h */
-enum { XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
+enum { XACT_EVENT_COMMIT = 0, XACT_EVENT_ABORT = 2, XACT_EVENT_PRE_COMMIT = 5, XACT_EVENT_PRE_PREPARE = 7 };
 enum { SYNCHRONOUS_COMMIT_OFF = 0 };
 /* pg_config.h and access/xlog_internal.h */
 enum { WAL_PAGE_BYTES = 8192, WAL_PAGE_HEADER_BYTES = 24, WAL_SEGMENT_HEADER_BYTES = 40 };
 /* catalog/objectaccess.h, tcop/tcopprot.h and tcop/utility.h */
-enum { OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4, OAT_TRUNCATE = 5 };
+enum { OAT_POST_CREATE = 0, OAT_DROP = 1, OAT_POST_ALTER = 2, OAT_FUNCTION_EXECUTE = 4, OAT_TRUNCATE = 5 };
 enum { LOGSTMT_DDL = 1, PROCESS_UTILITY_TOPLEVEL = 0, PROCESS_UTILITY_SUBCOMMAND = 3 };
-/* catalog/pg_class.h, catalog/pg_database.h, utils/fmgroids.h and access/transam.h */
-enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, NEXTVAL_ID = 1574 };
+/* catalog/pg_class.h, catalog/pg_database.h, catalog/pg_proc.h, catalog/pg_type.h, utils/fmgroids.h and access/transam.h */
+enum { PG_CLASS_ID = 1259, PG_DATABASE_ID = 1262, PG_PROC_ID = 1255, PG_TYPE_ID = 1247, NEXTVAL_ID = 1574 };
 enum { FIRST_GENERATED_ID = 10000, FIRST_NORMAL_ID = 16384 };
 /* catalog/pg_proc.h, nodes/parsenodes.h and storage/lockdefs.h */
 enum { PROVOLATILE_VOLATILE = 'v', RTE_RELATION = 0, ACCESS_SHARE_LOCK = 1, ROW_EXCLUSIVE_LOCK = 3 };
@@ -36,6 +36,12 @@ struct PQcommMethods {
     bool (*is_send_pending)(void);
     int (*put_message)(char type, const char *body, size_t body_bytes);
     void (*put_message_nonblocking)(char type, const char *body, size_t body_bytes);
+};
+
+/* catalog/objectaddress.h */
+struct ObjectAddress {
+    uint32_t class_id, object_id;
+    int column_number;
 };
 
 /* nodes/pg_list.h */
@@ -133,6 +139,10 @@ extern const char *GetCommandTagName(int tag);
 extern int GetCommandLogLevel(void *statement);
 extern char *get_func_name(uint32_t function_id);
 extern uint32_t get_rel_namespace(uint32_t relation_id);
+extern uint32_t get_func_namespace(uint32_t function_id);
+extern uint32_t get_object_namespace(const struct ObjectAddress *address);
+extern char get_typtype(uint32_t type_id);
+extern void CommandCounterIncrement(void);
 extern bool isAnyTempNamespace(uint32_t namespace_id);
 extern void pfree(void *pointer);
 extern char func_volatile(uint32_t function_id);

@@ -26,20 +26,20 @@
 #include "server_api.h"
 #include "storage_quota.h"
 
-/* Any other definition changes an object that is not a relation, even if it also affects temporary ones. */
-static const char *const RELATION_COMMANDS[] = {
-    "* INDEX", "* SEQUENCE", "* TABLE", "* VIEW", "CLUSTER", "CREATE TABLE AS", "EXECUTE", "EXPLAIN",
-    "SELECT INTO", NULL,
+/* Any other definition changes an object that `count_object` ignores, even if it also affects temporary ones. */
+static const char *const COUNTED_COMMANDS[] = {
+    "* DOMAIN", "* FUNCTION", "* INDEX", "* PROCEDURE", "* ROUTINE", "* SEQUENCE", "* TABLE", "* TYPE",
+    "* VIEW", "CLUSTER", "CREATE TABLE AS", "EXECUTE", "EXPLAIN", "SELECT INTO", NULL,
 };
 
 static bool is_read_only;
-/* Of the relations that statements have affected. */
+/* Of the relations, types and functions that statements have affected. */
 static unsigned permanent_count, temporary_count;
-/* The last one that was created or altered. Its row is visible only after the statement. */
-static uint32_t changed_relation_id;
+/* The last one that was created. Its row is visible only after the statement. */
+static struct ObjectAddress changed_object;
 /* Of the current transaction. */
 static enum { SCHEMA_UNCHANGED, SCHEMA_CHANGED, SCHEMA_CHANGE_REPORTED } schema_state;
-static bool has_called_nextval;
+static bool has_called_nextval, is_commit_authorized;
 /* A statement may have changed a permanent table's rows, a large object or a sequence. */
 static bool has_changed_data;
 /* A top-level definition is running. With CONCURRENTLY, it commits several transactions. */
@@ -57,6 +57,7 @@ static void begin_commit(void) {
         raise_error(INSUFFICIENT_PRIVILEGE, "cannot execute %s: the session or its token has ended",
                     "COMMIT");
     }
+    is_commit_authorized = true;
 }
 
 static void flush_inserted_wal(void) {
@@ -91,6 +92,14 @@ static void handle_transaction_event(int event, void *argument) {
     } else if (is_commit && has_called_nextval) {
         /* One WAL record covers 32 values, and the transaction that wrote it may never commit. */
         flush_inserted_wal();
+    }
+    if (event == XACT_EVENT_COMMIT || event == XACT_EVENT_ABORT) {
+        if (is_commit_authorized) {
+            call_node("end_commit");
+            is_commit_authorized = false;
+        }
+        end_database_copy(event == XACT_EVENT_COMMIT);
+        reset_enum_changes();
     }
     if (event == XACT_EVENT_ABORT) {
         is_definition_uncommitted = false;
@@ -144,8 +153,16 @@ static bool check_relations(struct List *range_table,
     return check_catalog_access(range_table, must_raise);
 }
 
-static void count_relation(uint32_t relation_id) {
-    uint32_t namespace_id = get_rel_namespace(relation_id);
+/* Ignores an object whose row is not visible. */
+static void count_object(struct ObjectAddress object) {
+    uint32_t namespace_id = 0;
+    if (object.class_id == PG_CLASS_ID) {
+        namespace_id = get_rel_namespace(object.object_id);
+    } else if (object.class_id == PG_PROC_ID) {
+        namespace_id = get_func_namespace(object.object_id);
+    } else if (object.class_id == PG_TYPE_ID && get_typtype(object.object_id) != '\0') {
+        namespace_id = get_object_namespace(&object);
+    }
     if (namespace_id != 0) {
         *(isAnyTempNamespace(namespace_id) ? &temporary_count : &permanent_count) += 1;
     }
@@ -153,7 +170,7 @@ static void count_relation(uint32_t relation_id) {
 
 static void record_object_change(int access, uint32_t class_id, uint32_t object_id,
                                  int column_number, void *argument) {
-    (void)column_number, (void)argument;
+    (void)argument;
     if (access == OAT_FUNCTION_EXECUTE) {
         has_called_nextval |= object_id == NEXTVAL_ID;
         has_changed_data |= check_function_quota(object_id);
@@ -162,14 +179,23 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
     } else if (class_id == PG_DATABASE_ID && access == OAT_DROP) {
         /* The database becomes unusable before the commit. */
         report_schema_change();
-    } else if (class_id == PG_CLASS_ID && access == OAT_DROP) {
-        count_relation(object_id);
-    } else if (class_id == PG_CLASS_ID && access <= OAT_POST_ALTER) {
-        changed_relation_id = object_id;
+    } else if (class_id == PG_DATABASE_ID && access == OAT_POST_CREATE) {
+        created_database_id = object_id;
+    } else if ((class_id == PG_CLASS_ID || class_id == PG_PROC_ID || class_id == PG_TYPE_ID) &&
+               access <= OAT_POST_ALTER) {
+        struct ObjectAddress object = {class_id, object_id, 0};
+        if (access != OAT_POST_CREATE || column_number != 0) {
+            count_object(object);
+        } else {
+            changed_object = object;
+        }
+        if (class_id == PG_TYPE_ID) {
+            record_type_change(access, object_id);
+        }
     }
 }
 
-/* A tenant's definition is a schema change, unless it affects relations and all of them are temporary. */
+/* A tenant's definition is a schema change, unless it affects counted objects and all of them are temporary. */
 static void detect_schema_change(void *statement, const char *text, bool is_tree_read_only,
                                  int context, void *parameters, void *environment, void *receiver,
                                  void *completion) {
@@ -183,8 +209,8 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
                          GetCommandLogLevel(statement) == LOGSTMT_DDL && !superuser();
     if (is_definition) {
         /* It may belong to an enclosing definition. */
-        count_relation(changed_relation_id);
-        changed_relation_id = 0;
+        count_object(changed_object);
+        changed_object.class_id = 0;
     }
     unsigned previous_permanent_count = permanent_count, previous_temporary_count = temporary_count;
     const char *command = GetCommandTagName(CreateCommandTag(statement));
@@ -201,12 +227,16 @@ static void detect_schema_change(void *statement, const char *text, bool is_tree
         is_definition_uncommitted = false;
     }
     if (is_definition && schema_state == SCHEMA_UNCHANGED) {
-        count_relation(changed_relation_id);
+        CommandCounterIncrement();
+        count_object(changed_object);
+        changed_object.class_id = 0;
         if (permanent_count != previous_permanent_count ||
             temporary_count == previous_temporary_count ||
-            !matches_any_pattern(command, RELATION_COMMANDS)) {
+            !matches_any_pattern(command, COUNTED_COMMANDS)) {
             schema_state = SCHEMA_CHANGED;
         }
+        /* They say nothing about an enclosing definition. */
+        temporary_count = previous_temporary_count;
     }
 }
 

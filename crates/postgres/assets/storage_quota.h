@@ -7,6 +7,7 @@
 #pragma once
 #include <string.h>
 
+#include "import_commands.h"
 #include "node_calls.h"
 #include "read_only_hooks.h"
 #include "server_api.h"
@@ -63,6 +64,7 @@ static void set_freeing_space(bool new_value) {
             PG_exception_stack = outer_handler;             \
             error_context_stack = outer_context;            \
             set_freeing_space(outer_value);                 \
+            record_import_error();                          \
             pg_re_throw();                                  \
         }                                                   \
         PG_exception_stack = &handler;                      \

@@ -13,8 +13,9 @@ use std::{
     time::Duration,
 };
 
+use futures_util::future::BoxFuture;
 use pagefork_auth::TokenLease;
-use pagefork_volume::{ClientBackend, Volume};
+use pagefork_volume::{ClientBackend, CommitAuthorizer, Volume};
 use rustix::{
     net::{self, RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, sockopt},
     process::{self, Pid, PidfdFlags, Signal},
@@ -30,6 +31,7 @@ use crate::{token_lease::wait_for_confirmation, wire};
 
 /// An idle backend exits as soon as its connection closes. One that is still busy is terminated.
 const EXIT_TIMEOUT: Duration = Duration::from_millis(500);
+const LEASE_RENEWAL_AGE: Duration = Duration::from_secs(1);
 
 pub struct Backend {
     pub process: BackendProcess,
@@ -37,6 +39,33 @@ pub struct Backend {
     stream: Option<UnixStream>,
     registration: Option<Arc<ClientBackend>>,
     is_terminated: watch::Sender<bool>,
+}
+
+struct SessionAuthorizer {
+    lease: Arc<TokenLease>,
+    is_terminated: watch::Receiver<bool>,
+}
+
+impl CommitAuthorizer for SessionAuthorizer {
+    fn confirm_token(&self) -> BoxFuture<'_, Option<time::Instant>> {
+        Box::pin(async {
+            // A session that has ended no longer renews the lease.
+            self.lease.poll_invalidity(LEASE_RENEWAL_AGE);
+            wait_for_confirmation(&self.lease).await.ok()?;
+            self.lease.get_deadline()
+        })
+    }
+
+    fn authorize_commit(&self) -> BoxFuture<'_, Option<time::Instant>> {
+        let mut is_terminated = self.is_terminated.clone();
+        Box::pin(async move {
+            tokio::select! {
+                biased;
+                _ = is_terminated.wait_for(|&is_terminated| is_terminated) => None,
+                deadline = self.confirm_token() => deadline,
+            }
+        })
+    }
 }
 
 /// Holds a pidfd.
@@ -68,20 +97,9 @@ impl Backend {
 
     /// Makes each of the backend's commits wait for a confirmation of `lease`.
     pub fn register_client(&mut self, volume: &Volume, lease: Arc<TokenLease>) {
-        let is_terminated = self.is_terminated.subscribe();
-        self.registration = Some(volume.add_client_backend(
-            self.pid.as_raw_pid() as u32,
-            Box::new(move || {
-                let (lease, mut is_terminated) = (lease.clone(), is_terminated.clone());
-                Box::pin(async move {
-                    tokio::select! {
-                        biased;
-                        _ = is_terminated.wait_for(|&is_terminated| is_terminated) => false,
-                        result = wait_for_confirmation(&lease) => result.is_ok(),
-                    }
-                })
-            }),
-        ));
+        let authorizer = SessionAuthorizer { lease, is_terminated: self.is_terminated.subscribe() };
+        self.registration =
+            Some(volume.add_client_backend(self.pid.as_raw_pid() as u32, Box::new(authorizer)));
     }
 
     pub fn get_stream(&mut self) -> &mut UnixStream {

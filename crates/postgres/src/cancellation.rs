@@ -1,7 +1,9 @@
 //! Cancel requests. One carries only its session's key, and may arrive at any query node, so a node
 //! that does not know the key asks the others.
+//!
+//! Invariant: no other request delays one that has the IP address of its session's client.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::{cluster::NodeRole, define_request};
@@ -10,26 +12,40 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, time};
+use tokio::{
+    sync::{Semaphore, oneshot},
+    time,
+};
 
 use crate::{Service, backend::BackendProcess, wire::CancelKey};
 
-/// A request is not authenticated. These two limit a node to 128 wrong keys a second, which bounds
-/// both the guessing of keys and the messages between nodes.
+/// A request is not authenticated. With these two, a node compares at most 128 wrong keys a second with
+/// those of the sessions from other IP addresses.
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 const WRONG_KEY_DELAY: Duration = Duration::from_millis(250);
+/// The requests of this time share one message to each other node.
+const BATCH_INTERVAL: Duration = Duration::from_millis(10);
 const MAX_CONCURRENT_NODES: usize = 64;
 const CANCEL_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// The response is whether the node has the session.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct CancelRequest {
+    key: CancelKey,
+    /// If present, it matches only a session from this address.
+    client_ip: Option<IpAddr>,
+}
+
+/// The response has the indexes of the requests whose sessions the node has.
 #[derive(Serialize, Deserialize)]
-pub struct CancelStatement(CancelKey);
-define_request!(425, CancelStatement => bool);
+pub struct CancelStatements(Vec<CancelRequest>);
+define_request!(425, CancelStatements => Vec<usize>);
 
 /// The keys of the sessions whose backends run on this node.
 pub struct CancelKeys {
-    processes: Mutex<FxHashMap<CancelKey, BackendProcess>>,
+    processes: Mutex<FxHashMap<CancelKey, (BackendProcess, Option<IpAddr>)>>,
     request_permits: Semaphore,
+    /// A sender is dropped if no node has the session.
+    next_batch: Mutex<Vec<(CancelRequest, oneshot::Sender<()>)>>,
 }
 
 pub struct KeyRegistration<'a>(&'a CancelKeys, CancelKey);
@@ -45,44 +61,92 @@ impl CancelKeys {
         Self {
             processes: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            next_batch: Mutex::default(),
         }
     }
 
-    pub fn add_key(&self, key: CancelKey, process: BackendProcess) -> KeyRegistration<'_> {
-        self.processes.lock().insert(key, process);
+    pub fn add_key(
+        &self,
+        key: CancelKey,
+        process: BackendProcess,
+        client_ip: Option<IpAddr>,
+    ) -> KeyRegistration<'_> {
+        self.processes.lock().insert(key, (process, client_ip));
         KeyRegistration(self, key)
     }
 
     /// Sends the signal that the postmaster would, and returns whether this node has the session.
-    fn cancel_local_statement(&self, key: CancelKey) -> bool {
+    fn cancel_local_statement(&self, CancelRequest { key, client_ip }: CancelRequest) -> bool {
         self.processes
             .lock()
             .get(&key)
-            .inspect(|process| process.send_signal(Signal::INT))
+            .filter(|(_, session_ip)| client_ip.is_none() || client_ip == *session_ip)
+            .inspect(|(process, _)| process.send_signal(Signal::INT))
             .is_some()
     }
 }
 
 pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
-    router.add_route(service.clone(), |service, CancelStatement(key)| async move {
-        Ok(service.cancel_keys.cancel_local_statement(key))
+    router.add_route(service.clone(), |service, CancelStatements(requests)| async move {
+        let cancel_at_index =
+            |&index: &usize| service.cancel_keys.cancel_local_statement(requests[index]);
+        Ok((0..requests.len()).filter(cancel_at_index).collect())
     });
 }
 
-pub async fn cancel_statement(service: &Service, key: CancelKey) {
-    let _permit = service.cancel_keys.request_permits.acquire().await;
-    if service.cancel_keys.cancel_local_statement(key) {
-        return;
+pub async fn cancel_statement(service: &Arc<Service>, key: CancelKey, client_ip: IpAddr) {
+    let permits = &service.cancel_keys.request_permits;
+    let _permit = match permits.try_acquire() {
+        Ok(permit) => Ok(permit),
+        Err(_) => {
+            if cancel_on_any_node(service, CancelRequest { key, client_ip: Some(client_ip) }).await
+            {
+                return;
+            }
+            permits.acquire().await
+        }
+    };
+    if !cancel_on_any_node(service, CancelRequest { key, client_ip: None }).await {
+        time::sleep(WRONG_KEY_DELAY).await;
     }
-    let map = service.cluster.get_map();
+}
+
+/// Returns whether a node has the session.
+async fn cancel_on_any_node(service: &Arc<Service>, request: CancelRequest) -> bool {
+    if service.cancel_keys.cancel_local_statement(request) {
+        return true;
+    }
+    let (sender, receiver) = oneshot::channel();
+    {
+        let mut batch = service.cancel_keys.next_batch.lock();
+        if batch.is_empty() {
+            tokio::spawn(send_next_batch(service.clone()));
+        }
+        batch.push((request, sender));
+    }
+    receiver.await.is_ok()
+}
+
+async fn send_next_batch(service: Arc<Service>) {
+    time::sleep(BATCH_INTERVAL).await;
+    let batch = std::mem::take(&mut *service.cancel_keys.next_batch.lock());
+    let (requests, senders): (Vec<_>, Vec<_>) = batch.into_iter().unzip();
+    let mut senders = FxHashMap::from_iter(senders.into_iter().enumerate());
+    let (cluster, message) = (&service.cluster, &CancelStatements(requests));
+    let map = cluster.get_map();
     let addresses = map.list_nodes(NodeRole::Query).map(|node| node.descriptor.address.clone());
     let addresses = Vec::from_iter(addresses.filter(|address| *address != service.address));
+    // A key names no tenant, so the replicas of the first partition relay across a cut link.
+    let Some(partition_id) = map.partitions.first().map(|partition| partition.id) else { return };
     let ask_node = |address: String| async move {
-        let rpc_client = service.cluster.get_rpc_client();
-        rpc_client.call(&address, &CancelStatement(key), CANCEL_TIMEOUT).await == Ok(true)
+        let address = cluster.find_node_route(address, partition_id).await;
+        cluster.get_rpc_client().call(&address, message, CANCEL_TIMEOUT).await.unwrap_or_default()
     };
-    let responses = stream::iter(addresses).map(ask_node).buffer_unordered(MAX_CONCURRENT_NODES);
-    if !responses.any(std::future::ready).await {
-        time::sleep(WRONG_KEY_DELAY).await;
+    let mut responses =
+        stream::iter(addresses).map(ask_node).buffer_unordered(MAX_CONCURRENT_NODES);
+    while let Some(indexes) = responses.next().await {
+        for sender in indexes.iter().filter_map(|index| senders.remove(index)) {
+            let _ = sender.send(());
+        }
     }
 }

@@ -6,13 +6,14 @@
 use bytes::Bytes;
 use pagefork_types::{Result, error};
 
-use crate::server::{Role, Server};
+use crate::server::{Role, Server, encode_hex};
 
 /// `assets/collation_probe.c` prints it, followed by the versions.
 pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
 pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
 /// It is followed by the versions with which the last session ran.
 const MIXED_VERSIONS_PREFIX: &str = "an unfinished rebuild from ";
+const UNKNOWN_VERSIONS: &str = "an unknown version of glibc";
 /// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`. `template0` has no index on text.
 const LIST_DATABASES: &str =
     "SELECT datname FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
@@ -29,13 +30,14 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
         Some(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         // An earlier release has created the branch.
         None if server.run_admin_sql(FIND_OUTDATED_COLLATION).await?.is_empty() => {
-            return volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await;
+            UNKNOWN_VERSIONS.to_owned()
         }
         None => "another version of ICU".to_owned(),
     };
     let previous_versions = previous_versions.trim_start_matches(MIXED_VERSIONS_PREFIX);
     // With the former versions, the tenant must be able to correct the row that a check has found.
-    let must_check = previous_versions != versions;
+    // If they are unknown, they may be this machine's.
+    let must_check = ![versions, UNKNOWN_VERSIONS].contains(&previous_versions);
     tracing::info!(previous_versions, versions, "rebuilding a branch's indexes on text");
     // The rebuild is durable through its WAL, whereas the file is durable only once it is persisted.
     let mixed_versions = format!("{MIXED_VERSIONS_PREFIX}{previous_versions}");
@@ -56,10 +58,6 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
     volume.persist().await.map(drop)
-}
-
-fn encode_hex(bytes: &[u8]) -> String {
-    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
 }
 
 async fn update_database(server: &Server, database: &Bytes, must_check: bool) -> Result<()> {
@@ -108,6 +106,7 @@ async fn rebuild_and_check(server: &Server, database: &Bytes, must_check: bool) 
         set_config('standard_conforming_strings', {has_standard_strings}, false)"#
     );
     let sql = include_str!("../assets/rebuild_indexes.sql")
+        .replace("{must_check}", &must_check.to_string())
         .replace("{apply_tenant_settings}", &apply_settings);
     server.run_sql(Role::Admin, database, sql).await?;
     if must_check {

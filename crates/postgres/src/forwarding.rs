@@ -4,11 +4,11 @@
 //! session whose RPC connection closes or that is no longer renewed, so a dead forwarding node holds no
 //! locks for long.
 
-use std::{convert::Infallible, future, sync::Arc, time::Duration};
+use std::{convert::Infallible, future, pin::pin, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefork_platform::Stream;
-use pagefork_protocol::{Request, define_request};
+use pagefork_protocol::{Request, define_request, ownership::OwnershipClaim};
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_types::{Result, error};
 use parking_lot::Mutex;
@@ -25,6 +25,7 @@ use crate::{
     protocol_state::ProtocolState,
     relay::{PROBE_INTERVAL, RelayBuffer},
     session::{SessionRequest, serve_session},
+    storage_probe::{self, check_owner_reads},
 };
 
 /// An owner that does not accept a session within this time loses the branch.
@@ -55,6 +56,11 @@ define_request!(422, ReceiveResponseBytes => Bytes);
 pub struct RenewSession(SessionId);
 define_request!(423, RenewSession => ());
 
+/// Is answered when the session has ended, so that the owner notices the end of the RPC connection.
+#[derive(Serialize, Deserialize)]
+pub struct WatchSession(SessionId);
+define_request!(426, WatchSession => ());
+
 /// The sessions that other nodes forward to this one.
 #[derive(Default)]
 pub struct ForwardedSessions(Mutex<FxHashMap<SessionId, Arc<ForwardedSession>>>);
@@ -65,6 +71,7 @@ struct ForwardedSession {
     writer: AsyncMutex<WriteHalf<DuplexStream>>,
     renewal: Notify,
     disconnect: Notify,
+    removal: Notify,
 }
 
 /// Reports a disconnect if a request's handler is dropped with its RPC connection.
@@ -102,10 +109,13 @@ pub fn add_routes(service: &Arc<Service>, router: &mut Router) {
     router.add_inline_route(service.clone(), |service, ReceiveResponseBytes(id)| async move {
         let session = service.forwarded_sessions.get_session(id)?;
         let (reader, buffer) = &mut *session.reader.lock().await;
-        let guard = DisconnectGuard(&session.disconnect);
-        let bytes = buffer.read_bytes(reader).await.unwrap_or_default();
-        std::mem::forget(guard);
-        Ok(Bytes::copy_from_slice(bytes))
+        Ok(Bytes::copy_from_slice(buffer.read_bytes(reader).await.unwrap_or_default()))
+    });
+    router.add_inline_route(service.clone(), |service, WatchSession(id)| async move {
+        let session = service.forwarded_sessions.get_session(id)?;
+        let _guard = DisconnectGuard(&session.disconnect);
+        session.removal.notified().await;
+        Ok(())
     });
     router.add_route(service.clone(), |service, RenewSession(id)| async move {
         service.forwarded_sessions.get_session(id).map(|session| session.renewal.notify_one())
@@ -121,6 +131,7 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
         writer,
         renewal: Notify::new(),
         disconnect: Notify::new(),
+        removal: Notify::new(),
     });
     service.forwarded_sessions.0.lock().insert(id, session.clone());
     tokio::spawn(async move {
@@ -142,6 +153,7 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
             () = wait_for_disconnect => {}
         }
         service.forwarded_sessions.0.lock().remove(&id);
+        session.removal.notify_one();
     });
 }
 
@@ -159,8 +171,13 @@ impl RemoteSession {
     pub async fn open(
         service: &Service,
         address: &str,
+        claim: OwnershipClaim,
         request: &SessionRequest,
     ) -> Result<Option<Self>> {
+        let (start_time, partition_id) = (time::Instant::now(), claim.tenant_id.get_partition_id());
+        let address = &service.cluster.find_node_route(address.to_owned(), partition_id).await;
+        let open_timeout = OPEN_TIMEOUT.saturating_sub(start_time.elapsed()).max(OPEN_TIMEOUT / 2);
+        let check_reads = || check_owner_reads(service, address, &request.branch, claim);
         let rpc_client = service.cluster.get_rpc_client().clone();
         let mut session = Self {
             rpc_client,
@@ -170,9 +187,21 @@ impl RemoteSession {
         };
         let request =
             SessionRequest { forward_count: request.forward_count + 1, ..request.clone() };
-        session.rpc_client.call(address, &OpenSession(session.id, request), OPEN_TIMEOUT).await?;
+        session.rpc_client.call(address, &OpenSession(session.id, request), open_timeout).await?;
+        // The request is queued at once, and its response has no meaning.
+        drop(session.rpc_client.send_request(address, &WatchSession(session.id)));
+        let receive_login_response = async {
+            let mut response = pin!(session.call_owner(ReceiveResponseBytes(session.id)));
+            loop {
+                check_reads().await?;
+                if let Ok(result) = time::timeout(storage_probe::POLL_INTERVAL, &mut response).await
+                {
+                    return result;
+                }
+            }
+        };
         session.login_response = tokio::select! {
-            bytes = session.call_owner(ReceiveResponseBytes(session.id)) => bytes?,
+            bytes = receive_login_response => bytes?,
             Err(error) = session.renew_session() => return Err(error),
         };
         Ok((!session.login_response.is_empty()).then_some(session))
@@ -235,7 +264,7 @@ mod tests {
     use pagefork_fuzz::fuzz_request;
 
     use super::*;
-    use crate::{cancellation::CancelStatement, fork_preparation::PrepareFork};
+    use crate::{cancellation::CancelStatements, fork_preparation::PrepareFork};
 
     #[test]
     fn fuzz_requests_and_responses() {
@@ -244,6 +273,8 @@ mod tests {
         fuzz_request::<ReceiveResponseBytes>();
         fuzz_request::<RenewSession>();
         fuzz_request::<PrepareFork>();
-        fuzz_request::<CancelStatement>();
+        fuzz_request::<CancelStatements>();
+        fuzz_request::<WatchSession>();
+        fuzz_request::<storage_probe::FindFailedRead>();
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: on a node with a certificate, no password is requested without TLS.
 
-use std::{sync::Arc, time::Duration};
+use std::{net::IpAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use pagefork_client::BranchAddress;
@@ -25,6 +25,7 @@ const MAX_PACKET_COUNT: usize = 3;
 pub async fn serve_connection(
     service: &Arc<Service>,
     mut stream: Box<dyn Stream>,
+    client_ip: IpAddr,
     mut has_tls: bool,
     set_tenant: impl FnOnce(TenantId),
 ) {
@@ -45,14 +46,17 @@ pub async fn serve_connection(
             }
             // Clients before version 17 send it without TLS. It has no response.
             (Ok(Packet::Cancel(key)), _) => {
-                let _ = timeout_at(deadline, cancellation::cancel_statement(service, key)).await;
+                let _ =
+                    timeout_at(deadline, cancellation::cancel_statement(service, key, client_ip))
+                        .await;
                 return wire::close_stream(&mut stream).await;
             }
             (Ok(Packet::Startup { .. }), Some(_)) if !has_tls => {
                 error!(PermissionDenied, "this port requires TLS; connect with sslmode=verify-full")
             }
             (Ok(Packet::Startup { minor_version, parameters }), _) => {
-                let start = authenticate_client(service, &mut stream, minor_version, parameters);
+                let start =
+                    authenticate_client(service, &mut stream, client_ip, minor_version, parameters);
                 match timeout_at(deadline, start).await {
                     Ok(Ok(request)) => {
                         set_tenant(request.branch.tenant_id);
@@ -72,6 +76,7 @@ pub async fn serve_connection(
 async fn authenticate_client(
     service: &Service,
     stream: &mut Box<dyn Stream>,
+    client_ip: IpAddr,
     minor_version: u16,
     mut parameters: Parameters,
 ) -> Result<SessionRequest> {
@@ -103,6 +108,7 @@ async fn authenticate_client(
     Ok(SessionRequest {
         branch: BranchAddress { tenant_id, principal, name: branch_name },
         token: Some(token),
+        client_ip: Some(client_ip),
         database,
         settings: parameters,
         forward_count: 0,

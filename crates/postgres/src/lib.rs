@@ -28,12 +28,13 @@ mod sandbox;
 mod server;
 mod session;
 mod start_queue;
+mod storage_probe;
 mod tenant;
 mod token_lease;
 mod user_name;
 mod wire;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_auth::Authenticator;
 use pagefork_client::{BranchAddress, Client};
@@ -145,6 +146,7 @@ impl PostgresService {
         cancellation::add_routes(&service, router);
         fork_preparation::add_routes(&service, router);
         forwarding::add_routes(&service, router);
+        storage_probe::add_routes(&service, router);
         Self(service)
     }
 
@@ -164,10 +166,14 @@ impl PostgresService {
     pub async fn serve_connection(
         &self,
         stream: Box<dyn Stream>,
+        client_ip: IpAddr,
         has_tls: bool,
         set_tenant: impl FnOnce(TenantId),
     ) {
-        RequestScope::new(handshake::serve_connection(&self.0, stream, has_tls, set_tenant)).await;
+        RequestScope::new(handshake::serve_connection(
+            &self.0, stream, client_ip, has_tls, set_tenant,
+        ))
+        .await;
     }
 
     /// Returns a branch's URL. `http_host` is the `Host` header of a request to the same port, and
@@ -211,6 +217,7 @@ impl PostgresService {
                 name: MAIN_BRANCH.into(),
             },
             token: None,
+            client_ip: None,
             database: user_name::DEFAULT_DATABASE.into(),
             settings: Vec::new(),
             forward_count: 0,

@@ -35,6 +35,12 @@ const FIRST_VALUE_OFFSET: usize = 6;
 const MAX_ROW_BYTES: u32 = 16 << 20;
 /// Bounds the settings and notices that a login reports.
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
+/// A whole field of the `ErrorResponse` to a login.
+const MISSING_CONNECT_DETAIL: &str = "\0DUser does not have CONNECT privilege.\0";
+
+pub fn encode_hex(bytes: &[u8]) -> String {
+    bytes.iter().map(|byte| format!("{byte:02x}")).collect()
+}
 
 /// The roles of `assets/create_roles.sql`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -81,8 +87,33 @@ impl Server {
         })
     }
 
+    /// A read token may read every database, but no predefined role includes `CONNECT`. So its role is
+    /// granted that privilege once it lacks it.
+    pub async fn open_client_connection(
+        &self,
+        role: Role,
+        database: &Bytes,
+        settings: &Parameters,
+    ) -> Result<Login> {
+        let login = self.open_connection(role, database, settings).await?;
+        if role != Role::Reader
+            || login.cancel_key.is_some()
+            || !String::from_utf8_lossy(&login.response).contains(MISSING_CONNECT_DETAIL)
+        {
+            return Ok(login);
+        }
+        let sql = format!(
+            "DO $$ BEGIN PERFORM pg_advisory_xact_lock(0);
+                EXECUTE format('GRANT CONNECT ON DATABASE %I TO pagefork_reader', convert_from('\\x{}', 'UTF8'));
+            END $$",
+            encode_hex(database)
+        );
+        self.run_admin_sql(&sql).await?;
+        self.open_connection(role, database, settings).await
+    }
+
     /// `settings` must not contain `user`, `database` or `replication`.
-    pub async fn open_connection(
+    async fn open_connection(
         &self,
         role: Role,
         database: &Bytes,

@@ -2,6 +2,7 @@
 
 use std::{
     future,
+    net::IpAddr,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -9,7 +10,10 @@ use std::{
 use bytes::Bytes;
 use pagefork_client::{BranchAddress, ConnectionPermit};
 use pagefork_platform::Stream;
-use pagefork_protocol::{ownership::OwnerInfo, tenant::Principal};
+use pagefork_protocol::{
+    ownership::{OwnerInfo, OwnershipClaim},
+    tenant::Principal,
+};
 use pagefork_types::{Error, ErrorCode, Result, TenantId, ensure, error};
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -43,6 +47,7 @@ pub struct SessionRequest {
     pub branch: BranchAddress,
     /// Absent if a node opens the session only to start the instance.
     pub token: Option<String>,
+    pub client_ip: Option<IpAddr>,
     pub database: Bytes,
     /// The other parameters of the startup packet.
     pub settings: Parameters,
@@ -100,7 +105,7 @@ async fn run_session(
         Route::Remote(session) => return session.forward_client(client, protocol).await,
     };
     let (server, start_time) = (&lease.server, Instant::now());
-    let login = server.open_connection(role, &request.database, &request.settings);
+    let login = server.open_client_connection(role, &request.database, &request.settings);
     let login = run_until_disconnect(client, Box::pin(login)).await;
     // A backend on a fenced volume reports an I/O error, unless it is killed first.
     let Login { mut backend, response, cancel_key } =
@@ -113,7 +118,8 @@ async fn run_session(
     if let Some(lease) = &token.lease {
         backend.register_client(&server.volume, lease.clone());
     }
-    let _registration = service.cancel_keys.add_key(cancel_key, backend.process.clone());
+    let _registration =
+        service.cancel_keys.add_key(cancel_key, backend.process.clone(), request.client_ip);
     let _session_count = service.metrics.count_session();
     protocol.send_response(client, &response).await?;
     relay_session(client, backend.get_stream(), &lease, token, protocol).await
@@ -160,12 +166,14 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         Unavailable,
         "the branch's owner changed {MAX_FORWARD_COUNT} times during the connection attempt"
     );
-    let mut declining_epoch = None;
+    let (tenant_id, mut declining_epoch) = (request.branch.tenant_id, None);
     for _ in 0..MAX_ROUTING_ATTEMPTS {
         let info = find_owner(service, request).await?;
         crate::get_major_version(info.snapshot.engine)?;
         if let Some(owner) = info.owner.as_ref().filter(|owner| owner.address != service.address) {
-            match RemoteSession::open(service, &owner.address, request).await {
+            let timeline_id = info.snapshot.timeline.id;
+            let claim = OwnershipClaim { tenant_id, timeline_id, epoch: owner.epoch };
+            match RemoteSession::open(service, &owner.address, claim, request).await {
                 Ok(Some(session)) => return Ok(Route::Remote(session)),
                 // The log may have failed for every node. The next lookup shows whether this one reaches it.
                 Ok(None) if declining_epoch != Some(owner.epoch) => {
@@ -179,11 +187,11 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
             }
         }
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
-        let tenant_id = request.branch.tenant_id;
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;
         match acquire_instance(service, tenant_id, info).await {
             Ok(lease) => return Ok(Route::Local { lease, role, permit }),
-            Err(error) if error.code == ErrorCode::HeadMoved => {}
+            // The instance may have begun to start before a reset that preceded this login.
+            Err(Error { code: ErrorCode::HeadMoved | ErrorCode::TimelineReplaced, .. }) => {}
             Err(error) => return Err(error),
         }
     }

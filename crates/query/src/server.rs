@@ -202,6 +202,7 @@ async fn serve_connection(
     (close_receiver, work_token): (oneshot::Receiver<()>, TaskTrackerToken),
 ) -> Result<(), axum::BoxError> {
     stream.set_nodelay(true)?;
+    let client_ip = stream.peer_addr()?.ip().to_canonical();
     let local_host = HeaderValue::try_from(stream.local_addr()?.to_string())?;
     // The end of the connection delimits an HTTP/1.0 body of unknown length. Until that body is complete, a
     // linger time of zero makes the kernel reset the connection instead, also if the process is killed.
@@ -254,7 +255,13 @@ async fn serve_connection(
         )),
         (Protocol::Postgres { has_tls }, stream) => {
             let set_tenant = |tenant_id| slot.set_owner(ConnectionOwner::Tenant(tenant_id));
-            Box::pin(server.postgres.serve_connection(Box::new(stream), has_tls, set_tenant)).await;
+            Box::pin(server.postgres.serve_connection(
+                Box::new(stream),
+                client_ip,
+                has_tls,
+                set_tenant,
+            ))
+            .await;
             return Ok(());
         }
     };

@@ -1,11 +1,8 @@
 //! The processes that serve clients. Other processes, such as autovacuum workers, have no restrictions.
 
-use std::{
-    pin::Pin,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
-    },
+use std::sync::{
+    Arc, Weak,
+    atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
 };
 
 use pagefork_protocol::quota::StorageState;
@@ -13,17 +10,17 @@ use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::branch::Branch;
+use crate::{
+    authorization::{CommitAuthorizer, PendingCommit},
+    branch::Branch,
+};
 
 /// A backend that writes this much WAL after the reserve is used up has its statement cancelled.
 const MAX_EXCESS_WAL_BYTES: u64 = 64 << 20;
 
-/// Returns whether the backend may write a commit record now.
-pub type CommitAuthorizer =
-    Box<dyn Fn() -> Pin<Box<dyn Future<Output = bool> + Send>> + Send + Sync>;
-
 pub struct ClientBackend {
-    authorize_commit: CommitAuthorizer,
+    pub(crate) authorizer: Box<dyn CommitAuthorizer>,
+    pub(crate) pending_commit: Mutex<Option<PendingCommit>>,
     /// Whether its last writing statement is one that may extend relations at the storage quota.
     is_freeing_space: AtomicBool,
     excess_wal_bytes: AtomicU64,
@@ -34,9 +31,14 @@ pub struct ClientBackend {
 pub(crate) struct ClientBackends(Mutex<FxHashMap<u32, Weak<ClientBackend>>>);
 
 impl ClientBackends {
-    pub fn add_backend(&self, pid: u32, authorize_commit: CommitAuthorizer) -> Arc<ClientBackend> {
+    pub fn add_backend(
+        &self,
+        pid: u32,
+        authorizer: Box<dyn CommitAuthorizer>,
+    ) -> Arc<ClientBackend> {
         let backend = Arc::new(ClientBackend {
-            authorize_commit,
+            authorizer,
+            pending_commit: Mutex::default(),
             is_freeing_space: false.into(),
             excess_wal_bytes: 0.into(),
         });
@@ -46,7 +48,11 @@ impl ClientBackends {
         backend
     }
 
-    fn find_backend(&self, pid: u32) -> Option<Arc<ClientBackend>> {
+    pub fn list_backends(&self) -> Vec<Arc<ClientBackend>> {
+        self.0.lock().values().filter_map(Weak::upgrade).collect()
+    }
+
+    pub fn find_backend(&self, pid: u32) -> Option<Arc<ClientBackend>> {
         self.0.lock().get(&pid)?.upgrade()
     }
 }
@@ -81,18 +87,5 @@ impl Branch {
             // The process cannot exit while it waits for the reply to its write, so `pid` is valid.
             let _ = kill_process(pid, Signal::INT);
         }
-    }
-
-    /// Returns whether the process may write a commit record. With `has_changes`, its transaction
-    /// becomes the last one of the branch's history.
-    pub async fn begin_backend_commit(&self, pid: u32, has_changes: bool) -> bool {
-        let Some(backend) = self.backends.find_backend(pid) else { return true };
-        let is_authorized =
-            self.fenced.run_until_cancelled((backend.authorize_commit)()).await == Some(true);
-        if is_authorized && has_changes {
-            let state = &mut *self.state.lock();
-            state.transaction_commit_number = self.commits.get_frozen_wal_count(state) + 1;
-        }
-        is_authorized
     }
 }

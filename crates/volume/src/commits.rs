@@ -33,6 +33,8 @@ pub(crate) struct Commits {
     data: CommitQueue,
     /// Held while a commit record is in flight, because each is built on the one before.
     head_lock: tokio::sync::Mutex<()>,
+    /// Whether a commit record must reach the log before its token's last confirmation expires.
+    pub is_urgent: watch::Sender<bool>,
 }
 
 /// Commits are numbered from 1.
@@ -190,7 +192,11 @@ impl Branch {
             } else {
                 // An attempt resends its record while the outcome is unknown. If it was applied and still
                 // fails, the next one fails with `HeadMoved`.
-                self.retry_or_fence(|| self.commit_changes(domain, &changes)).await?;
+                let commit = self.retry_or_fence(|| self.commit_changes(domain, &changes));
+                match domain {
+                    Domain::Wal => self.run_while_authorized(count, commit).await?,
+                    _ => commit.await?,
+                }
             }
             for name in &changes.removed_wal_names {
                 let purge = self.run_transaction(|transaction| transaction.purge_wal_segment(name));
@@ -208,7 +214,8 @@ impl Branch {
     async fn commit_changes(&self, domain: Domain, changes: &Changes) -> Result<()> {
         let base = self.get_snapshot();
         let record_progress = || self.state.lock().operation_count += 1;
-        let mut builder = build_commit(base, &changes.pages, record_progress).await?;
+        let is_urgent = self.commits.is_urgent.subscribe();
+        let mut builder = build_commit(base, &changes.pages, is_urgent, record_progress).await?;
 
         let _head_guard = self.commits.head_lock.lock().await;
         // Only the other domain has committed meanwhile, and the domains share no page.

@@ -6,7 +6,7 @@ use pagefork_client::{CommitBuilder, Snapshot};
 use pagefork_pagefs::{DirtyPages, Domain};
 use pagefork_protocol::tenant::Principal;
 use pagefork_types::{PageBatchBuilder, PageRange, Result};
-use tokio::task::coop::consume_budget;
+use tokio::{sync::watch, task::coop::consume_budget};
 
 use crate::branch::Branch;
 
@@ -20,6 +20,7 @@ const MAX_DISCARD_COUNT: usize = 4096;
 pub(crate) async fn build_commit(
     base: Snapshot,
     pages: &DirtyPages,
+    is_urgent: watch::Receiver<bool>,
     record_progress: impl Fn(),
 ) -> Result<CommitBuilder> {
     let mut discards: Vec<PageRange> = pages.list_discards().collect();
@@ -32,6 +33,7 @@ pub(crate) async fn build_commit(
     page_numbers.dedup();
 
     let mut builder = CommitBuilder::new(base, Principal::Admin, discards);
+    builder.set_urgency(is_urgent);
     for page_number in page_numbers {
         let page = pages.read_page(page_number)?.expect("the page is dirty");
         builder.write_page(page_number, page).await?;

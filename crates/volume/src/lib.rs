@@ -4,6 +4,7 @@
 //! Invariants: a FUSE thread never waits for the network. The process that serves the mount never
 //! accesses it with a system call, because it could not be killed while it waits for its own reply.
 
+mod authorization;
 mod backends;
 mod branch;
 mod commits;
@@ -15,6 +16,7 @@ mod ownership;
 mod policy;
 mod volume;
 
-pub use backends::{ClientBackend, CommitAuthorizer};
+pub use authorization::CommitAuthorizer;
+pub use backends::ClientBackend;
 pub use mount::{Mount, MountConfig};
 pub use volume::Volume;

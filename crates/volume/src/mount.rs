@@ -17,7 +17,7 @@ use fuser::{Config, INodeNo, MountOption, Notifier, Session, SessionACL};
 use pagefork_client::Client;
 use pagefork_pagefs::MemoryBudget;
 use pagefork_protocol::ownership::{OwnerInfo, OwnershipClaim};
-use pagefork_types::{Result, TenantId, error};
+use pagefork_types::{PageNumber, Result, TenantId, error};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tokio::runtime::Handle;
@@ -180,7 +180,13 @@ impl Mount {
         let timeline = info.snapshot.timeline;
         let claim = OwnershipClaim { tenant_id, timeline_id: timeline.id, epoch: head.get_lsn() };
 
-        let file_system = open_file_system(&head, budget).await?;
+        let file_system = match open_file_system(&head, budget).await {
+            Ok(file_system) => file_system,
+            Err(error) => {
+                self.release_ownership(claim).await;
+                return Err(error);
+            }
+        };
         let is_new_fork = info.snapshot.lsn == timeline.fork_lsn;
         let policy = PersistPolicy::new(&file_system, is_new_fork);
         let schema_change_count = head.get_tag().schema_change_count;
@@ -194,11 +200,18 @@ impl Mount {
             confirmed_time,
         };
         let branch = Arc::new(Branch::new(client.clone(), claim, (uid, gid), state));
-        branch.discard_inherited_shutdown().await?;
-        branch.start_commit_tasks();
         let volume_id = last_volume_id.fetch_add(1, Ordering::Relaxed) + 1;
         table.0.write().insert(volume_id, branch.clone());
-        Ok(Volume::new(self.clone(), volume_id, branch))
+        let volume = Volume::new(self.clone(), volume_id, branch.clone());
+        branch.discard_inherited_shutdown().await?;
+        branch.start_commit_tasks();
+        Ok(volume)
+    }
+
+    /// Returns the pages of one read that the volume of `claim` is repeating after a failure.
+    pub fn find_failed_read(&self, claim: OwnershipClaim) -> Option<Vec<PageNumber>> {
+        let table = self.0.table.0.read();
+        table.values().find(|branch| branch.claim == claim)?.failed_reads.lock().first().cloned()
     }
 
     pub(crate) async fn detach_branch(&self, volume_id: u64, branch: &Branch) {
@@ -209,7 +222,11 @@ impl Mount {
         self.0.runtime.spawn_blocking(move || {
             notifier.inval_entry(INodeNo::ROOT, volume_id.to_string().as_ref())
         });
-        if let Err(error) = self.0.client.release_ownership(branch.claim).await {
+        self.release_ownership(branch.claim).await;
+    }
+
+    async fn release_ownership(&self, claim: OwnershipClaim) {
+        if let Err(error) = self.0.client.release_ownership(claim).await {
             tracing::debug!(%error, "cannot release a branch; its next owner takes it over");
         }
     }

@@ -112,7 +112,11 @@ impl Volume {
     }
 
     /// Marks a process as a client's backend. The caller keeps the result until the process has exited.
-    pub fn add_client_backend(&self, pid: u32, authorizer: CommitAuthorizer) -> Arc<ClientBackend> {
+    pub fn add_client_backend(
+        &self,
+        pid: u32,
+        authorizer: Box<dyn CommitAuthorizer>,
+    ) -> Arc<ClientBackend> {
         self.0.branch.backends.add_backend(pid, authorizer)
     }
 

@@ -1,5 +1,7 @@
 //! Splits a PostgreSQL script into statements as it is read, by the rules that `psql` uses.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 
 use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, MAX_STATEMENT_BYTES};
@@ -31,6 +33,8 @@ pub struct PostgresSplitter {
 struct TokenScan {
     length: usize,
     nested_comment_count: usize,
+    /// The bytes that start a character whose next byte can equal a backslash.
+    lead_bytes: &'static [RangeInclusive<u8>],
 }
 
 #[derive(Default)]
@@ -67,6 +71,15 @@ impl PostgresSplitter {
         self.has_backslash_escapes = Some(has_backslash_escapes);
     }
 
+    /// Applies to the current statement.
+    pub fn set_encoding(&mut self, encoding: &str) {
+        self.scan.lead_bytes = match encoding {
+            "SJIS" | "SHIFT_JIS_2004" => &[0x80..=0xa0, 0xe0..=0xff],
+            "BIG5" | "GB18030" | "GBK" | "JOHAB" | "UHC" => &[0x80..=0xff],
+            _ => &[],
+        };
+    }
+
     /// Returns whether all input so far has been scanned and belongs to no open statement.
     pub fn is_between_statements(&self) -> bool {
         self.statement.is_none() && self.offset == self.buffer.len()
@@ -95,7 +108,7 @@ impl PostgresSplitter {
             let (token, start, line_number) =
                 (&rest[..length], self.offset, self.newline_count + 1);
             self.offset += length;
-            self.scan = TokenScan::default();
+            self.scan = TokenScan { lead_bytes: self.scan.lead_bytes, ..Default::default() };
             self.newline_count += token.iter().filter(|&&byte| byte == b'\n').count();
             if is_separator(token) || token == b";" && self.statement.is_none() {
                 continue;
@@ -110,7 +123,7 @@ impl PostgresSplitter {
 
     fn close_statement(&mut self) -> Option<EncodedStatement> {
         let OpenStatement { start, line_number, .. } = self.statement.take()?;
-        self.has_backslash_escapes = None;
+        (self.has_backslash_escapes, self.scan.lead_bytes) = (None, &[]);
         Some(EncodedStatement { bytes: self.buffer[start..self.offset].to_vec(), line_number })
     }
 }
@@ -197,7 +210,7 @@ fn measure_token(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
 }
 
 fn measure_block_comment(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
-    let TokenScan { length, nested_comment_count } = scan;
+    let TokenScan { length, nested_comment_count, .. } = scan;
     *length = (*length).max(2);
     loop {
         match text.get(*length..*length + 2)? {
@@ -212,7 +225,7 @@ fn measure_block_comment(text: &[u8], scan: &mut TokenScan) -> Option<usize> {
 fn measure_escape_string(
     text: &[u8],
     prefix_length: usize,
-    TokenScan { length, .. }: &mut TokenScan,
+    TokenScan { length, lead_bytes, .. }: &mut TokenScan,
 ) -> Option<usize> {
     *length = (*length).max(prefix_length);
     loop {
@@ -220,6 +233,7 @@ fn measure_escape_string(
             [] => return None,
             [b'\\', ..] | [b'\'', b'\'', ..] => *length += 2,
             [b'\'', ..] => return Some(*length + 1),
+            [byte, ..] if lead_bytes.iter().any(|range| range.contains(byte)) => *length += 2,
             _ => *length += 1,
         }
     }

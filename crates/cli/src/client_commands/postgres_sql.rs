@@ -58,17 +58,26 @@ pub async fn run_script(
     progress.check_final_state(messages.map(|messages| !messages.iter().any(is_row)))
 }
 
-/// Splits off the next statement by the session's `standard_conforming_strings`.
+/// Splits off the next statement by the session's `standard_conforming_strings` and `client_encoding`.
 pub async fn take_statement(
     splitter: &mut PostgresSplitter,
     client: &Client,
 ) -> Result<Option<EncodedStatement>> {
     if splitter.needs_backslash_escapes() {
-        // Unlike a query, this takes no snapshot, so that `SET TRANSACTION` can follow.
-        let row = client.query_typed_one("SHOW standard_conforming_strings", &[]).await;
-        splitter.set_backslash_escapes(row.map_err(convert_error)?.try_get::<_, &str>(0)? == "off");
+        let (has_standard_strings, encoding) = tokio::try_join!(
+            read_setting(client, "standard_conforming_strings"),
+            read_setting(client, "client_encoding")
+        )?;
+        splitter.set_backslash_escapes(has_standard_strings == "off");
+        splitter.set_encoding(&encoding);
     }
     splitter.take_statement()
+}
+
+/// Unlike a query, this takes no snapshot, so that `SET TRANSACTION` can follow.
+pub async fn read_setting(client: &Client, name: &str) -> Result<String> {
+    let row = client.query_typed_one(&format!("SHOW {name}"), &[]).await;
+    Ok(row.map_err(convert_error)?.try_get(0)?)
 }
 
 async fn run_statement(

@@ -317,3 +317,16 @@ pub async fn refuse_other_engine_and_bad_input(major_version: u8) -> TestResult 
     );
     Ok(())
 }
+
+pub async fn connect_reader_without_the_public_privilege(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let sql = "CREATE TABLE items AS SELECT 1 AS id; REVOKE ALL ON DATABASE postgres FROM PUBLIC";
+    run_query(&fixture.connect(0, "main").await, sql).await;
+    let read_row = async |node_index| {
+        let reader = connect_url(&fixture.format_url(node_index, "main"), &token).await.unwrap();
+        assert_eq!(run_query(&reader, "TABLE items").await, "1");
+    };
+    tokio::join!(read_row(0), read_row(0), read_row(1));
+    Ok(())
+}

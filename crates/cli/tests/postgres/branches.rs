@@ -109,6 +109,19 @@ pub async fn list_schema_changes(major_version: u8) -> TestResult {
         ("DROP SCHEMA api CASCADE", 7),
         ("DROP TYPE status CASCADE", 8),
         ("DROP FUNCTION compute_total CASCADE", 9),
+        ("CREATE TYPE pg_temp.pair AS (id int); CREATE TYPE pg_temp.size AS ENUM ()", 9),
+        ("CREATE DOMAIN pg_temp.amount AS int; DROP TYPE pg_temp.pair", 9),
+        ("CREATE FUNCTION pg_temp.get_two() RETURNS int RETURN 2", 9),
+        ("CREATE FUNCTION get_id(staging) RETURNS int RETURN 1", 10),
+        ("DROP TABLE staging CASCADE", 11),
+        (
+            "CREATE FUNCTION is_valid() RETURNS bool LANGUAGE plpgsql
+                AS 'BEGIN CREATE TEMPORARY TABLE cache (); RETURN true; END'",
+            12,
+        ),
+        ("ALTER TABLE report ADD CHECK (is_valid())", 13),
+        ("CREATE TYPE color AS ENUM ()", 14),
+        ("ALTER TYPE color ADD VALUE 'red'", 15),
     ] {
         run_query(&main, sql).await;
         assert_eq!(list_previous_lsns(&fixture).await.len(), expected_count, "{sql}");

@@ -2,10 +2,10 @@
 
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use tempfile::TempDir;
-use tokio::net::TcpStream;
+use tokio::{io::AsyncWriteExt, net::TcpStream};
 use tokio_postgres::NoTls;
 
-use crate::fixture::*;
+use crate::{fixture::*, sessions::wait_for_row_count};
 
 const CHECK_BALANCES: &str = "SELECT (SELECT count(*) FROM pgbench_history) || ' ' ||
     ((SELECT sum(abalance) FROM pgbench_accounts) = (SELECT sum(delta) FROM pgbench_history))";
@@ -88,6 +88,27 @@ pub async fn cancel_through_any_node(major_version: u8) -> TestResult {
         };
         let (result, ()) =
             tokio::join!(try_query(&session, "SELECT pg_sleep(1000)"), cancel_statement);
+        assert_contains(&describe_error(result), "57014");
+    }
+    Ok(())
+}
+
+/// At 128 wrong keys a second, these requests would take longer than the statement.
+pub async fn cancel_after_many_wrong_keys(major_version: u8) -> TestResult {
+    const CANCEL_REQUEST_CODE: u32 = 80877102;
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    for node_index in [0, 1] {
+        let session = fixture.connect(node_index, "main").await;
+        let (result, ()) = tokio::join!(try_query(&session, "SELECT pg_sleep(25)"), async {
+            wait_for_row_count(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'", 1).await;
+            for key in 0..5000 {
+                let packet = [16, CANCEL_REQUEST_CODE, 0, key].map(u32::to_be_bytes).concat();
+                let mut stream = TcpStream::connect(fixture.get_address(node_index)).await.unwrap();
+                stream.write_all(&packet).await.unwrap();
+            }
+            session.cancel_token().cancel_query(NoTls).await.unwrap();
+        });
         assert_contains(&describe_error(result), "57014");
     }
     Ok(())

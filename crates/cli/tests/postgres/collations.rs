@@ -141,6 +141,40 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
             CREATE TABLE red_cars PARTITION OF eu_cars FOR VALUES IN ('red')",
         ),
         (
+            "enum-domain-and-text",
+            "CREATE TYPE color AS ENUM ('red', 'it''s'); CREATE DOMAIN paint AS color;
+            CREATE DOMAIN \"paint (matt)\" AS paint;
+            CREATE TABLE cars (body paint, name text, roof \"paint (matt)\") PARTITION BY RANGE (body, name);
+            CREATE TABLE first_cars PARTITION OF cars FOR VALUES FROM ('red', 'a') TO ('it''s', 'm')
+                PARTITION BY LIST (roof);
+            CREATE TABLE painted_cars PARTITION OF first_cars FOR VALUES IN ('it''s', 'red');
+            CREATE TABLE other_cars PARTITION OF cars DEFAULT;
+            INSERT INTO cars VALUES ('red', 'b', 'red'), ('it''s', 'z', NULL)",
+        ),
+        (
+            "two-writers",
+            "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app;
+            CREATE FUNCTION public.get_length() RETURNS int IMMUTABLE RETURN 1;
+            CREATE FUNCTION app.get_length() RETURNS int IMMUTABLE RETURN 3;
+            CREATE FUNCTION has_length(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql
+                AS 'BEGIN RETURN length($1) = get_length(); END';
+            SET ROLE app; CREATE TABLE users (name text CHECK (has_length(name)));
+            INSERT INTO users VALUES ('ann'); RESET ROLE; INSERT INTO app.users VALUES ('a')",
+        ),
+        (
+            "renamed-label-in-list",
+            "CREATE TYPE kind AS ENUM ('person', 'system', 'test');
+            CREATE TABLE users (kind kind CHECK (kind::text IN ('system', 'test')));
+            INSERT INTO users VALUES ('system'); ALTER TYPE kind RENAME VALUE 'system' TO 'service'",
+        ),
+        (
+            "domains",
+            "CREATE DOMAIN login AS text COLLATE \"und-x-icu\" CHECK (VALUE < 'a');
+            CREATE TYPE account AS (name login); CREATE TYPE login_range AS RANGE (subtype = login);
+            CREATE TABLE users (name login, accounts account[], names login_multirange);
+            INSERT INTO users VALUES ('B', '{(B),NULL}', '{[B,)}'), (NULL, NULL, NULL)",
+        ),
+        (
             "owner-schema",
             "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app;
             CREATE FUNCTION public.get_max_length() RETURNS int IMMUTABLE RETURN 10;
@@ -248,5 +282,48 @@ pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestRes
         assert_contains(&error, "was ordered by glibc 2.17,");
         assert_contains(&error, "public.documents violates");
     }
+    Ok(())
+}
+
+/// Replacing the function simulates another case mapping.
+pub async fn check_domain_constraints(major_version: u8) -> TestResult {
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    for (branch, column_type, value) in [
+        ("direct", "login", "ann"),
+        ("derived", "admin_login", "ann"),
+        ("nested", "account[]", "{(ann)}"),
+        ("range", "login_multirange", "{(,ann]}"),
+    ] {
+        fixture.fork_branch("main", branch, None).await;
+        wait_until_stopped(&fixture).await;
+        let sql = format!(
+            "CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN true;
+            CREATE DOMAIN login AS text CHECK (is_valid(VALUE)); CREATE DOMAIN admin_login AS login;
+            CREATE TYPE account AS (name login); CREATE TYPE login_range AS RANGE (subtype = login);
+            CREATE UNLOGGED TABLE users AS SELECT '{value}'::{column_type} AS name;
+            CREATE OR REPLACE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN $1 <> 'ann'"
+        );
+        let session = fixture.connect(0, branch).await;
+        run_query(&session, &sql).await;
+        let result = restart_with_other_libraries(&fixture, branch, session).await;
+        assert_contains(&describe_error(result), "users violates constraint login_check");
+    }
+    Ok(())
+}
+
+/// A branch of version 0.1.0 has no versions file, so no node is known to accept its rows.
+pub async fn start_without_recorded_versions(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 1;
+        CREATE TABLE words AS SELECT 'a' AS word; ALTER TABLE words ADD CHECK (get_key(word) = 1);
+        CREATE INDEX by_key ON words (get_key(word)); CREATE INDEX by_word ON words (word);
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN $1::int";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let sql = "SELECT array_agg(indexrelid::regclass) FROM pg_index WHERE NOT indisvalid";
+    assert_eq!(run_query(&fixture.connect(0, "main").await, sql).await, "{by_key}");
     Ok(())
 }

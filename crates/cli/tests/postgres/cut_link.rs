@@ -1,16 +1,17 @@
-//! Cuts the link between a branch's owner and one log node.
+//! Cuts the link between a branch's owner and another node.
 
 #[path = "../shared/process_sockets.rs"]
 mod process_sockets;
 
 use futures_util::future::join_all;
-use pagefork_test_support::NodeRole;
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
     io::copy_bidirectional,
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinSet, block_in_place},
 };
+use tokio_postgres::NoTls;
 
 use crate::fixture::*;
 
@@ -41,14 +42,17 @@ async fn run_proxy(
     }
 }
 
-/// Restarts the log nodes behind proxies. Returns `cut_target`, the proxies, and each node's target.
+/// Restarts the nodes of `role`, except the first query node, behind proxies.
+/// Returns `cut_target`, the proxies, and each node's target.
 async fn start_proxies(
     fixture: &Fixture,
+    role: NodeRole,
 ) -> (watch::Sender<String>, JoinSet<()>, Vec<(u32, String)>) {
     let cluster = &fixture.cluster;
     let owner_pid = cluster.get_node(fixture.get_node_id(0)).pid;
     let (cut_target, mut proxies) = (watch::Sender::new(String::new()), JoinSet::new());
-    let (node_ids, mut targets) = (cluster.list_node_ids(NodeRole::Log), Vec::new());
+    let (mut node_ids, mut targets) = (cluster.list_node_ids(role), Vec::new());
+    node_ids.retain(|&node_id| node_id != fixture.get_node_id(0));
     cluster.kill_nodes(&node_ids).await;
     for node_id in node_ids {
         let address = cluster.get_node(node_id).address;
@@ -66,7 +70,7 @@ async fn start_proxies(
 
 pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
-    let (cut_target, _proxies, targets) = start_proxies(&fixture).await;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Log).await;
     let owner_session = fixture.connect(0, "main").await;
     run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
     cut_target.send_replace(targets[0].1.clone());
@@ -78,7 +82,7 @@ pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> T
 /// Each log node is cut off in turn, so one of the rounds concerns the leader.
 pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_log_nodes(major_version, &[], 3).await?;
-    let (cut_target, _proxies, targets) = start_proxies(&fixture).await;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Log).await;
     run_query(&fixture.connect(0, "main").await, "CREATE TABLE items (id integer)").await;
     for (node_id, target) in targets {
         cut_target.send_replace(target);
@@ -95,4 +99,53 @@ pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -
         "6"
     );
     Ok(())
+}
+
+/// The other node has written the table, so the owner has not cached it.
+pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> TestResult {
+    const COUNT_ROWS: &str = "SELECT count(*) FROM items";
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Storage).await;
+    fixture.fork_branch("main", "parent", None).await;
+    // Creating an unlogged sequence waits for a persist.
+    let sql = "CREATE TABLE items AS SELECT generate_series(1, 100000); COMMIT; CHECKPOINT;
+        CREATE UNLOGGED SEQUENCE barrier";
+    run_query(&fixture.connect(1, "parent").await, sql).await;
+    fixture.fork_branch("parent", "dev", None).await;
+    let owner_session = fixture.connect(0, "dev").await;
+    cut_target.send_replace(targets[0].1.clone());
+    let owner_query = tokio::spawn(async move { owner_session.simple_query(COUNT_ROWS).await });
+    let is_taken_over = async || {
+        fixture.connect(1, "dev").await;
+        owner_query.is_finished()
+    };
+    wait_until(is_taken_over, TEST_TIMEOUT).await;
+    assert_eq!(run_query(&fixture.connect(1, "dev").await, COUNT_ROWS).await, "100000");
+    Ok(())
+}
+
+/// On a busy machine the search for a relay can time out, so each step has several attempts.
+pub async fn forward_and_cancel_without_a_link_to_the_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
+    cut_target.send_replace(targets[0].1.clone());
+    for branch in (0..8).map(|index| format!("dev{index}")) {
+        fixture.fork_branch("main", &branch, None).await;
+        let owner_session = fixture.connect(1, &branch).await;
+        run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+        let session = fixture.connect(0, &branch).await;
+        if run_query(&session, "TABLE items").await == "1" {
+            let cancel_token = session.cancel_token();
+            let query =
+                tokio::spawn(async move { try_query(&session, "SELECT pg_sleep(1000)").await });
+            let cancel_query = async || {
+                cancel_token.cancel_query(NoTls).await.unwrap();
+                query.is_finished()
+            };
+            wait_until(cancel_query, TEST_TIMEOUT).await;
+            assert_contains(&describe_error(query.await.unwrap()), "57014");
+            return Ok(());
+        }
+    }
+    panic!("each login took its branch over");
 }

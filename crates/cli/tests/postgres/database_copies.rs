@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use pagefork_sdk::TokenAccess;
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use rustix::process::{Signal, kill_process};
 
@@ -72,5 +73,32 @@ pub async fn disconnect_from_the_template_during_a_slow_checkpoint(
     wait_for_row_count(&session, "pg_stat_activity WHERE datname = 'template1'", 0).await;
     kill_process(checkpointer, Signal::CONT).unwrap();
     run_query(&session, "CREATE DATABASE reports").await;
+    Ok(())
+}
+
+/// The token is revoked while the statement waits for its last checkpoint.
+pub async fn remove_the_copy_of_an_aborted_statement(major_version: u8) -> TestResult {
+    const CREATE_DATABASE: &str = "CREATE DATABASE clone OID 50000";
+    const CREATORS: &str = "pg_stat_activity WHERE query LIKE 'CREATE DATABASE%'";
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    let checkpointer = find_checkpointer(&fixture, &observer).await;
+    kill_process(checkpointer, Signal::STOP).unwrap();
+    let (result, ()) = tokio::join!(try_query(&session, CREATE_DATABASE), async {
+        wait_for_row_count(&observer, &format!("{CREATORS} AND wait_event LIKE 'Checkpoint%'"), 1)
+            .await;
+        fixture.admin.revoke_token(TENANT, &token.id).await.unwrap();
+    });
+    assert_contains(&describe_error(result), "revoked");
+    kill_process(checkpointer, Signal::CONT).unwrap();
+    wait_for_row_count(&observer, CREATORS, 0).await;
+    fixture.fork_branch("main", "fork", None).await;
+    // The statement fails if the directory `base/50000` exists.
+    for branch in ["main", "fork"] {
+        query_database(&fixture, branch, "postgres", CREATE_DATABASE).await;
+        query_database(&fixture, branch, "clone", "CHECKPOINT").await;
+    }
     Ok(())
 }

@@ -110,16 +110,58 @@ pub async fn match_psql(major_version: u8) -> TestResult {
     }
     let sql = "SET client_encoding = 'UTF8'; TABLE colors";
     assert_eq!(run_psql(&url, "-c", sql).await, "äß\nö\nÃ©\nà\ná\nâ\nred\nblue\n");
+    Ok(())
+}
 
-    let path = get_path("savepoint");
-    let script = b"SET client_encoding = 'LATIN1';
-        BEGIN; SAVEPOINT /* \xfc */ s; ROLLBACK TO s; INSERT INTO colors VALUES ('\xc3\xa4'); END;";
-    fs::write(&path, script).unwrap();
-    let mut command = fixture.create_pagefork_command(&["import", TENANT, "sections", &path]);
-    assert_contains(
-        &try_command(&mut command).await.unwrap_err(),
-        "SAVEPOINT statement that is not UTF-8",
-    );
+/// Each script leaves its outcome in the table `results`.
+pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
+    const SCRIPTS: [&[u8]; 11] = [
+        b"SET client_encoding = 'LATIN1';
+        BEGIN; SET client_encoding /* \xfc */ = 'UNICODE'; INSERT INTO results VALUES ('\xc3\xa4'); END;",
+        b"SET client_encoding = 'LATIN1';
+        BEGIN; SAVEPOINT gr\xfcn; ROLLBACK TO gr\xfcn; INSERT INTO results VALUES ('\xc3\xa4'); END;",
+        b"SET client_encoding = 'LATIN1'; CREATE ROLE j\xfcrgen ROLE postgres; GRANT ALL ON SCHEMA public TO j\xfcrgen;
+        ALTER TABLE results OWNER TO j\xfcrgen; GRANT SELECT ON results TO PUBLIC;",
+        b"SET client_encoding = 'LATIN1'; CREATE TABLE colors (gr\xfcn text); SELECT * FROM colors;",
+        b"SET client_encoding = 'SJIS';\nINSERT INTO results VALUES (E'\x95\x5c'), (E'\xb1\\\\');\nSELECT 'x';",
+        b"CREATE DOMAIN amount AS int CONSTRAINT maximum CHECK (VALUE < 10);
+        CREATE FUNCTION convert_amount(input int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE value amount;
+            BEGIN value := input; RETURN value; EXCEPTION WHEN check_violation THEN RETURN -1; END $$;
+        SELECT convert_amount(1); ALTER DOMAIN amount DROP CONSTRAINT maximum;
+        INSERT INTO results SELECT convert_amount(20);",
+        b"SET default_transaction_read_only = on;
+        BEGIN; SET TRANSACTION READ WRITE; INSERT INTO results VALUES (1); COMMIT;",
+        b"BEGIN; SAVEPOINT s; SET TRANSACTION READ ONLY; ROLLBACK AND CHAIN; INSERT INTO results VALUES (1); END;",
+        b"PREPARE s0 AS SELECT 1; PREPARE s1 AS SELECT 1; SELECT 2; BEGIN; COPY results FROM stdin;\na\n\\.\nEND;",
+        b"CREATE TYPE color AS ENUM ('red'); SELECT 'red'::color; PREPARE s1 AS SELECT 1; PREPARE s2 AS SELECT 1;",
+        b"CREATE TYPE color AS ENUM ('red'); ALTER TYPE color ADD VALUE 'blue'; INSERT INTO results SELECT 'blue'::color;",
+    ];
+    let fixture = Fixture::start(major_version).await?;
+    run_query(&fixture.connect(0, "main").await, "CREATE TABLE results (value text)").await;
+    let directory = TempDir::new().unwrap();
+    let (path, mut differences) = (directory.path().join("script.sql"), Vec::new());
+    let read_results = async |branch: &str| {
+        run_query(&fixture.connect(0, branch).await, "SELECT ARRAY(TABLE results)").await
+    };
+    for (index, script) in SCRIPTS.into_iter().enumerate() {
+        fs::write(&path, script).unwrap();
+        let (psql_branch, branch) = (format!("psql{index}"), format!("import{index}"));
+        let url = fixture.fork_branch("main", &psql_branch, None).await;
+        run_command(
+            fixture.create_command("psql").args(["-XvON_ERROR_STOP=1", &url, "-f"]).arg(&path),
+        )
+        .await;
+        fixture.fork_branch("main", &branch, None).await;
+        let mut command = fixture.create_pagefork_command(&["import", TENANT, &branch]);
+        let outcome = match try_command(command.arg(&path)).await {
+            Ok(_) => read_results(&branch).await,
+            Err(output) => output,
+        };
+        if outcome != read_results(&psql_branch).await {
+            differences.push((index, outcome));
+        }
+    }
+    assert!(differences.is_empty(), "{differences:#?}");
     Ok(())
 }
 
@@ -136,7 +178,7 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         CREATE ROLE other; GRANT other TO postgres; GRANT CREATE ON SCHEMA public TO other;
         CREATE SEQUENCE other_sequence; ALTER SEQUENCE other_sequence OWNER TO other;
         CREATE TABLE notes (author name DEFAULT SESSION_USER); GRANT ALL ON notes TO other;
-        REVOKE other FROM postgres";
+        REVOKE other FROM postgres; CREATE TYPE color AS ENUM ('red')";
     run_query(&main, schema).await;
     let url = fixture.format_url(0, "main");
     let expected_dump = dump_database(&fixture, &url).await;
@@ -160,8 +202,10 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ("PREPARE TRANSACTION 'name';", "prepared transactions are disabled"),
         ("DO $$ BEGIN COMMIT; END $$;", "invalid transaction termination"),
         (r"SET standard_conforming_strings = off; SELECT '\''; COMMIT; SELECT 1 / 0; --'", "division by zero"),
-        // The splitter takes each of these for one statement. In SJIS, the backslash is a trailing byte.
-        (r"SET client_encoding = 'SJIS'; SELECT E'Á\'; COMMIT; --'", "multiple commands"),
+        // In SJIS, the backslash is a trailing byte.
+        (r"SET client_encoding = 'SJIS'; SELECT E'Á\'; COMMIT; SELECT 1 / 0; --'", "division by zero"),
+        // The splitter takes each of these for one statement.
+        ("SELECT begin atomic; COMMIT; END;", "multiple commands"),
         ("CREATE TABLE later (begin atomic); COMMIT; END;", "multiple commands"),
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
@@ -171,6 +215,16 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
             INSERT INTO nodes VALUES (1, 2); SET CONSTRAINTS ALL DEFERRED; DELETE FROM nodes;",
             "violates foreign key",
         ),
+        (
+            "CREATE TABLE nodes (id integer PRIMARY KEY, parent_id integer REFERENCES nodes INITIALLY DEFERRED);
+            CREATE FUNCTION create_index() RETURNS int LANGUAGE plpgsql AS
+                'BEGIN CREATE INDEX ON nodes (parent_id); RETURN 1; EXCEPTION WHEN others THEN RETURN 0; END';
+            INSERT INTO nodes VALUES (1, 1); INSERT INTO items SELECT create_index();",
+            "pending checks of deferred keys",
+        ),
+        ("ALTER TYPE color ADD VALUE 'blue'; SELECT 'blue'::color;", "unsafe use of new value"),
+        ("BEGIN READ ONLY; SELECT 1; SET TRANSACTION READ WRITE; END;", "read-write mode"),
+        ("BEGIN READ ONLY; SAVEPOINT s; ROLLBACK AND CHAIN; DELETE FROM items; END;", "read-only transaction"),
         ("BEGIN; DECLARE ids CURSOR FOR SELECT 1; COMMIT; CLOSE ids;", "does not exist"),
         ("SET default_transaction_read_only = on; DELETE FROM items;", "read-only transaction"),
         (

@@ -5,17 +5,23 @@ use std::{fs, pin::pin, time::Duration};
 use bytes::Bytes;
 use futures_util::{SinkExt, future::join_all};
 use pagefork_sdk::{
-    KeyKind, ResetBranchRequest, RotateKeyRequest, TokenAccess, UndeleteBranchRequest,
+    CreateBranchRequest, KeyKind, QuotaUpdate, ResetBranchRequest, RotateKeyRequest, TokenAccess,
+    UndeleteBranchRequest, UpdateTenantRequest,
 };
-use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::{task::JoinHandle, time};
 use tokio_postgres::{Client, Config, Error, NoTls};
 
-use crate::{fixture::*, storage::find_versions_file};
+use crate::{
+    fixture::*,
+    storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
+};
 
 /// The time within which a revocation applies.
 const REVOCATION_DELAY: Duration = Duration::from_secs(5);
+/// Less than the time for which a forwarded session outlasts its last renewal.
+const UNLOCK_DELAY: Duration = Duration::from_secs(5);
 
 /// Also returns the task that holds the socket. Its result is the error that an idle session receives.
 async fn open_session(url: &str, token: &str) -> (Client, JoinHandle<Result<(), Error>>) {
@@ -89,8 +95,6 @@ pub async fn resolve_the_branch_again_after_a_pending_login(major_version: u8) -
 }
 
 pub async fn end_sessions_with_the_connection_of_their_forwarder(major_version: u8) -> TestResult {
-    /// Less than the time for which a session outlasts its last renewal.
-    const UNLOCK_DELAY: Duration = Duration::from_secs(5);
     let fixture = Fixture::start(major_version).await?;
     let (local, forwarded) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
     run_query(&local, "CREATE TABLE items (); SELECT pg_advisory_lock(1)").await;
@@ -101,6 +105,22 @@ pub async fn end_sessions_with_the_connection_of_their_forwarder(major_version: 
     time::sleep(UNLOCK_DELAY).await;
     run_query(&local, "SELECT pg_advisory_unlock(1); SELECT pg_advisory_lock(1)").await;
     assert_eq!(run_query(&local, "SELECT count(*) FROM items").await, "0");
+    Ok(())
+}
+
+/// The forwarder has no pending request for response bytes, because its client reads none.
+pub async fn end_session_of_slow_reader_with_its_forwarder(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (local, forwarded) = (fixture.connect(0, "main").await, fixture.connect(1, "main").await);
+    run_query(&forwarded, "SELECT pg_advisory_lock(1)").await;
+    let sql = "SELECT repeat('x', 100000), generate_series(1, 1000000000)";
+    let _unread_rows = forwarded.simple_query_raw(sql).await.unwrap();
+    wait_for_row_count(&local, "pg_stat_activity WHERE wait_event = 'ClientWrite'", 1).await;
+    // The socket buffers fill meanwhile.
+    time::sleep(Duration::from_secs(2)).await;
+    fixture.cluster.kill_node(fixture.get_node_id(1)).await;
+    time::sleep(UNLOCK_DELAY).await;
+    assert_eq!(run_query(&local, "SELECT pg_try_advisory_lock(1)").await, "t");
     Ok(())
 }
 
@@ -332,5 +352,91 @@ pub async fn serve_requests_while_a_commit_waits_for_a_lock(major_version: u8) -
     let requests = async { tokio::join!(run_query(&loader, sql), release_lock) };
     time::timeout(TEST_TIMEOUT, requests).await.expect("the sessions are deadlocked");
     assert_eq!(run_query(&writer, "SELECT sum(id) FROM orders").await, "3");
+    Ok(())
+}
+
+/// The commit is authorized, and then waits behind another one, which the paused log node delays.
+pub async fn discard_authorized_commit_after_a_pause_of_the_owner(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (observer, writer) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    run_query(&observer, "CREATE TABLE items (id integer)").await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    run_query(&writer, "BEGIN; INSERT INTO items VALUES (1)").await;
+    run_query(&session, "BEGIN; INSERT INTO items VALUES (2)").await;
+
+    let (cluster, owner_id) = (&fixture.cluster, fixture.get_node_id(0));
+    let log_node_id = cluster.list_node_ids(NodeRole::Log)[0];
+    cluster.pause_node(log_node_id).unwrap();
+    let mut commits = Vec::new();
+    for client in [writer, session] {
+        commits.push(tokio::spawn(async move { try_query(&client, "COMMIT").await }));
+        // No query can observe the backend without the log. A later commit is refused instead.
+        time::sleep(Duration::from_millis(300)).await;
+    }
+    cluster.pause_node(owner_id).unwrap();
+    cluster.resume_node(log_node_id).unwrap();
+    let admin = cluster.create_client(1, &cluster.get_description().admin_token);
+    admin.revoke_token(TENANT, &token.id).await.unwrap();
+    time::sleep(REVOCATION_DELAY).await;
+    let request = CreateBranchRequest { name: Some("revoked".into()), ..Default::default() };
+    admin.create_branch(TENANT, &request).await.unwrap();
+    cluster.resume_node(owner_id).unwrap();
+    join_all(commits).await;
+
+    let sql = "BEGIN; LOCK items; SELECT count(*) FROM items WHERE id = 2";
+    let count_rows = async || {
+        try_query(&connect_url(&fixture.format_url(0, "main"), &fixture.token).await?, sql).await
+    };
+    let expected_count = run_query(&fixture.connect(1, "revoked").await, sql).await;
+    assert_eq!(retry_until_success(count_rows, TEST_TIMEOUT).await, expected_count);
+    Ok(())
+}
+
+/// The write quota would delay the commit beyond the time within which the revocation applies.
+pub async fn keep_the_instance_after_revoking_a_throttled_writer(major_version: u8) -> TestResult {
+    const WRITERS: &str = "pg_stat_activity WHERE query LIKE 'INSERT%'";
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    run_query(&observer, "CREATE TABLE items (hash bytea)").await;
+    let quota = Some(QuotaUpdate { write_bytes_per_second: Some(16 << 10), ..Default::default() });
+    let request = UpdateTenantRequest { quota, ..Default::default() };
+    fixture.admin.update_tenant(TENANT, &request).await.unwrap();
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let session = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    let sql =
+        "INSERT INTO items SELECT sha512(random()::text::bytea) FROM generate_series(1, 4000)";
+    while let Ok(result) = time::timeout(Duration::from_secs(2), try_query(&session, sql)).await {
+        result.unwrap();
+    }
+    fixture.admin.revoke_token(TENANT, &token.id).await.unwrap();
+    wait_for_row_count(&observer, WRITERS, 0).await;
+    Ok(())
+}
+
+/// The index's function keeps the instance from completing its first start with other libraries.
+pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE UNLOGGED TABLE words AS SELECT 'a' AS word;
+        CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1; CREATE INDEX ON words (get_key(word));
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1 || pg_sleep(3)::text";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    fixture.fork_branch("main", "dev", None).await;
+    wait_until_stopped(&fixture).await;
+    let session = fixture.connect(0, "dev").await;
+    run_query(&session, SCHEMA).await;
+    fs::write(find_versions_file(&fixture), "glibc 2.17").unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+
+    let url = fixture.format_url(0, "dev");
+    let (_, session) = tokio::join!(connect_url(&url, &fixture.token), async {
+        time::sleep(Duration::from_secs(1)).await;
+        let request = ResetBranchRequest { source: "main".into(), lsn: None, timestamp: None };
+        fixture.admin.reset_branch(TENANT, "dev", &request).await.unwrap();
+        let request = UndeleteBranchRequest { timeline_id: None, new_name: Some("former".into()) };
+        fixture.admin.undelete_branch(TENANT, "dev", &request).await.unwrap();
+        fixture.connect(0, "former").await
+    });
+    assert_eq!(run_query(&session, "SELECT to_regclass('words')").await, "words");
     Ok(())
 }

@@ -137,6 +137,10 @@ impl Target {
                     false => Errno::EACCES,
                 }
             }
+            b"end_commit" => {
+                self.branch.end_backend_commit(pid);
+                CALL_SUCCEEDED
+            }
             b"persist_data" => {
                 self.branch.commit_domain(Domain::Data).await.map_or(Errno::EIO, |_| CALL_SUCCEEDED)
             }

@@ -14,21 +14,21 @@ use std::{path::Path, pin::pin, process::Stdio};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures_util::SinkExt;
+use futures_util::{SinkExt, future::join3};
 use pagefork_transfer::sql_splitter::{BYTE_ORDER_MARK, UNTERMINATED_STATEMENT_MESSAGE};
 use tokio::{
     fs::File,
     io::{self, AsyncBufRead, AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
 };
-use tokio_postgres::{Client, types::Type};
+use tokio_postgres::{Client, Statement, error::SqlState, types::Type};
 
 pub use self::connection::ImportConnection;
-use self::transaction::{ImportTransaction, query_condition};
+use self::transaction::ImportTransaction;
 use super::{
     postgres_export::create_tool_command,
     postgres_properties::{ARCHIVE_MAGIC, EXPORT_HEADER, EXPORT_TRAILER, read_archive_properties},
     postgres_splitter::{EncodedStatement, PostgresSplitter, list_tokens},
-    postgres_sql::{convert_error, take_statement},
+    postgres_sql::{convert_error, read_setting, take_statement},
     sql::INPUT_CHUNK_BYTES,
 };
 
@@ -130,10 +130,7 @@ async fn run_script(
             take_statement(&mut splitter, transaction.client).await?
         {
             let line_number = line_number + data_line_count;
-            let result = match str::from_utf8(&bytes) {
-                Ok(sql) => run_statement(transaction, sql, &mut input).await,
-                Err(_) => run_encoded_statement(transaction, &bytes, &mut input).await,
-            };
+            let result = run_encoded_statement(transaction, &bytes, &mut input).await;
             data_line_count += result.with_context(|| format!("line {line_number}"))?;
             statement_count += 1;
             ensure!(!line.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
@@ -163,41 +160,59 @@ fn is_copy(sql: &str) -> bool {
     list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("copy"))
 }
 
-/// The driver sends only UTF-8, so the server first converts `bytes` from the script's `client_encoding`.
+/// The driver sends and receives only UTF-8. Under another `client_encoding`, the server first converts
+/// `bytes`, and the connection uses UTF-8 for the duration of the statement.
 async fn run_encoded_statement(
     transaction: &mut ImportTransaction<'_>,
     bytes: &[u8],
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
-    const CONVERT_TEXT: &str = "SELECT pg_catalog.pg_client_encoding(),
-        pg_catalog.convert($1, pg_catalog.pg_client_encoding(), 'UTF8')";
-    const IS_ENCODING_UNCHANGED: &str =
-        "SELECT pg_catalog.current_setting('client_encoding') = 'UNICODE'";
-    let client = transaction.client;
-    let row = client.query_typed_one(CONVERT_TEXT, &[(&bytes, Type::BYTEA)]).await;
-    let row = row.map_err(convert_error)?;
-    let (encoding, mut sql): (&str, _) = (row.try_get(0)?, String::from_utf8(row.try_get(1)?)?);
-    // `ROLLBACK TO` would restore the temporary `client_encoding` that is set below.
-    ensure!(
-        !list_tokens(&sql).next().is_some_and(|token| token.eq_ignore_ascii_case("savepoint")),
-        "a SAVEPOINT statement that is not UTF-8 is not supported; use ASCII in its name and comments"
-    );
+    const CONVERT_TEXT: &str =
+        "SELECT pg_catalog.convert_to(pg_catalog.convert_from($1, $2), 'UTF8')";
+    let (client, text) = (transaction.client, str::from_utf8(bytes));
+    // This saves each row of a dump a round trip.
+    if let Ok(sql) = text
+        && list_tokens(sql).next().is_some_and(|token| token.eq_ignore_ascii_case("insert"))
+    {
+        return run_statement(transaction, sql, input).await;
+    }
+    let encoding = read_setting(client, "client_encoding").await?;
+    let mut sql = match text {
+        Ok(sql) if ["SQL_ASCII", "UNICODE", "UTF8"].contains(&&*encoding) || is_copy(sql) => {
+            return run_statement(transaction, sql, input).await;
+        }
+        Ok(sql) if sql.is_ascii() => sql.to_owned(),
+        _ => {
+            let parameters = [(&bytes as _, Type::BYTEA), (&encoding as _, Type::NAME)];
+            let row = client.query_typed_one(CONVERT_TEXT, &parameters).await;
+            String::from_utf8(row.map_err(convert_error)?.try_get(0)?)?
+        }
+    };
     if is_copy(&sql) {
         // The rows are not converted.
-        sql = add_encoding_option(&sql, encoding);
+        sql = add_encoding_option(&sql, &encoding);
     }
-    let set_encoding = async |name: &str| {
-        let sql = format!("SET LOCAL client_encoding = '{name}'");
-        client.batch_execute(&sql).await.map_err(convert_error)
-    };
     transaction.end_series(&sql).await?;
-    // The server reports this alias of UTF8 unchanged, which shows whether `sql` has assigned the setting.
-    set_encoding("UNICODE").await?;
+    client.batch_execute("RESET pagefork_utf8").await.map_err(convert_error)?;
     let line_count = run_statement(transaction, &sql, input).await?;
-    if transaction.is_in_block && query_condition(client, IS_ENCODING_UNCHANGED).await? {
-        set_encoding(encoding).await?;
-    }
+    client.batch_execute("RESET pagefork_encoding").await.map_err(convert_error)?;
     Ok(line_count)
+}
+
+/// The driver names each statement that it prepares with a new number, and the script may have taken that name.
+async fn prepare_statement(client: &Client, sql: &str) -> Result<Statement> {
+    loop {
+        let (begin_result, result, end_result) = join3(
+            client.batch_execute("SAVEPOINT pagefork_statement"),
+            client.prepare(sql),
+            client.batch_execute("ROLLBACK TO pagefork_statement; RELEASE pagefork_statement"),
+        )
+        .await;
+        match begin_result.and(end_result).and(result) {
+            Err(error) if error.code() == Some(&SqlState::DUPLICATE_PSTATEMENT) => {}
+            result => return result.map_err(convert_error),
+        }
+    }
 }
 
 fn add_encoding_option(copy_sql: &str, encoding: &str) -> String {
@@ -217,7 +232,8 @@ async fn copy_rows(
     sql: &str,
     input: &mut (impl AsyncBufRead + Unpin),
 ) -> Result<usize> {
-    let mut sink = pin!(client.copy_in::<_, Bytes>(sql).await.map_err(convert_error)?);
+    let statement = prepare_statement(client, sql).await?;
+    let mut sink = pin!(client.copy_in::<_, Bytes>(&statement).await.map_err(convert_error)?);
     let (mut chunk, mut line_count, mut is_line_start) = (Vec::new(), 0, true);
     loop {
         let start = chunk.len();

@@ -31,6 +31,13 @@ pub async fn execute_statement(client: &Client, sql: &str) -> Result<(), Error> 
     client.execute_typed(sql, &[]).await.map(drop)
 }
 
+/// Parses the utility statement `sql`, and does not run it. Unlike `Client::prepare`, it takes no statement name.
+pub async fn check_syntax(client: &Client, sql: &str) -> Result<()> {
+    execute_statement(client, &format!("/* pagefork: check syntax */ {sql}"))
+        .await
+        .map_err(convert_error)
+}
+
 /// `tokens` are those of `sql`.
 pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Result<()> {
     let final_sql = match tokens {
@@ -47,7 +54,7 @@ pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Resu
         ["reset", "all"] => RESET_OTHER_SETTINGS,
         // As for `BEGIN`, the server checks the syntax, and the caller applies `READ ONLY`.
         ["set", "transaction", "isolation", ..] => {
-            return client.prepare(sql).await.map(drop).map_err(convert_error);
+            return check_syntax(client, sql).await;
         }
         ["alter" | "comment" | "create" | "grant" | "reassign" | "revoke" | "set", ..] => {
             let Some(grantor) = find_grantor(client, tokens).await? else {
@@ -57,8 +64,8 @@ pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Resu
             run_with_prerequisites(client, sql, tokens).await?;
             "SET LOCAL ROLE NONE"
         }
-        // A result type such as `aclitem` has no binary format. `prepare` refuses a second statement.
-        ["select", ..] => client.prepare(sql).await.map(|_| sql).map_err(convert_error)?,
+        // A result type such as `aclitem` has no binary format. The check refuses a second statement.
+        ["select", ..] => check_syntax(client, &format!("EXPLAIN {sql}")).await.map(|()| sql)?,
         _ => return execute_statement(client, sql).await.map_err(convert_error),
     };
     client.batch_execute(final_sql).await.map_err(convert_error)

@@ -12,7 +12,7 @@ use tokio_postgres::Client;
 
 use super::{
     ImportConnection,
-    roles::{execute_statement, run_with_roles},
+    roles::{check_syntax, execute_statement, run_with_roles},
 };
 use crate::client_commands::{
     postgres_splitter::{list_tokens, split_keywords},
@@ -33,8 +33,8 @@ const FIND_PENDING_TRIGGER: &str = "SELECT EXISTS (
         OR tgtype & 4 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_inserted(tgrelid) > 0
         OR tgtype & 8 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_deleted(tgrelid) > 0
         OR tgtype & 16 <> 0 AND pg_catalog.pg_stat_get_xact_tuples_updated(tgrelid) > 0))";
-const IS_DEFAULT_READ_ONLY: &str =
-    "SELECT pg_catalog.current_setting('default_transaction_read_only') = 'on'";
+const ENABLE_WRITES: &str = "RESET pagefork_read_only";
+const RESTORE_BLOCK_MODE: &str = "RESET pagefork_block_mode";
 const IS_READ_ONLY: &str = "SELECT pg_catalog.current_setting('transaction_read_only') = 'on'";
 /// The server restores the mode when the block's savepoint ends.
 const SET_READ_ONLY: &str = "SET TRANSACTION READ ONLY";
@@ -48,7 +48,9 @@ pub struct ImportTransaction<'a> {
     /// Whether `SET SESSION AUTHORIZATION` has selected a role other than the real session user.
     has_session_role: bool,
     /// Whether the script is between its own `BEGIN` and `COMMIT`.
-    pub is_in_block: bool,
+    is_in_block: bool,
+    /// Whether that block has had no query or savepoint, so that it can still become read-write.
+    is_at_block_start: bool,
     series: Option<DataSeries>,
 }
 
@@ -72,6 +74,7 @@ impl<'a> ImportTransaction<'a> {
                 .await?,
             has_session_role: false,
             is_in_block: false,
+            is_at_block_start: false,
             series: None,
         })
     }
@@ -87,7 +90,7 @@ impl<'a> ImportTransaction<'a> {
         let read_lsn = async {
             // The script may have left a role or a statement_timeout.
             self.client.batch_execute("RESET ALL; RESET ROLE").await?;
-            self.client.query_one_scalar("SELECT pg_catalog.pagefork_lsn()", &[]).await
+            self.client.query_typed_one("SELECT pg_catalog.pagefork_lsn()", &[]).await?.try_get(0)
         };
         let lsn: i64 = read_lsn.await.map_err(convert_error).context("the import was committed")?;
         Ok(lsn.try_into()?)
@@ -109,14 +112,26 @@ impl<'a> ImportTransaction<'a> {
         let keywords = split_keywords(sql);
         let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
         self.end_series(sql).await?;
+        let is_read_write = tokens.windows(2).any(|window| window == ["read", "write"]);
+        self.is_at_block_start &=
+            matches!(tokens[..], ["begin" | "reset" | "set" | "show" | "start", ..]);
+        if self.is_at_block_start
+            && is_read_write
+            && matches!(tokens[..], ["begin" | "start", ..] | ["set", "transaction", ..])
+        {
+            client.batch_execute(ENABLE_WRITES).await.map_err(convert_error)?;
+        }
         if let ["begin" | "start", ..] = tokens[..] {
             // The server checks the syntax. Modes such as the isolation level do not apply.
-            client.prepare(sql).await.map_err(convert_error)?;
-            if !self.is_in_block && tokens.windows(2).any(|window| window == ["read", "write"]) {
-                self.enable_writes().await?;
+            check_syntax(client, sql).await?;
+            if !self.is_in_block && is_read_write {
+                client.batch_execute(ENABLE_WRITES).await.map_err(convert_error)?;
             }
             self.begin_block().await?;
         } else if let Some((end_sql, is_chained)) = parse_block_end(&tokens) {
+            if is_chained && end_sql == ROLL_BACK_BLOCK {
+                client.batch_execute(RESTORE_BLOCK_MODE).await.map_err(convert_error)?;
+            }
             // A chained block inherits the access mode, regardless of the default.
             let is_read_only = is_chained && query_condition(client, IS_READ_ONLY).await?;
             if std::mem::take(&mut self.is_in_block) {
@@ -124,7 +139,7 @@ impl<'a> ImportTransaction<'a> {
             }
             if is_chained {
                 self.finish_statement(sql).await?;
-                self.enable_writes().await?;
+                client.batch_execute(ENABLE_WRITES).await.map_err(convert_error)?;
                 self.begin_block().await?;
             }
             if is_read_only {
@@ -169,6 +184,7 @@ impl<'a> ImportTransaction<'a> {
 
     /// Precedes an `INSERT` or `COPY`.
     pub async fn begin_data_statement(&mut self, sql: &str) -> Result<()> {
+        self.is_at_block_start = false;
         if !self.is_in_block && self.series.is_none() {
             let has_deferred_trigger = query_condition(self.client, FIND_DEFERRED_TRIGGER).await?;
             self.series = Some(DataSeries { has_deferred_trigger });
@@ -204,30 +220,17 @@ impl<'a> ImportTransaction<'a> {
         self.connection.check_privilege_warnings(sql).await
     }
 
-    /// The server refuses `READ WRITE` after the first query, but `END_TRANSACTION` applies the default mode.
-    async fn enable_writes(&self) -> Result<()> {
-        if query_condition(self.client, IS_DEFAULT_READ_ONLY).await? {
-            for sql in [
-                "SET default_transaction_read_only = off",
-                END_TRANSACTION,
-                "SET default_transaction_read_only = on",
-            ] {
-                self.client.batch_execute(sql).await.map_err(convert_error)?;
-            }
-        }
-        Ok(())
-    }
-
     /// Like PostgreSQL, this ignores a nested `BEGIN`.
     async fn begin_block(&mut self) -> Result<()> {
         if !std::mem::replace(&mut self.is_in_block, true) {
+            self.is_at_block_start = true;
             self.client.batch_execute(BEGIN_BLOCK).await.map_err(convert_error)?;
         }
         Ok(())
     }
 }
 
-pub async fn query_condition(client: &Client, sql: &str) -> Result<bool> {
+async fn query_condition(client: &Client, sql: &str) -> Result<bool> {
     Ok(client.query_typed_one(sql, &[]).await.map_err(convert_error)?.try_get(0)?)
 }
 

@@ -1,0 +1,112 @@
+//! Ties a backend's commit to its token, from before its commit record until that record is durable.
+//!
+//! Invariant: WAL that can contain a backend's commit record is sent to the log only before the deadline
+//! of a confirmation of that backend's token.
+
+use std::{
+    future,
+    pin::{Pin, pin},
+    sync::Arc,
+    task::Poll,
+    time::Duration,
+};
+
+use pagefork_types::{Result, ensure};
+use tokio::time::{self, Instant};
+
+use crate::{ClientBackend, branch::Branch};
+
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
+/// The time in which a backend without a valid token can show that it has no commit record in flight.
+const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub trait CommitAuthorizer: Send + Sync {
+    /// Returns until when the backend's token counts as valid, or `None` if it is invalid.
+    fn confirm_token(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
+
+    /// Like `confirm_token`, but also returns `None` once the backend's session has ended.
+    fn authorize_commit(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct PendingCommit {
+    /// The number of the first commit of WAL that can contain the commit record.
+    first_commit_number: u64,
+    deadline: Instant,
+}
+
+impl Branch {
+    /// Returns whether the process may write a commit record. With `has_changes`, its transaction
+    /// becomes the last one of the branch's history.
+    pub async fn begin_backend_commit(&self, pid: u32, has_changes: bool) -> bool {
+        let Some(backend) = self.backends.find_backend(pid) else { return true };
+        let authorization = self.fenced.run_until_cancelled(backend.authorizer.authorize_commit());
+        let Some(deadline) = authorization.await.flatten() else { return false };
+        let state = &mut *self.state.lock();
+        let first_commit_number = self.commits.get_frozen_wal_count(state) + 1;
+        *backend.pending_commit.lock() = Some(PendingCommit { first_commit_number, deadline });
+        if has_changes {
+            state.transaction_commit_number = first_commit_number;
+        }
+        true
+    }
+
+    /// The process has flushed its commit record, or has aborted without writing one.
+    pub fn end_backend_commit(&self, pid: u32) {
+        if let Some(backend) = self.backends.find_backend(pid) {
+            *backend.pending_commit.lock() = None;
+        }
+    }
+
+    /// Polls `commit`, which sends the WAL of `commit_number`, only while the invariant permits that.
+    /// WAL cannot omit a record, so this fails if a commit record has outlasted its token.
+    pub async fn run_while_authorized(
+        &self,
+        commit_number: u64,
+        commit: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let (mut commit, mut expiry_time) = (pin!(commit), None);
+        loop {
+            let deadlines =
+                self.list_committers(commit_number).into_iter().map(|(_, deadline)| deadline);
+            let deadline = deadlines.min();
+            let poll_commit = future::poll_fn(|context| match deadline {
+                Some(deadline) if Instant::now() >= deadline => Poll::Pending,
+                _ => commit.as_mut().poll(context),
+            });
+            if let Ok(result) = time::timeout(CONFIRMATION_INTERVAL, poll_commit).await {
+                self.commits.is_urgent.send_if_modified(std::mem::take);
+                return result;
+            }
+            let mut has_expired_commit = false;
+            for (backend, _) in self.list_committers(commit_number) {
+                match (
+                    backend.authorizer.confirm_token().await,
+                    &mut *backend.pending_commit.lock(),
+                ) {
+                    (_, None) => {}
+                    (Some(deadline), Some(pending_commit)) => pending_commit.deadline = deadline,
+                    (None, Some(pending_commit)) => {
+                        self.commits.is_urgent.send_replace(true);
+                        has_expired_commit |= Instant::now() >= pending_commit.deadline;
+                    }
+                }
+            }
+            expiry_time = has_expired_commit.then(|| expiry_time.unwrap_or_else(Instant::now));
+            ensure!(
+                expiry_time.is_none_or(|time| time.elapsed() < ABORT_TIMEOUT),
+                Unavailable,
+                "the instance was stopped to discard a commit whose token had become invalid; reconnect"
+            );
+        }
+    }
+
+    /// Returns each backend whose commit record can be in the WAL of `commit_number`, with its deadline.
+    fn list_committers(&self, commit_number: u64) -> Vec<(Arc<ClientBackend>, Instant)> {
+        let add_deadline = |backend: Arc<ClientBackend>| {
+            let commit = (*backend.pending_commit.lock())?;
+            (commit.first_commit_number <= commit_number).then_some((backend, commit.deadline))
+        };
+        self.backends.list_backends().into_iter().filter_map(add_deadline).collect()
+    }
+}
