@@ -29,7 +29,8 @@ stored_values (relation, type_id, source) AS (
     UNION ALL
     SELECT relation, part_type, format('(SELECT ctid, %s FROM %s) AS _ (ctid, value)', part_sql, source)
     FROM stored_values, LATERAL (
-        SELECT typbasetype, 'value::' || format_type(typbasetype, -1) FROM pg_type WHERE oid = type_id AND typtype = 'd'
+        -- This returns the underlying type. A cast to another domain would evaluate all its constraints.
+        SELECT typbasetype, 'coalesce(value, NULL)' FROM pg_type WHERE oid = type_id AND typtype = 'd'
         UNION ALL SELECT typelem, 'pg_catalog.unnest(value)' FROM pg_type WHERE oid = type_id
         UNION ALL SELECT rngtypid, 'pg_catalog.unnest(value)' FROM pg_range WHERE rngmultitypid = type_id
         UNION ALL SELECT rngsubtype, unnest('{pg_catalog.lower(value),pg_catalog.upper(value)}'::text[]) FROM pg_range WHERE rngtypid = type_id
@@ -88,10 +89,10 @@ constraints (relation, domain_id, description, expression_sql) AS (
 checks (relation, source, description, expression_sql) AS (
     SELECT relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
     UNION ALL
-    -- VALUE has the type and the collation of the domain's base type. A null does not depend on a library.
+    -- VALUE has the collation of the domain's base type. A null does not depend on a library.
     SELECT stored_values.relation,
-        format('(SELECT ctid, value::%s%s FROM %s WHERE pg_catalog.num_nonnulls(value)::boolean OFFSET 0) AS _ (ctid, value)',
-            format_type(base.oid, -1), ' COLLATE ' || nullif(base.typcollation, 0)::regcollation, source),
+        format('(SELECT ctid, coalesce(value, NULL)%s FROM %s WHERE pg_catalog.num_nonnulls(value)::boolean OFFSET 0) AS _ (ctid, value)',
+            ' COLLATE ' || nullif(base.typcollation, 0)::regcollation, source),
         description, expression_sql
     FROM constraints JOIN stored_values ON type_id = domain_id
     JOIN pg_type ON pg_type.oid = domain_id JOIN pg_type AS base ON base.oid = pg_type.typbasetype)
