@@ -14,4 +14,12 @@
 
 **Cost.** The block cache shrinks until flushes succeed.
 
-**Not covered.** The backlog can still exceed that memory if log nodes have larger budgets than storage nodes, or outnumber them. `tests/known_issues/full_disk_blocks_reads.py` shows that case.
+## Log nodes with more memory than storage nodes
+
+Each storage node now reports those five eighths. A leader limits its backlog to the smallest report, times the storage nodes, divided by the replica count and
+the partitions. With equal budgets and node counts, that changes nothing. `read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log` shows it.
+
+**Cost.** With less storage memory, the backlog is smaller, and so is the memory for the outcomes of idempotency keys, which is derived from it.
+
+**Not covered.** The limit assumes an even spread. With more storage nodes than replicas, several partitions can fill their backlogs for the same nodes. A new leader uses
+its own budget until one storage node has reported. A limit for the worst case would divide one node's memory among all partitions.

@@ -14,8 +14,4 @@
 
 **Cost.** Transient write errors on two replicas at once refuse writes until a retry succeeds, a second later at the earliest.
 
-**Not covered.** `cluster status` does not report the condition.
-`expect_failure_status_omits_failing_flushes` shows it.
-
-**Open.** I/O errors now give `storage_full` too, which the simulator rejects: of the first 1,500 seeds of mode `faults`, 391 and 1428 failed with it at 87595f3.
-The refusal should keep its effect and name its cause. `expect_failure_io_errors_give_storage_full` shows it.
+I/O errors then gave `storage_full` too, which [a later fix](bug-io-errors-give-storage-full.md) ended.

@@ -6,5 +6,13 @@
 
 **Cause.** A merge may reserve all free space, while the limit on a tenant's growth counts the merge's output as free.
 
-**Open.** Undoing the reservation would let layers accumulate without bound. Capping each merge at a quarter of the free space has not been tried together with it.
-`tests/known_issues/large_merge_refuses_quiet_tenant.py` shows it.
+**Fix.** Before each step, a compaction checks that the free space holds the rest of its output and an eighth of its size. Otherwise it ends and deletes its output,
+and a later one merges the layers that fit.
+
+**Rejected.** Undoing the reservation lets layers accumulate without bound. A cap of a quarter of the free space postpones merges that fit.
+
+**Test.** `cancel_a_compaction_before_it_and_the_flushes_fill_the_disk` in `crates/storage/tests/node/compaction.rs`.
+
+**Cost.** A compaction may take seven eighths of the free space instead of all, and a cancelled one is wasted work.
+
+**Not covered.** A collection is not cancelled, because only it can free space.

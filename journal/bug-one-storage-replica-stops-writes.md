@@ -8,4 +8,7 @@
 
 **Options**, neither of which was built. Trimming at one replica would let one disk lose acknowledged commits. A backlog on the log's disks would be safe, and would postpone the limit.
 
+**No complete fix exists.** A commit must be on two machines, and with one storage node only the log can be the second. Its capacity is finite, in memory or on disk.
+Of the two promises, the one that protects data stays, and docs/guarantees.md now states the limit.
+
 **Test.** `tests/known_issues/one_storage_replica_stops_writes.py`.

@@ -14,4 +14,10 @@
 
 **Cost.** One more export request after a long copy.
 
-**Not covered.** A repair cannot finish while its segment is rewritten faster than it is copied. With compaction, writes at two fifths of the copy's rate sufficed; a test in the same file is expected to fail.
+## Writes at two fifths of the copy's rate
+
+With compaction, the source then wrote layers faster than they were copied. Each further round now halves the tenant's
+[write limit](bug-overwrite-outruns-collection.md), from 128 MiB/s to 2 MiB/s, until the repair ends.
+`finish_a_repair_while_writes_reach_two_fifths_of_the_copy_rate` shows it.
+
+**Cost.** One slow replica can slow a tenant to 2 MiB/s. That floor keeps it from stopping the tenant, so a replica that cannot copy even such writes stays behind.

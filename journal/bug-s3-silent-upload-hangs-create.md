@@ -15,3 +15,4 @@
 **Cost.** On a link that needs more than 30 s for a pack, the first packs are sent up to four times.
 
 **Not covered.** A server that answers lock renewals but no attempt of an upload fails the command only after about 70 minutes.
+Until it answers, such a server looks exactly like a proxy that forwards a pack at 2 kB/s. Any shorter limit therefore fails backups that succeed today, so it stays.

@@ -3,7 +3,7 @@
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    record::{RecordOutcome, STAGE_TIMEOUT},
+    record::{Record, RecordOutcome, STAGE_TIMEOUT},
     storage::SegmentChange,
     tenant::Principal,
 };
@@ -45,6 +45,17 @@ impl Stage {
 }
 
 impl Tenant {
+    /// Returns whether `record` belongs to a transaction that may exceed the storage quota.
+    pub fn may_use_storage_reserve(&self, record: &Record) -> bool {
+        match record {
+            Record::Commit(commit) => commit.may_use_storage_reserve,
+            Record::AddStageChunk { stage_id, .. } => {
+                self.stages.get(stage_id).is_some_and(|stage| stage.may_use_storage_reserve)
+            }
+            _ => false,
+        }
+    }
+
     pub(crate) fn begin_stage(
         &mut self,
         principal: Principal,

@@ -113,6 +113,10 @@ impl DetachedMerge {
         })
     }
 
+    pub fn get_output_bytes(&self) -> u64 {
+        self.writer.as_ref().map_or(0, |(file, _)| file.get_length())
+    }
+
     /// Returns `None` if the job ended early, because the segment or its input was replaced.
     pub fn into_result(self) -> Option<MergedLayers> {
         self.is_complete.then_some(self.result)

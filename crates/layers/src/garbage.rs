@@ -1,18 +1,25 @@
-//! Estimates a segment's garbage from its indexes, without reading a data block.
+//! Estimates a segment's garbage from its indexes.
+//!
+//! An index does not list the versions within a run, so a run with a fork point, a lease or the retention
+//! cutoff between its first and last version is *ambiguous*. Only a deep scan reads such runs.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use pagefork_types::{Lsn, Result};
 
 use crate::{
     Job, Progress, RetentionRules, Segment,
     data_file::DataFiles,
+    discard::Discard,
     lookup::Layer,
     scan::{PageHistory, PageScan, RunContent},
+    version::Version,
 };
 
 /// The approximate stored size of an index entry or a discard.
 const ENTRY_BYTES: u64 = 20;
+/// The least stored size of a version's header.
+const HEADER_BYTES: u64 = 7;
 
 /// One layer's share of the garbage that a merge of the whole segment would remove.
 #[derive(Clone, Copy, Debug)]
@@ -28,6 +35,10 @@ pub struct GarbageScan {
     scan: Option<PageScan>,
     history: PageHistory,
     estimates: Vec<GarbageEstimate>,
+    is_deep: bool,
+    ambiguous_bytes: u64,
+    /// The discards that are the last one of a scanned page at a retained position.
+    visible_discards: BTreeSet<Discard>,
 }
 
 impl GarbageScan {
@@ -40,7 +51,27 @@ impl GarbageScan {
             .map(|layer| GarbageEstimate { size_bytes: layer.get_size_bytes(), garbage_bytes: 0 })
             .collect();
         let (files, history) = (segment.files.clone(), PageHistory::default());
-        Self { files, rules, layers, scan: None, history, estimates }
+        Self {
+            files,
+            rules,
+            layers,
+            scan: None,
+            history,
+            estimates,
+            is_deep: false,
+            ambiguous_bytes: 0,
+            visible_discards: BTreeSet::new(),
+        }
+    }
+
+    /// Like [`Self::new`], but also reads the ambiguous runs.
+    pub fn new_deep(segment: &Segment, rules: Arc<RetentionRules>) -> Self {
+        Self { is_deep: true, ..Self::new(segment, rules) }
+    }
+
+    /// Returns the most garbage that a deep scan could add to the estimates.
+    pub fn get_ambiguous_bytes(&self) -> u64 {
+        self.ambiguous_bytes
     }
 
     /// Returns one estimate for each layer, oldest first. They are final once the job has finished.
@@ -51,14 +82,29 @@ impl GarbageScan {
 
 impl Job for GarbageScan {
     fn run_step(&mut self) -> Result<Progress> {
-        let Self { files, rules, layers, scan, history, estimates } = self;
+        let Self {
+            files,
+            rules,
+            layers,
+            scan,
+            history,
+            estimates,
+            is_deep,
+            ambiguous_bytes,
+            visible_discards,
+        } = self;
         let start_cost = scan.as_ref().map_or(0, PageScan::get_cost_bytes);
         let scan = match scan {
             Some(scan) => scan,
             None => scan.insert(PageScan::new(files.clone(), layers)?),
         };
         while scan.load_next_page(history, Some(rules))? {
-            add_page_garbage(history, rules, estimates);
+            *ambiguous_bytes +=
+                add_page_garbage(history, rules, is_deep.then_some(scan), estimates)?;
+            visible_discards.extend(history.discards.iter().filter(|discard| {
+                let lifetime = history.get_lifetime(discard.timeline_id, discard.lsn, Lsn::MAX);
+                rules.get_rule(discard.timeline_id).is_needed(lifetime, &history.masks)
+            }));
             let cost_bytes = scan.get_cost_bytes() - start_cost;
             if cost_bytes >= files.options.step_bytes as u64 {
                 return Ok(Progress { cost_bytes, is_finished: false });
@@ -70,33 +116,57 @@ impl Job for GarbageScan {
                     layer.as_file().is_some_and(|layer| layer.summary.min_lsn <= discard.lsn)
                 });
                 estimates[layer_index.unwrap_or(0)].garbage_bytes += ENTRY_BYTES;
+            } else if discard.lsn <= rules.retained_set.lsn && !visible_discards.contains(discard) {
+                // Only a merge that includes the oldest layer drops it.
+                estimates[0].garbage_bytes += ENTRY_BYTES;
             }
         }
         Ok(Progress { cost_bytes: scan.get_cost_bytes() - start_cost, is_finished: true })
     }
 }
 
+/// Reads ambiguous runs through `deep_scan`. Without it, returns their size.
 fn add_page_garbage(
     history: &PageHistory,
     rules: &RetentionRules,
+    mut deep_scan: Option<&mut PageScan>,
     estimates: &mut [GarbageEstimate],
-) {
+) -> Result<u64> {
+    let mut ambiguous_bytes = 0;
     for runs in history.list_series() {
         let timeline_id = runs[0].key.timeline_id;
         let rule = rules.get_rule(timeline_id);
+        let is_version_needed = |lsn, next_lsn| {
+            rule.is_needed(history.get_lifetime(timeline_id, lsn, next_lsn), &history.masks)
+        };
         for (index, run) in runs.iter().enumerate() {
             let RunContent::File(entry) = &run.content else { continue };
             let last_lsn = Lsn(run.key.lsn.0.saturating_add(entry.lsn_span));
-            let next_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
-            let last_lifetime = history.get_lifetime(timeline_id, last_lsn, next_lsn);
-            estimates[run.layer_index].garbage_bytes +=
-                if rule.is_needed(run.key.lsn..last_lsn, &history.masks) {
-                    0
-                } else if rule.is_needed(last_lifetime, &history.masks) {
+            let mut next_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
+            let garbage_bytes = &mut estimates[run.layer_index].garbage_bytes;
+            if !rule.is_needed(run.key.lsn..last_lsn, &history.masks) {
+                *garbage_bytes += if is_version_needed(last_lsn, next_lsn) {
                     u64::from(entry.trailing_bytes)
                 } else {
                     u64::from(entry.block.length) + ENTRY_BYTES
                 };
+            } else if rule.retains_all_from(run.key.lsn) {
+                continue;
+            } else if let Some(scan) = &mut deep_scan {
+                let mut versions = Vec::new();
+                scan.load_run(run, &mut versions)?;
+                for Version { lsn, payload, .. } in versions.into_iter().rev() {
+                    if !is_version_needed(lsn, next_lsn) {
+                        // The first version's content moves into the next one that stays.
+                        let freed_bytes = if lsn == run.key.lsn { 0 } else { payload.len() };
+                        *garbage_bytes += HEADER_BYTES + freed_bytes as u64;
+                    }
+                    next_lsn = lsn;
+                }
+            } else {
+                ambiguous_bytes += u64::from(entry.trailing_bytes);
+            }
         }
     }
+    Ok(ambiguous_bytes)
 }

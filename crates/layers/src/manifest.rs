@@ -1,8 +1,9 @@
 //! The durable state of all segments of a node: a snapshot, and a log of later changes.
 //!
 //! Format, whose version covers the data files too:
-//! - `manifest` is a metadata file that holds a log ID, every [`SegmentManifest`] and the IDs of the
-//!   quarantined files. Version 1 has neither those IDs nor `applied_checksum`.
+//! - `manifest` is a metadata file that holds a log ID, every [`SegmentManifest`], the IDs of the
+//!   quarantined files, and the tenants of each data file. Version 2 lacks those tenants. Version 1 also
+//!   lacks those IDs and `applied_checksum`.
 //! - Each record of the log (see `manifest_log`) holds a `Vec<ManifestChange>`. The log is durable
 //!   before its snapshot is written. In version 1 it was created afterwards, and so may be missing.
 //!
@@ -17,9 +18,9 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use pagefork_platform::{IoMode, MetadataFormat};
+use pagefork_platform::{DIRECT_IO_ALIGNMENT, IoMode, MetadataFormat};
 use pagefork_types::{
-    ErrorCode, Lsn, Result, SegmentKey, StageId, TenantLayout, codec, ensure, error,
+    ErrorCode, Lsn, Result, SegmentKey, StageId, TenantId, TenantLayout, codec, ensure, error,
 };
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -35,13 +36,19 @@ use crate::{
     segment::{LayerStack, SegmentState},
 };
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 2 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 3 };
+const VERSION_2_FORMAT: MetadataFormat = MetadataFormat { version: 2, ..FORMAT };
 const VERSION_1_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
 const SNAPSHOT_FILE_NAME: &str = "manifest";
 /// Of a copy of the snapshot from before the damage was handled.
 const QUARANTINE_SUFFIX: &str = ".quarantined";
 /// The approximate size of a segment in a snapshot.
 const SEGMENT_BYTES: u64 = 128;
+
+/// Owns the dead objects of a data file from before format version 3. It never has a segment.
+const UNKNOWN_TENANT_ID: TenantId = TenantId(u64::MAX);
+/// Twice the largest batch of small segments that a release before format version 3 wrote to one file.
+const MAX_LEGACY_SHARED_FILE_BYTES: u64 = 64 << 20;
 
 /// Bounds an object's bytes and versions, so that sums of them cannot overflow.
 const MAX_OBJECT_SIZE: u64 = 1 << 48;
@@ -125,6 +132,8 @@ pub(crate) struct Manifest {
     pub segments: BTreeMap<SegmentKey, SegmentManifest>,
     /// The bytes of each data file that `segments` refers to.
     pub live_bytes: FxHashMap<FileId, u64>,
+    /// For each file of `live_bytes`, the tenants with a live or dead object in it.
+    file_tenant_ids: BTreeMap<FileId, BTreeSet<TenantId>>,
     /// The segments that a power loss or a restart could remove or set back. Readable during a write.
     pub unsynced_keys: Arc<Mutex<FxHashSet<SegmentKey>>>,
     /// Whether a power loss or a restart could load an earlier state than `segments`.
@@ -147,6 +156,7 @@ impl Manifest {
             files,
             segments: BTreeMap::new(),
             live_bytes: FxHashMap::default(),
+            file_tenant_ids: BTreeMap::new(),
             unsynced_keys: Arc::default(),
             may_revert_state: true,
             quarantined_files: BTreeSet::new(),
@@ -164,8 +174,9 @@ impl Manifest {
         let (files, path) = (self.files.clone(), self.get_snapshot_path());
         let file_system = &*files.environment.file_system;
         match FORMAT.read_file(file_system, &path) {
-            Ok(Some((log_id, segments, quarantined_files))) => {
-                self.quarantined_files = quarantined_files;
+            Ok(Some((log_id, segments, quarantined_files, file_tenant_ids))) => {
+                (self.quarantined_files, self.file_tenant_ids) =
+                    (quarantined_files, file_tenant_ids);
                 let log = self.replay_log(log_id, segments, std::convert::identity)?;
                 log.check_record_count(&files).map(|()| Some(log))
             }
@@ -181,22 +192,61 @@ impl Manifest {
                 Ok(None)
             }
             Err(error) if error.code == ErrorCode::InvalidArgument => {
-                let snapshot = match VERSION_1_FORMAT.read_file(file_system, &path) {
-                    Err(cause) if cause.code == ErrorCode::InvalidArgument => None,
-                    result => result?,
-                };
-                let (log_id, segments) = snapshot.ok_or(error)?;
-                let log = self.replay_log(log_id, segments, SegmentManifest::upgrade_format)?;
-                if !log.is_complete() {
-                    // Without a count, damage is indistinguishable from an interrupted write.
-                    let mut file_ids = Vec::from_iter(files.files.lock().keys().copied());
-                    file_ids.retain(|file_id| !self.live_bytes.contains_key(file_id));
-                    self.quarantine_files(file_ids)?;
-                }
-                log.check_tail(&files).map(|()| Some(log))
+                let result = self.load_legacy_files().and_then(|log| log.map(Some).ok_or(error));
+                self.add_unknown_tenants();
+                result
             }
             Err(error) => Err(error),
         }
+    }
+
+    /// Returns `None` unless the snapshot has format version 1 or 2.
+    fn load_legacy_files(&mut self) -> Result<Option<StoredLog>> {
+        let files = self.files.clone();
+        if let Some((log_id, segments, quarantined_files)) = self.read_snapshot(VERSION_2_FORMAT)? {
+            self.quarantined_files = quarantined_files;
+            let log = self.replay_log(log_id, segments, std::convert::identity)?;
+            return log.check_record_count(&files).map(|()| Some(log));
+        }
+        let Some((log_id, segments)) = self.read_snapshot(VERSION_1_FORMAT)? else {
+            return Ok(None);
+        };
+        let log = self.replay_log(log_id, segments, SegmentManifest::upgrade_format)?;
+        if !log.is_complete() {
+            // Without a count, damage is indistinguishable from an interrupted write.
+            let mut file_ids = Vec::from_iter(files.files.lock().keys().copied());
+            file_ids.retain(|file_id| !self.live_bytes.contains_key(file_id));
+            self.quarantine_files(file_ids)?;
+        }
+        log.check_tail(&files).map(|()| Some(log))
+    }
+
+    /// Returns `None` if the snapshot has another version than `format`.
+    fn read_snapshot<T: DeserializeOwned>(&self, format: MetadataFormat) -> Result<Option<T>> {
+        match format.read_file(&*self.files.environment.file_system, &self.get_snapshot_path()) {
+            Err(error) if error.code == ErrorCode::InvalidArgument => Ok(None),
+            result => result,
+        }
+    }
+
+    /// Adds `UNKNOWN_TENANT_ID` to each file that has dead space and may be shared.
+    fn add_unknown_tenants(&mut self) {
+        for (file_id, file) in self.files.files.lock().iter() {
+            let Some(live_bytes) = self.live_bytes.get(file_id) else { continue };
+            let padded_bytes = live_bytes.next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
+            let length = file.length.load(Ordering::Relaxed);
+            if padded_bytes < length && length <= MAX_LEGACY_SHARED_FILE_BYTES {
+                self.file_tenant_ids.entry(*file_id).or_default().insert(UNKNOWN_TENANT_ID);
+            }
+        }
+    }
+
+    /// Returns the files in use that also hold data of a tenant without a segment, such as a purged one.
+    pub fn list_files_of_removed_tenants(&self) -> impl Iterator<Item = FileId> {
+        let live_ids: FxHashSet<_> = self.segments.keys().map(|key| key.tenant_id).collect();
+        (self.file_tenant_ids.iter())
+            .filter(move |(_, tenant_ids)| !tenant_ids.iter().all(|id| live_ids.contains(id)))
+            .map(|(&file_id, _)| file_id)
     }
 
     fn replay_log<Checksum: DeserializeOwned>(
@@ -285,6 +335,8 @@ impl Manifest {
                 ManifestChange::Replace(segment) => {
                     for location in segment.list_locations() {
                         *self.live_bytes.entry(location.file_id).or_default() += location.length;
+                        let tenant_ids = self.file_tenant_ids.entry(location.file_id).or_default();
+                        tenant_ids.insert(segment.key.tenant_id);
                     }
                     self.segments.insert(segment.key, segment)
                 }
@@ -294,6 +346,7 @@ impl Manifest {
                 *live_bytes -= location.length;
                 if *live_bytes == 0 {
                     self.live_bytes.remove(&location.file_id);
+                    self.file_tenant_ids.remove(&location.file_id);
                 }
             }
         }
@@ -318,7 +371,12 @@ impl Manifest {
             self.quarantined_snapshot = None;
         }
         let log = LogWriter::create_log(&self.files, log_id)?;
-        let snapshot = (log_id, Vec::from_iter(self.segments.values()), &self.quarantined_files);
+        let snapshot = (
+            log_id,
+            Vec::from_iter(self.segments.values()),
+            &self.quarantined_files,
+            &self.file_tenant_ids,
+        );
         FORMAT.write_file(file_system, &self.get_snapshot_path(), &snapshot)?;
         self.unsynced_keys.lock().clear();
         self.may_revert_state = false;

@@ -205,6 +205,11 @@ impl TimelineRule<'_> {
         self.retained_from.is_some()
     }
 
+    /// Returns whether every position from `lsn` on is retained.
+    pub fn retains_all_from(&self, lsn: Lsn) -> bool {
+        lsn > self.max_lsn || self.retained_from.is_some_and(|retained_from| lsn >= retained_from)
+    }
+
     fn find_point_number(&self, lsn: Lsn) -> u32 {
         self.marks[self.marks.partition_point(|&(mark_lsn, _)| mark_lsn < lsn)].1
     }

@@ -153,6 +153,7 @@ impl Store {
             applied_checksum: summary.applied_checksum,
             durable_lsn: if is_durable { summary.durable_lsn } else { Lsn::ZERO },
             physical_bytes: summary.get_physical_bytes(),
+            file_bytes: summary.file_bytes,
             is_damaged: false,
             is_fenced: segment.is_fenced(),
         }
@@ -254,9 +255,14 @@ impl Store {
 
     /// Returns the largest `reclaimed_bytes` that [`Self::resize_cache`] can provide.
     pub fn get_reclaimable_cache_bytes(&self) -> u64 {
-        let cache_bytes = self.files.options.cache_bytes;
-        (cache_bytes - cache_bytes / MIN_CACHE_DIVISOR)
+        self.get_max_reclaimable_cache_bytes()
             .saturating_sub(self.files.metadata_memory.get_bytes())
+    }
+
+    /// Like [`Self::get_reclaimable_cache_bytes`], for a store without metadata.
+    pub fn get_max_reclaimable_cache_bytes(&self) -> u64 {
+        let cache_bytes = self.files.options.cache_bytes;
+        cache_bytes - cache_bytes / MIN_CACHE_DIVISOR
     }
 
     /// Fits the cache to the memory that the metadata and `reclaimed_bytes` leave.
@@ -268,8 +274,8 @@ impl Store {
     }
 
     /// Chooses the files to empty, those with the largest dead share first, so that dead space is at
-    /// most `max_dead_ratio` of the live bytes. Returns them, and each segment with its bytes in
-    /// them. Blocks.
+    /// most `max_dead_ratio` of the live bytes, and all with data of a removed tenant. Returns them, and
+    /// each segment with its bytes in them. Blocks.
     pub fn plan_relocation(
         &self,
         max_dead_ratio: f64,
@@ -291,6 +297,7 @@ impl Store {
                 kept_dead_bytes += dead_bytes;
                 (kept_dead_bytes as f64 > max_dead_bytes).then_some(file_id)
             })
+            .chain(manifest.list_files_of_removed_tenants())
             .collect();
         if file_ids.is_empty() {
             return (file_ids, Vec::new());

@@ -44,12 +44,12 @@ pub(crate) async fn run_leader_terms(
         tokio::select! {
             biased;
             _ = leadership.wait_for(|new_term| new_term.is_none() || *new_term != term) => {}
-            () = install_settings(&partition, partition_id, &context) => {}
+            () = install_settings(&partition, partition_id, &context, &delivery) => {}
             () = resolve_deletions(&partition, &context) => {}
             () = run_timers(&partition) => {}
             () = run_confirmations(&partition, &confirmations, config.confirmation_interval) => {}
             () = run_usage_updates(&partition, &context.cluster) => {}
-            () = run_delivery(&partition, delivery, &context.cluster, partition_id, &config) => {}
+            () = run_delivery(&partition, delivery.clone(), &context.cluster, partition_id, &config) => {}
         }
         partition.machine.0.write().leader = None;
         partition.locks.clear();
@@ -97,15 +97,21 @@ async fn resolve_deletions(partition: &Partition, context: &NodeContext) {
 }
 
 /// Keeps the catalog's list of storage nodes equal to the part of the cluster map that it needs.
-async fn install_settings(partition: &Partition, partition_id: PartitionId, context: &NodeContext) {
+async fn install_settings(
+    partition: &Partition,
+    partition_id: PartitionId,
+    context: &NodeContext,
+    delivery: &Delivery,
+) {
     let mut installed_inputs = None;
     loop {
         let map = context.cluster.get_map();
         let needs_other_cells = partition.machine.0.read().catalog.needs_other_cells();
-        let inputs = Some((map.version, needs_other_cells));
+        let capacity_bytes = delivery.compute_backlog_capacity(&map).unwrap_or(u64::MAX);
+        let inputs = Some((map.version, needs_other_cells, capacity_bytes));
         if installed_inputs != inputs {
             let mut settings = PartitionSettings::from_map(&map, partition_id);
-            settings.max_backlog_bytes = compute_backlog_budget(&map, context);
+            settings.max_backlog_bytes = compute_backlog_budget(&map, context).min(capacity_bytes);
             if !needs_other_cells {
                 settings.remove_other_cells();
             }

@@ -66,7 +66,12 @@ async fn count_segments(node: Arc<LogNode>, request: CountSegments) -> Result<Se
                 delivery.record_fence(key, node_id, true);
             }
         }
-        count_replicas(&catalog, &settings, &statuses)
+        let mut counts = count_replicas(&catalog, &settings, &statuses);
+        counts.flush_errors =
+            delivery.map(|delivery| delivery.list_flush_errors()).unwrap_or_default();
+        // The last report of a node that has stopped or was removed is out of date.
+        counts.flush_errors.retain(|&node_id, _| statuses.keys().any(|&(id, _)| id == node_id));
+        counts
     };
     Ok(environment.run_blocking(count).await)
 }

@@ -127,6 +127,11 @@ impl ClusterHealth {
                 problems.push(format!("{count} segments of {name} have diverged from the log"));
             }
         }
+        let flush_errors: BTreeMap<_, _> =
+            self.partitions.values().flat_map(|health| &health.segments.flush_errors).collect();
+        for (node_id, message) in flush_errors {
+            problems.push(format!("node {node_id} cannot write to its disk: {message}"));
+        }
         let cut_links: BTreeSet<_> =
             self.partitions.values().flat_map(|it| &it.cut_links).collect();
         for (query_node_id, peer_id) in cut_links {

@@ -206,6 +206,8 @@ pub struct QuotaGrant {
     /// The connections that it may open beyond those, because the tenant is far below its quota.
     pub spare_connection_count: u64,
     pub storage_state: StorageState,
+    /// Whether a storage node has lowered `write_bytes_per_second` in `quota` below the tenant's setting.
+    pub has_storage_write_limit: bool,
 }
 
 /// A tenant's storage, relative to `max_storage_bytes`.
@@ -213,6 +215,7 @@ pub struct QuotaGrant {
 pub enum StorageState {
     #[default]
     WithinQuota,
+    /// Also the state of a tenant that has used its share of nearly full storage disks.
     QuotaReached,
     /// It has also used up the reserve for deletions.
     ReserveExhausted,

@@ -1,8 +1,10 @@
 //! Requests to a storage node, and its request to delete a replica.
 
+use std::collections::BTreeMap;
+
 use pagefork_types::{
-    Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantId, TenantLayout,
-    codec, compute_page_checksum,
+    Error, Lsn, NodeId, PageBatch, PageNumber, PageRange, SegmentKey, StageId, TenantId,
+    TenantLayout, codec, compute_page_checksum,
 };
 use serde::{Deserialize, Serialize};
 
@@ -106,12 +108,29 @@ pub struct SegmentStatusResponse {
     /// In request order. All zeros for a segment that the node lacks.
     pub statuses: Vec<SegmentStatus>,
     pub disk_space: DiskSpaceStatus,
+    pub limits: IngestLimits,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IngestLimits {
+    /// The records that the node can hold in memory, and so serve, while its flushes fail.
+    pub backlog_capacity_bytes: u64,
+    /// The bytes per second of each tenant whose writes outrun garbage collection or a repair.
+    pub write_rates: BTreeMap<TenantId, u64>,
+}
+
+impl Default for IngestLimits {
+    fn default() -> Self {
+        Self { backlog_capacity_bytes: u64::MAX, write_rates: BTreeMap::new() }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpaceStatus {
-    /// The disk has little more space than the records in memory need, or a flush has failed and awaits its retry.
+    /// The disk has little more space than the records in memory need.
     pub is_low: bool,
+    /// The cause of a flush that failed despite free space, and awaits its retry.
+    pub flush_error: Option<Error>,
     /// The tenants that would fill the disk if they kept growing.
     pub refused_tenant_ids: Vec<TenantId>,
     /// Those of `refused_tenant_ids` that have also used up their share for commits that delete rows.
@@ -129,6 +148,8 @@ pub struct SegmentStatus {
     pub durable_lsn: Lsn,
     /// The segment's bytes in layer files, plus its bytes in memory that await a flush.
     pub physical_bytes: u64,
+    /// The part of `physical_bytes` in layer files.
+    pub file_bytes: u64,
     /// The replica has a corrupt block.
     pub is_damaged: bool,
     /// See [`FenceSegments`].

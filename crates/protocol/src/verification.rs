@@ -45,6 +45,8 @@ pub struct SegmentCounts {
     pub moving_count: u64,
     /// Lists the storage nodes that hold a replica, and those on which the catalog may place one.
     pub nodes: BTreeMap<NodeId, ReplicaCounts>,
+    /// The error message of each storage node whose flushes fail despite free space.
+    pub flush_errors: BTreeMap<NodeId, String>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]

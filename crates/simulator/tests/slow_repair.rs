@@ -96,9 +96,8 @@ fn finish_a_repair_during_which_the_backlog_reaches_its_limit() {
     check_repair(2 << 20, 4);
 }
 
-/// A known issue: with compaction, the source writes new layers faster than they are copied.
+/// With compaction, the source writes new layers faster than they are copied, until the tenant is slowed.
 #[test]
-#[should_panic = "the repair did not finish"]
 fn finish_a_repair_while_writes_reach_two_fifths_of_the_copy_rate() {
     check_repair(2 << 20, 10);
 }

@@ -8,7 +8,7 @@ use std::{
     sync::Arc,
 };
 
-use pagefork_layers::{DetachedMerge, Segment};
+use pagefork_layers::{DetachedMerge, Job, Progress, Segment};
 use pagefork_scheduler::{FairSemaphore, Isolation, PermitRequest, Priority, SemaphoreConfig};
 use pagefork_types::{Result, SegmentKey, TenantId};
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ const MERGE_SLOT_COUNT: u64 = 4;
 /// For the merges of light tenants, so that those do not wait for long ones.
 const RESERVED_MERGE_SLOT_COUNT: u64 = 4;
 const MAX_LIGHT_MERGE_BYTES: u64 = 256 << 20;
+/// A compaction leaves free space of at least its size divided by this, for the flushes beside it.
+const SPACE_MARGIN_DIVISOR: u64 = 8;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum SegmentJob {
@@ -52,6 +54,26 @@ pub(crate) struct CompactionQueue {
     merge_slots: FairSemaphore,
     /// The bytes of each [`SpaceReservation`] by its ID, oldest first.
     reservations: Mutex<BTreeMap<u64, u64>>,
+    /// The segments whose collection was due during a merge, and is queued again when a merge ends.
+    deferred_keys: Mutex<BTreeSet<SegmentKey>>,
+}
+
+/// A merge that ends without a result once the free space no longer has room for it.
+struct SpaceLimitedMerge {
+    node: Arc<Node>,
+    merge: DetachedMerge,
+    /// The least sum of the output so far and the free space.
+    required_bytes: u64,
+}
+
+impl Job for SpaceLimitedMerge {
+    fn run_step(&mut self) -> Result<Progress> {
+        let remaining_bytes = self.required_bytes.saturating_sub(self.merge.get_output_bytes());
+        if self.node.get_free_disk_bytes() < remaining_bytes {
+            return Ok(Progress { cost_bytes: 0, is_finished: true });
+        }
+        self.merge.run_step()
+    }
 }
 
 /// Disk space for the output of one merge, released on drop.
@@ -83,7 +105,14 @@ impl CompactionQueue {
             ..SemaphoreConfig::new(isolation, MERGE_SLOT_COUNT, usize::MAX)
         });
         let (tenants, new_workers, signal, reservations) = Default::default();
-        Self { tenants, new_workers, signal, merge_slots, reservations }
+        Self {
+            tenants,
+            new_workers,
+            signal,
+            merge_slots,
+            reservations,
+            deferred_keys: Mutex::default(),
+        }
     }
 
     pub fn add_job(&self, key: SegmentKey, job: SegmentJob) {
@@ -117,6 +146,11 @@ impl CompactionQueue {
 
     pub fn get_reserved_bytes(&self) -> u64 {
         self.reservations.lock().values().sum()
+    }
+
+    /// Returns the tenants that have a queued or running job.
+    pub fn list_tenant_ids(&self) -> BTreeSet<TenantId> {
+        self.tenants.lock().keys().copied().collect()
     }
 
     /// Returns the number of queued and running jobs.
@@ -181,12 +215,23 @@ impl Node {
         segment: Arc<Segment>,
         job: SegmentJob,
     ) -> Result<()> {
+        let (key, queue) = (segment.key, &self.compaction_queue);
+        let result = self.run_merge(segment.clone(), job).await;
+        if segment.get_merge_floor() > 0 {
+            queue.deferred_keys.lock().extend((job == SegmentJob::Collection).then_some(key));
+        } else if queue.deferred_keys.lock().remove(&key) {
+            queue.add_job(key, SegmentJob::Collection);
+        }
+        result
+    }
+
+    async fn run_merge(self: &Arc<Self>, segment: Arc<Segment>, job: SegmentJob) -> Result<()> {
         let (key, tenant_id) = (segment.key, segment.key.tenant_id);
         let queue = &self.compaction_queue;
         // The outputs of concurrent compactions that do not fit would take the space of every tenant.
         let plan_compaction = |reservations: &BTreeMap<u64, u64>| {
-            let limit_bytes =
-                self.get_free_disk_bytes().saturating_sub(reservations.values().sum());
+            let free_bytes = self.get_free_disk_bytes().saturating_sub(reservations.values().sum());
+            let limit_bytes = free_bytes - free_bytes / SPACE_MARGIN_DIVISOR;
             self.plan_bounded_merge(&segment, segment.count_leading_file_layers(), limit_bytes)
         };
         let (kind, plan) = match job {
@@ -231,6 +276,12 @@ impl Node {
             || DetachedMerge::new(self.store.clone(), segment, index, rules, is_collecting);
         let Some(merge) = is_free.then(create_merge).flatten() else { return Ok(()) };
 
+        // Flushes do not respect the reservation, and a full disk would refuse every tenant.
+        let required_bytes = match job {
+            SegmentJob::Compaction => plan.size_bytes + plan.size_bytes / SPACE_MARGIN_DIVISOR,
+            SegmentJob::Collection => 0,
+        };
+        let merge = SpaceLimitedMerge { node: self.clone(), merge, required_bytes };
         let merge = self.run_job(&self.compaction_pacer, Some(tenant_id), merge).await;
         drop(slot);
         // The measured space must include the output before its reservation ends. The measurement
@@ -242,8 +293,13 @@ impl Node {
             }
             drop(task_reservation);
         });
-        let merge = merge.inspect_err(|error| self.report_rewrite_error(kind, Some(key), error))?;
-        let Some(merged_layers) = merge.into_result() else { return Ok(()) };
+        let merged_layers = merge
+            .map(|job| job.merge.into_result())
+            .inspect_err(|error| self.report_rewrite_error(kind, Some(key), error))?;
+        let Some(merged_layers) = merged_layers else {
+            self.release_resources().await;
+            return Ok(());
+        };
         let Some(guard) = self.lock_segment(key).await else { return Ok(()) };
         let size_bytes = guard.get_summary().memory_bytes;
         let plan = RewritePlan { key, merge_from: None, size_bytes };

@@ -9,7 +9,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use pagefork_layers::Store;
 use pagefork_protocol::storage::DiskSpaceStatus;
-use pagefork_types::{Result, SegmentKey, TenantId, ensure};
+use pagefork_types::{Error, Result, SegmentKey, TenantId, ensure};
 use parking_lot::Mutex;
 use tokio::time;
 
@@ -45,8 +45,8 @@ pub(crate) struct DiskSpace {
     /// The tenant lists of the last measurement.
     tenant_status: Mutex<DiskSpaceStatus>,
     /// The segments whose last flush could not write its output, for example without a free inode.
-    /// The value is whether the disk had free space at that time.
-    failed_flush_keys: Mutex<BTreeMap<SegmentKey, bool>>,
+    /// The value is the error, if the disk had free space at that time.
+    failed_flush_keys: Mutex<BTreeMap<SegmentKey, Option<Error>>>,
 }
 
 impl DiskSpace {
@@ -54,8 +54,8 @@ impl DiskSpace {
         self.available_bytes.lock().unwrap_or(u64::MAX)
     }
 
-    pub fn add_failed_flushes(&self, keys: Vec<SegmentKey>, has_free_space: bool) {
-        self.failed_flush_keys.lock().extend(keys.into_iter().map(|key| (key, has_free_space)));
+    pub fn add_failed_flushes(&self, keys: Vec<SegmentKey>, error: Option<&Error>) {
+        self.failed_flush_keys.lock().extend(keys.into_iter().map(|key| (key, error.cloned())));
     }
 
     pub fn remove_failed_flush(&self, key: SegmentKey) {
@@ -112,10 +112,14 @@ impl Node {
 
     pub fn get_disk_space_status(&self) -> DiskSpaceStatus {
         // After a failure without free space, writes resume when space returns, before the retry.
-        let is_unwritable =
-            self.disk_space.failed_flush_keys.lock().values().any(|&had_free_space| had_free_space);
-        let is_low = self.get_free_disk_bytes() == 0 || is_unwritable;
-        DiskSpaceStatus { is_low, ..self.disk_space.tenant_status.lock().clone() }
+        let flush_error = self.disk_space.failed_flush_keys.lock().values().find_map(Clone::clone);
+        let is_low = self.get_free_disk_bytes() == 0;
+        DiskSpaceStatus { is_low, flush_error, ..self.disk_space.tenant_status.lock().clone() }
+    }
+
+    /// Returns the memory that records may take while flushes fail, if the node holds no metadata.
+    pub fn get_backlog_capacity_bytes(&self) -> u64 {
+        self.max_unflushed_bytes + self.store.get_max_reclaimable_cache_bytes()
     }
 
     pub async fn monitor_disk_space(self: Arc<Self>) {
@@ -188,6 +192,11 @@ impl Node {
             .collect();
         let mut read_only_tenant_ids = refused_tenant_ids.clone();
         read_only_tenant_ids.retain(|id| exceeds_share(at_refusal, id, 0));
-        DiskSpaceStatus { is_low: false, refused_tenant_ids, read_only_tenant_ids }
+        DiskSpaceStatus {
+            is_low: false,
+            flush_error: None,
+            refused_tenant_ids,
+            read_only_tenant_ids,
+        }
     }
 }

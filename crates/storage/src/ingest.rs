@@ -4,8 +4,8 @@ use std::sync::atomic::Ordering;
 
 use pagefork_layers::{IngestOutcome, SegmentSummary};
 use pagefork_protocol::storage::{
-    GetSegmentStatus, IngestRecords, IngestResponse, SegmentChange, SegmentRecord, SegmentStatus,
-    SegmentStatusResponse,
+    GetSegmentStatus, IngestLimits, IngestRecords, IngestResponse, SegmentChange, SegmentRecord,
+    SegmentStatus, SegmentStatusResponse,
 };
 use pagefork_types::{Lsn, Result, SegmentKey};
 use rustc_hash::FxHashSet;
@@ -137,6 +137,15 @@ impl Node {
             status
         };
         let statuses = request.segments.iter().map(get_status).collect();
-        SegmentStatusResponse { incarnation, statuses, disk_space: self.get_disk_space_status() }
+        let limits = IngestLimits {
+            backlog_capacity_bytes: self.get_backlog_capacity_bytes(),
+            write_rates: self.write_limits.list_limits(),
+        };
+        SegmentStatusResponse {
+            incarnation,
+            statuses,
+            disk_space: self.get_disk_space_status(),
+            limits,
+        }
     }
 }

@@ -29,6 +29,7 @@ mod rewrite;
 mod sweep;
 mod verification;
 mod work_scheduler;
+mod write_limits;
 
 pub use config::{Baselines, StorageConfig, StorageFlags};
 pub use node::{StorageNode, start_storage_node};

@@ -38,6 +38,7 @@ use crate::{
     retention::RetentionCache,
     sweep::SweptSegments,
     work_scheduler::WorkScheduler,
+    write_limits::WriteLimits,
 };
 
 const DIRECTORY_NAME: &str = "layers";
@@ -67,6 +68,7 @@ pub(crate) struct Node {
     pub store: Arc<Store>,
     pub data_directory: PathBuf,
     pub disk_space: DiskSpace,
+    pub write_limits: WriteLimits,
     pub counters: Counters,
     pub scheduler: WorkScheduler,
     pub disk_reader: Box<dyn AsyncReader>,
@@ -125,6 +127,7 @@ pub async fn start_storage_node(
         max_unflushed_bytes: config.max_unflushed_bytes.unwrap_or(memory_budget_bytes / 4),
         data_directory,
         disk_space: DiskSpace::default(),
+        write_limits: WriteLimits::default(),
         counters: Counters::default(),
         scheduler: WorkScheduler::new(&config),
         disk_reader: environment.file_system.create_async_reader(config.disk_queue_depth)?,
@@ -158,6 +161,9 @@ pub async fn start_storage_node(
     tokio::spawn(node.clone().run_scrubs());
     tokio::spawn(node.clone().run_cleanup());
     tokio::spawn(node.clone().monitor_disk_space());
+    if isolation.is_enabled() {
+        tokio::spawn(node.clone().monitor_collection_debt());
+    }
     Ok(StorageNode(node))
 }
 

@@ -174,6 +174,7 @@ impl Node {
             }
         }
         self.repairs.min_copy_lsns.lock().remove(&key);
+        self.write_limits.remove_repair_limit(key);
         result
     }
 
@@ -187,11 +188,12 @@ impl Node {
         let mut start_time = time::Instant::now();
         let mut import = self.copy_export(key, min_lsn, address, is_move, None).await?;
         // The log retains only a bounded backlog, which must reach back to the copy's LSN.
-        for _ in 0..MAX_CATCH_UP_COUNT {
+        for round_count in 0..MAX_CATCH_UP_COUNT {
             if start_time.elapsed() < MIN_CATCH_UP_DURATION {
                 break;
             }
             start_time = time::Instant::now();
+            self.set_repair_limit(key, round_count);
             match self
                 .copy_export(key, import.get_manifest().lsn, address, is_move, Some(&import))
                 .await

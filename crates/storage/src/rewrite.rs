@@ -139,8 +139,11 @@ impl Node {
         let outcomes = (self.run_job(pacer, tenant_id, rewrite).await)
             .inspect_err(|error| self.report_rewrite_error(kind, None, error))
             .map(Rewrite::into_outcomes);
-        if kind == RewriteKind::Flush && outcomes.is_err() {
-            self.disk_space.add_failed_flushes(keys, self.get_free_disk_bytes() > 0);
+        if kind == RewriteKind::Flush
+            && let Err(error) = &outcomes
+        {
+            self.disk_space
+                .add_failed_flushes(keys, (self.get_free_disk_bytes() > 0).then_some(error));
         }
         self.release_resources().await;
 

@@ -7,7 +7,11 @@
 
 use std::{
     collections::BTreeSet,
-    sync::{Arc, atomic::Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
 };
 
 use pagefork_layers::{GarbageScan, RetentionRules, Segment};
@@ -36,6 +40,10 @@ struct SweptSegment {
     /// The state in which it last needed no collection.
     checked_state: Option<CheckedState>,
     last_scan: Option<LastScan>,
+    /// The segment's size if a deep scan could find enough garbage in `checked_state`, and otherwise zero.
+    deep_scan_bytes: u64,
+    /// The time of the last deep scan, or of the first sweep.
+    deep_scan_time: Instant,
 }
 
 /// A garbage scan that found too little.
@@ -55,7 +63,11 @@ struct CheckedState {
 }
 
 #[derive(Default)]
-pub(crate) struct SweptSegments(Mutex<FxHashMap<SegmentKey, SweptSegment>>);
+pub(crate) struct SweptSegments {
+    by_key: Mutex<FxHashMap<SegmentKey, SweptSegment>>,
+    /// The sum of `deep_scan_bytes` after the last sweep.
+    deep_scan_bytes: AtomicU64,
+}
 
 impl Node {
     pub async fn run_sweeps(self: Arc<Self>) {
@@ -70,7 +82,13 @@ impl Node {
             if let Err(error) = self.relocate_objects(self.config.max_dead_ratio).await {
                 tracing::debug!(%error, "cannot empty sparse data files");
             }
-            self.swept_segments.0.lock().retain(|&key, _| self.store.get_segment(key).is_some());
+            self.swept_segments
+                .by_key
+                .lock()
+                .retain(|&key, _| self.store.get_segment(key).is_some());
+            let deep_scan_bytes =
+                self.swept_segments.by_key.lock().values().map(|swept| swept.deep_scan_bytes).sum();
+            self.swept_segments.deep_scan_bytes.store(deep_scan_bytes, Ordering::Relaxed);
             self.counters.sweep_count.fetch_add(1, Ordering::Relaxed);
             tracing::debug!(statistics = ?self.get_statistics(), "finished a sweep");
         }
@@ -96,6 +114,14 @@ impl Node {
         self.run_plans(RewriteKind::Collection, small_plans, BTreeSet::new()).await
     }
 
+    /// Deep scans read data blocks, so all of them together keep to the scrubber's rate.
+    fn is_deep_scan_due(&self, swept: &SweptSegment) -> bool {
+        let total_bytes = self.swept_segments.deep_scan_bytes.load(Ordering::Relaxed);
+        let interval = Duration::from_secs(total_bytes / self.config.scrub_bytes_per_second);
+        swept.deep_scan_bytes > 0
+            && swept.deep_scan_time.elapsed() >= interval.max(self.config.idle_duration)
+    }
+
     /// Returns `None` if the segment needed no collection in its current state, or cannot have one.
     fn find_unchecked_state(
         &self,
@@ -107,22 +133,25 @@ impl Node {
             write_time: Instant::now(),
             checked_state: None,
             last_scan: None,
+            deep_scan_bytes: 0,
+            deep_scan_time: Instant::now(),
         };
-        let mut swept_segments = self.swept_segments.0.lock();
+        let mut swept_segments = self.swept_segments.by_key.lock();
         let swept = swept_segments.entry(key).or_insert_with(new_entry);
         if swept.durable_lsn != durable_lsn {
-            *swept = SweptSegment { last_scan: swept.last_scan, ..new_entry() };
+            (swept.durable_lsn, swept.write_time) = (durable_lsn, Instant::now());
         }
         let rules = self.get_retention_rules(key)?;
         let is_idle = swept.write_time.elapsed() >= self.config.idle_duration;
         let state = CheckedState { durable_lsn, snapshot_version: rules.get_version(), is_idle };
-        (swept.checked_state != Some(state) && !self.is_damaged(key)).then_some((rules, state))
+        let is_unchecked = swept.checked_state != Some(state) || self.is_deep_scan_due(swept);
+        (is_unchecked && !self.is_damaged(key)).then_some((rules, state))
     }
 
     /// Counts a skipped scan, if one is permitted. A scan reads the whole index, however little was written.
     fn try_skip_scan(&self, segment: &Segment, state: CheckedState) -> bool {
         let file_bytes = segment.get_summary().file_bytes;
-        let mut swept_segments = self.swept_segments.0.lock();
+        let mut swept_segments = self.swept_segments.by_key.lock();
         let scan = swept_segments.get_mut(&segment.key).and_then(|swept| swept.last_scan.as_mut());
         scan.is_some_and(|scan| {
             scan.skip_count += 1;
@@ -141,13 +170,19 @@ impl Node {
         if self.try_skip_scan(segment, state) {
             return None;
         }
-        let scan = GarbageScan::new(segment, rules.clone());
+        let is_deep = {
+            let mut swept_segments = self.swept_segments.by_key.lock();
+            let swept = swept_segments.get_mut(&key).filter(|swept| self.is_deep_scan_due(swept));
+            swept.map(|swept| swept.deep_scan_time = Instant::now()).is_some()
+        };
+        let create_scan = if is_deep { GarbageScan::new_deep } else { GarbageScan::new };
+        let scan = create_scan(segment, rules.clone());
         let scan = self.run_job(&self.compaction_pacer, Some(key.tenant_id), scan).await;
         let scan = scan.inspect_err(|error| self.report_error(key, error)).ok()?;
         let divisor = if state.is_idle { IDLE_GARBAGE_DIVISOR } else { 1.0 };
         let estimates = scan.get_estimates();
-        let Some(index) = choose_collection(estimates, self.config.max_garbage_ratio / divisor)
-        else {
+        let max_garbage_ratio = self.config.max_garbage_ratio / divisor;
+        let Some(index) = choose_collection(estimates, max_garbage_ratio) else {
             if segment.has_outdated_retained_set(&rules) {
                 let size_bytes = segment.get_summary().memory_bytes;
                 return Some(RewritePlan { key, merge_from: None, size_bytes });
@@ -156,14 +191,19 @@ impl Node {
                 estimates.iter().map(|layer| layer.size_bytes.saturating_sub(layer.garbage_bytes));
             let max_file_bytes =
                 (live_bytes.sum::<u64>() as f64 / (1.0 - self.config.max_garbage_ratio)) as u64;
-            let mut swept_segments = self.swept_segments.0.lock();
+            let size_bytes: u64 = estimates.iter().map(|layer| layer.size_bytes).sum();
+            let garbage_bytes: u64 = estimates.iter().map(|layer| layer.garbage_bytes).sum();
+            let max_garbage_bytes = garbage_bytes + scan.get_ambiguous_bytes();
+            let needs_deep_scan = max_garbage_bytes as f64 > max_garbage_ratio * size_bytes as f64;
+            let mut swept_segments = self.swept_segments.by_key.lock();
             let swept = swept_segments.get_mut(&key)?;
             swept.checked_state = Some(state);
+            swept.deep_scan_bytes = if needs_deep_scan { size_bytes } else { 0 };
             swept.last_scan =
                 Some(LastScan { durable_lsn: state.durable_lsn, max_file_bytes, skip_count: 0 });
             return None;
         };
-        self.swept_segments.0.lock().get_mut(&key)?.last_scan = None;
+        self.swept_segments.by_key.lock().get_mut(&key)?.last_scan = None;
         let size_bytes = estimates[index..].iter().map(|layer| layer.size_bytes).sum();
         Some(RewritePlan { key, merge_from: Some(index), size_bytes })
     }

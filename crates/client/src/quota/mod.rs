@@ -21,7 +21,7 @@ use pagefork_protocol::quota::{
 use pagefork_scheduler::{
     FairSemaphore, Isolation, Permit, PermitRequest, Priority, SemaphoreConfig, TokenBucket,
 };
-use pagefork_types::{Result, TenantId, error};
+use pagefork_types::{Result, TenantId, ensure, error};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::{
     sync::Notify,
@@ -67,6 +67,7 @@ struct QuotaState {
     unreported_rate_limits: PerRate<u64>,
     connections: ConnectionCounts,
     storage_state: StorageState,
+    has_storage_write_limit: bool,
     /// Whether the first report has ended or timed out.
     is_initialized: bool,
     is_report_queued: bool,
@@ -87,6 +88,7 @@ impl TenantQuota {
             unreported_rate_limits: rate_limits,
             connections: ConnectionCounts::default(),
             storage_state: StorageState::WithinQuota,
+            has_storage_write_limit: false,
             is_initialized: false,
             is_report_queued: false,
             reported_at: now,
@@ -188,6 +190,9 @@ impl TenantQuota {
         max_delay: Duration,
     ) -> Result<(Duration, u64)> {
         let (mut state, now) = (self.lock_for_use(), Instant::now());
+        // The tenant may be within its own quota, so its commits wait as long as they can.
+        let is_storage_limit = rate == Rate::WriteBytes && state.has_storage_write_limit;
+        let max_delay = if is_storage_limit { max_delay.max(MAX_DELAY) } else { max_delay };
         // Work of high priority overtakes the work of low priority that is still waiting.
         let overtaken_duration = match priority {
             Priority::High => state.low_priority_deadlines[rate].saturating_duration_since(now),
@@ -198,6 +203,11 @@ impl TenantQuota {
             let name = rate.get_quota_name();
             self.record_refusal(&mut state, name);
             let value = state.quota.list_values()[rate as usize];
+            ensure!(
+                !is_storage_limit,
+                QuotaExceeded,
+                "storage nodes limit the tenant to {name}={value} until garbage collection or a repair has caught up; retry later"
+            );
             return Err(error!(
                 QuotaExceeded,
                 "the tenant exceeds its quota {name}={value}; retry later"
@@ -274,7 +284,16 @@ impl TenantQuota {
         let state = &mut *guard;
         state.is_initialized = true;
         state.connections.apply_grant(grant.as_ref(), state.quota.max_connections);
-        if let Some(QuotaGrant { quota, balances, shares, storage_state, .. }) = grant {
+        if let Some(QuotaGrant {
+            quota,
+            balances,
+            shares,
+            storage_state,
+            has_storage_write_limit,
+            ..
+        }) = grant
+        {
+            state.has_storage_write_limit = has_storage_write_limit;
             (state.quota, state.storage_state) = (quota, storage_state);
             for rate in Rate::ALL {
                 let (limit, share) = (quota.get_rate_limit(rate), f64::from(shares[rate]));

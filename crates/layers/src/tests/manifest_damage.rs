@@ -135,6 +135,24 @@ fn open_a_version_1_manifest() {
 }
 
 #[test]
+fn open_a_version_2_manifest() {
+    let (model, mut replica) = create_store();
+    replica.restart_store(false).unwrap();
+    let (file_system, path) = (replica.disk.get_file_system(), "/layers/manifest".as_ref());
+    let format = MetadataFormat { magic: *b"PFLAYERS", version: 3 };
+    type Snapshot = (u64, Vec<crate::SegmentManifest>, Vec<u64>, Vec<(u64, Vec<u64>)>);
+    let (log_id, segments, quarantined_files, _): Snapshot =
+        format.read_file(&*file_system, path).unwrap().unwrap();
+    let format = MetadataFormat { version: 2, ..format };
+    format.write_file(&*file_system, path, &(log_id, segments, quarantined_files)).unwrap();
+    // The second start reads the upgraded manifest.
+    for _ in 0..2 {
+        replica.restart_store(false).unwrap();
+        replica.check_retained_positions(&model).unwrap();
+    }
+}
+
+#[test]
 fn keep_the_layer_files_of_a_version_1_log_that_is_missing_or_ends_in_damage() {
     for log_bytes in [None, Some([7; 20])] {
         let (_, mut replica) = create_store();

@@ -376,7 +376,7 @@ impl ModelTest {
         );
         let rules = replica.create_rules(snapshot);
         for segment in replica.store.list_segments() {
-            let scan = run_job(GarbageScan::new(&segment, rules.clone()))?;
+            let scan = run_job(GarbageScan::new_deep(&segment, rules.clone()))?;
             let has_garbage = scan.get_estimates().iter().any(|layer| layer.garbage_bytes > 0);
             ensure!(
                 !has_garbage,

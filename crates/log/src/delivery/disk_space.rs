@@ -1,13 +1,13 @@
-//! Refuses page writes that too few storage nodes have disk space for.
+//! Refuses page writes that too few storage nodes can write to their disks.
 //!
 //! Without this, the backlog would grow past what those nodes can hold in memory, and they could then
 //! serve no read of the segment's newest pages.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
-use pagefork_catalog::Catalog;
-use pagefork_protocol::{record::Record, storage::DiskSpaceStatus, tenant::Engine};
-use pagefork_types::{NodeId, Result, SegmentKey, TenantId, ensure};
+use pagefork_catalog::{Catalog, Tenant};
+use pagefork_protocol::{record::Record, storage::DiskSpaceStatus};
+use pagefork_types::{ErrorCode, NodeId, Result, SegmentKey, TenantId, ensure, error};
 use tokio::time::{self, Instant};
 
 use super::{Delivery, trimmer::MIN_DURABLE_REPLICA_COUNT};
@@ -18,6 +18,7 @@ const CONFIRMATION_DELAY: Duration = Duration::from_millis(800);
 
 impl PartitionMachine {
     /// Fails with `StorageFull`, which a client does not take as final while an earlier attempt may be applied.
+    /// Fails with `Unavailable` if enough nodes have space, but their flushes fail.
     ///
     /// A refusal that depends on a new report waits, because the other nodes may have freed space before it.
     pub async fn check_disk_space(&self, tenant_id: TenantId, record: &Record) -> Result<()> {
@@ -36,13 +37,39 @@ impl PartitionMachine {
     }
 }
 
+/// Returns whether a record can become durable without the nodes for which `is_refusing` holds.
+fn has_enough_replicas(replicas: &[NodeId], is_refusing: impl Fn(&NodeId) -> bool) -> bool {
+    let writable_count = replicas.iter().filter(|node_id| !is_refusing(node_id)).count();
+    writable_count >= MIN_DURABLE_REPLICA_COUNT.min(replicas.len())
+}
+
 impl Delivery {
+    pub fn list_flush_errors(&self) -> BTreeMap<NodeId, String> {
+        (self.low_space_nodes.read().iter())
+            .filter_map(|(&node_id, (status, _))| {
+                Some((node_id, status.flush_error.clone()?.message))
+            })
+            .collect()
+    }
+
+    /// Returns whether one of the tenant's segments accepts only deletions, because it has used its share of the space.
+    pub fn is_tenant_rationed(&self, tenant_id: TenantId, tenant: &Tenant) -> bool {
+        let node_ids: Vec<_> = (self.low_space_nodes.read().iter())
+            .filter(|(_, (status, _))| status.refused_tenant_ids.contains(&tenant_id))
+            .map(|(&node_id, _)| node_id)
+            .collect();
+        !node_ids.is_empty()
+            && tenant.list_segments().any(|(_, segment)| {
+                !has_enough_replicas(&segment.replicas, |id| node_ids.contains(id))
+            })
+    }
+
     pub(super) fn record_disk_space(&self, node_id: NodeId, status: DiskSpaceStatus) {
         let status = Some(status).filter(|status| *status != DiskSpaceStatus::default());
         if self.low_space_nodes.read().get(&node_id).map(|(status, _)| status) == status.as_ref() {
             return;
         }
-        tracing::warn!(%node_id, ?status, "a storage node's free disk space crossed a limit");
+        tracing::warn!(%node_id, ?status, "a storage node's disk status changed");
         let mut nodes = self.low_space_nodes.write();
         let low_since = nodes.remove(&node_id).map_or_else(Instant::now, |(_, time)| time);
         nodes.extend(status.map(|status| (node_id, (status, low_since))));
@@ -63,33 +90,50 @@ impl Delivery {
         let Some((tenant, pages)) = catalog.get_tenant(tenant_id).zip(record.get_pages()) else {
             return Ok(());
         };
-        // PostgreSQL sets `may_use_storage_reserve` on every commit.
-        let is_deletion = tenant.get_info().engine == Engine::Sqlite
-            && matches!(record, Record::Commit(commit) if commit.may_use_storage_reserve);
-        let is_writable = |node_id: &&NodeId| {
-            let status =
-                low_nodes.get(node_id).filter(|(_, time)| time.elapsed() >= min_low_duration);
-            status.is_none_or(|(status, _)| {
+        // PostgreSQL sets this on every commit. Its query node refuses statements, by `is_tenant_rationed`.
+        let is_deletion = tenant.may_use_storage_reserve(record);
+        let get_status = |node_id: &NodeId| {
+            let (status, time) = low_nodes.get(node_id)?;
+            (time.elapsed() >= min_low_duration).then_some(status)
+        };
+        let lacks_space = |node_id: &NodeId| {
+            get_status(node_id).is_some_and(|status| {
                 let tenant_ids = if is_deletion {
                     &status.read_only_tenant_ids
                 } else {
                     &status.refused_tenant_ids
                 };
-                !status.is_low && !tenant_ids.contains(&tenant_id)
+                status.is_low
+                    || tenant_ids.contains(&tenant_id)
+                    || status
+                        .flush_error
+                        .as_ref()
+                        .is_some_and(|error| error.code == ErrorCode::StorageFull)
             })
         };
+        let get_flush_error =
+            |node_id: &NodeId| Some((*node_id, get_status(node_id)?.flush_error.as_ref()?));
         for (index, _) in pages.split_by_segment(tenant.get_info().layout) {
             let key = SegmentKey { tenant_id, index };
             let replicas = match catalog.get_segment(key) {
                 Some(segment) => segment.replicas.clone(),
                 None => catalog.get_settings().place_segment(key, tenant.is_next_segment_local()),
             };
-            let writable_count = replicas.iter().filter(is_writable).count();
             ensure!(
-                writable_count >= MIN_DURABLE_REPLICA_COUNT.min(replicas.len()),
+                has_enough_replicas(&replicas, lacks_space),
                 StorageFull,
                 "the disks of the storage nodes of segment {key} are full, or this tenant has used its share of the remaining space; reads and deletions still work"
             );
+            if let Some((node_id, cause)) = replicas.iter().find_map(get_flush_error)
+                && !has_enough_replicas(&replicas, |id| {
+                    lacks_space(id) || get_flush_error(id).is_some()
+                })
+            {
+                return Err(error!(
+                    Unavailable,
+                    "too few storage nodes of segment {key} can write to their disks; node {node_id} reports: {cause}"
+                ));
+            }
         }
         Ok(())
     }

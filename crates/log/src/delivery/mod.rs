@@ -10,6 +10,7 @@
 mod cursors;
 mod disk_space;
 mod divergence;
+mod limits;
 mod replacement;
 mod sender;
 mod trimmer;
@@ -26,8 +27,8 @@ use std::{
 use pagefork_catalog::Segment;
 use pagefork_membership::Cluster;
 use pagefork_protocol::cluster::NodeState;
-use pagefork_protocol::storage::DiskSpaceStatus;
 use pagefork_protocol::storage::SegmentRecord;
+use pagefork_protocol::storage::{DiskSpaceStatus, IngestLimits};
 use pagefork_replication::RequiredPeers;
 use pagefork_scheduler::Isolation;
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
@@ -71,6 +72,8 @@ struct NodeQueue {
     work_added: Notify,
     /// Whether the last request to the node failed.
     is_failing: AtomicBool,
+    /// `None` until the node's first report. Its lock is taken last.
+    limits: Mutex<Option<IngestLimits>>,
 }
 
 impl Delivery {
@@ -119,6 +122,7 @@ impl Delivery {
                 cursors,
                 work_added: Notify::new(),
                 is_failing: false.into(),
+                limits: Mutex::default(),
             });
             let queue = self.queues.write().entry(node_id).or_insert(queue).clone();
             self.queue_added.notify_one();

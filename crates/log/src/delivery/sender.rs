@@ -149,6 +149,7 @@ impl Sender {
         } else if self.last_use_time.elapsed() > FULL_CHECK_INTERVAL * 2 {
             // Every segment has moved away from the node, so it is no longer a peer.
             self.delivery.record_disk_space(self.node_id, Default::default());
+            *self.queue.limits.lock() = None;
             self.next_status_time = Instant::now() + STATUS_INTERVAL;
             return Ok(());
         }
@@ -184,6 +185,7 @@ impl Sender {
             self.call_node(&GetSegmentStatus { segments: keys.to_vec(), request_flush }).await?;
         self.observe_incarnation(response.incarnation);
         self.delivery.record_disk_space(self.node_id, response.disk_space);
+        *self.queue.limits.lock() = Some(response.limits);
         let catalog = &self.machine.0.read().catalog;
         let mut cursors = self.queue.cursors.lock();
         for ((&key, status), placement_epoch) in keys.iter().zip(response.statuses).zip(epochs) {

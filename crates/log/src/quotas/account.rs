@@ -113,6 +113,7 @@ impl Account {
             spare_connection_count: u64::from(has_spares) * max_connections
                 / SPARE_CONNECTION_DIVISOR,
             storage_state: Default::default(),
+            has_storage_write_limit: false,
         }
     }
 

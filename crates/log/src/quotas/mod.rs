@@ -14,7 +14,9 @@ use pagefork_catalog::{Command, UsageUpdate};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     lookup::{GetTenant, SegmentInfo},
-    quota::{ListBusiestTenants, Quota, QuotaGrant, ReportUsage, TenantLoad, UsageReport},
+    quota::{
+        ListBusiestTenants, Quota, QuotaGrant, ReportUsage, StorageState, TenantLoad, UsageReport,
+    },
     tenant::TenantInfo,
 };
 use pagefork_rpc::Router;
@@ -61,13 +63,24 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Op
     let (state, now) = (partition.machine.0.read(), Instant::now());
     let apply_report = |report: &UsageReport| {
         let tenant = state.catalog.get_tenant(report.tenant_id)?;
-        let quota =
+        let mut quota =
             if node.context.isolation.is_enabled() { *tenant.get_quota() } else { Quota::MAX };
+        let delivery = state.leader.as_ref().map(|leader| &leader.delivery);
+        let write_limit = (delivery
+            .and_then(|delivery| delivery.find_write_limit(report.tenant_id)))
+        .filter(|&limit| limit < quota.write_bytes_per_second);
+        quota.write_bytes_per_second = write_limit.unwrap_or(quota.write_bytes_per_second).max(1);
+        let is_rationed =
+            delivery.is_some_and(|delivery| delivery.is_tenant_rationed(report.tenant_id, tenant));
+        let storage_state = match tenant.get_storage_state() {
+            StorageState::WithinQuota if is_rationed => StorageState::QuotaReached,
+            storage_state => storage_state,
+        };
         let account = (accounts.entry(report.tenant_id))
             .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
         let grant =
             account.apply_report((request.client_id, request.sequence_number), report, quota, now);
-        Some(QuotaGrant { storage_state: tenant.get_storage_state(), ..grant })
+        Some(QuotaGrant { storage_state, has_storage_write_limit: write_limit.is_some(), ..grant })
     };
     Ok(request.reports.iter().map(apply_report).collect())
 }

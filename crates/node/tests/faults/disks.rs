@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use pagefork_client::CommitBuilder;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
+    quota::StorageState,
     record::MAX_RECORD_PAGE_BYTES,
     tenant::{Engine, Position, Principal, TimelineAttributes},
 };
@@ -265,7 +266,7 @@ fn refuse_only_writes_while_flushes_fail_with_free_space() {
         for node in &cluster.storage_nodes {
             node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
         }
-        write_until_storage_is_full(&mut tenant, COMMIT_INTERVAL).await;
+        write_until_refused(&mut tenant, COMMIT_INTERVAL, ErrorCode::Unavailable).await;
         tenant.verify_pages().await;
         cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
         time::sleep(MAX_RESUMPTION_DELAY).await;
@@ -298,10 +299,8 @@ fn leave_space_for_other_tenants_after_a_fast_load() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "I/O errors are reported as a full disk")]
-fn expect_failure_io_errors_give_storage_full() {
+fn name_io_errors_as_the_cause_of_a_refusal() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
@@ -310,15 +309,14 @@ fn expect_failure_io_errors_give_storage_full() {
         }
         tenant.write_pages(0..1, 1).await.unwrap();
         time::sleep(RECOVERY_TIMEOUT).await;
-        let result = tenant.write_pages(0..1, 2).await.map(drop).map_err(|error| error.code);
-        assert_ne!(result, Err(ErrorCode::StorageFull), "I/O errors are reported as a full disk");
+        let error = tenant.write_pages(0..1, 2).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable, "{error}");
+        assert!(error.message.contains("can write to their disks"), "{error}");
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the status lists no problem")]
-fn expect_failure_status_omits_failing_flushes() {
+fn list_failing_flushes_in_the_status() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
@@ -327,18 +325,21 @@ fn expect_failure_status_omits_failing_flushes() {
         for node in &cluster.storage_nodes {
             node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0);
         }
-        write_until_storage_is_full(&mut tenant, COMMIT_INTERVAL).await;
+        write_until_refused(&mut tenant, COMMIT_INTERVAL, ErrorCode::Unavailable).await;
         time::sleep(RECOVERY_TIMEOUT).await;
         let error = tenant.write_pages(0..1, 2).await.unwrap_err();
         let problems = ClusterHealth::collect(&cluster.cluster).await.list_problems();
-        assert!(!problems.is_empty(), "the status lists no problem, but a write got: {error}");
+        let flush_problems =
+            problems.iter().filter(|problem| problem.contains("cannot write to its disk"));
+        assert_eq!(flush_problems.count(), 3, "problems={problems:?}, and a write got: {error}");
+        cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().clear_faults());
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(ClusterHealth::collect(&cluster.cluster).await.list_problems(), [""; 0]);
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the staged deletion was refused")]
-fn expect_failure_rationed_tenant_cannot_stage_a_deletion() {
+fn stage_a_deletion_of_a_rationed_tenant() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
@@ -349,19 +350,13 @@ fn expect_failure_rationed_tenant_cannot_stage_a_deletion() {
             time::sleep(Duration::from_secs(30)).await;
         }
         let page_count = (MAX_RECORD_PAGE_BYTES / 4096) as u32 + PAGES_PER_COMMIT;
-        let result = commit_deletion(&tenant, 0..page_count, 2).await;
-        // There is space for the same pages in two commits.
-        commit_deletion(&tenant, 0..page_count / 2, 3).await.unwrap();
-        commit_deletion(&tenant, page_count / 2..page_count, 3).await.unwrap();
-        let result = result.map_err(|error| error.code);
-        assert_ne!(result, Err(ErrorCode::StorageFull), "the staged deletion was refused");
+        commit_deletion(&tenant, 0..page_count, 2).await.unwrap();
     });
 }
 
-/// A known issue. PostgreSQL allows the storage reserve for every commit, so its deletions look like its inserts.
+/// PostgreSQL's deletions look like its inserts, so its query node refuses statements by the storage state.
 #[test]
-#[should_panic(expected = "the deletion of one page was refused")]
-fn expect_failure_rationed_postgres_tenant_cannot_delete() {
+fn admit_deletions_of_a_rationed_postgres_tenant() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut other_tenant = TestTenant::create(&cluster, 1).await;
@@ -381,23 +376,47 @@ fn expect_failure_rationed_postgres_tenant_cannot_delete() {
             commit.commit(TimelineAttributes { page_count: 1 << 16, engine_tag: 0 }, None).await
         };
         cluster.storage_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(80 * MIB));
-        for start in (0..).step_by(64) {
+        let quota = client.get_tenant_quota(address.tenant_id);
+        let mut starts = (0..).step_by(64);
+        while quota.get_storage_state() == StorageState::WithinQuota
+            && let Some(start) = starts.next()
+        {
+            commit_pages(start..start + 64).await.unwrap();
+            time::sleep(Duration::from_secs(1)).await;
+        }
+        commit_pages(0..1).await.unwrap();
+
+        // The share for deletions is limited too.
+        for start in starts {
             if let Err(error) = commit_pages(start..start + 64).await {
                 assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
-                time::sleep(Duration::from_secs(30)).await;
-                if commit_pages(start..start + 64).await.is_err() {
-                    break;
-                }
+                break;
             }
             time::sleep(Duration::from_secs(1)).await;
         }
         other_tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
-        let error_code = commit_pages(0..1).await.err().map(|error| error.code);
-        assert_ne!(
-            error_code,
-            Some(ErrorCode::StorageFull),
-            "the deletion of one page was refused"
-        );
+    });
+}
+
+#[test]
+fn read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log() {
+    run_simulation(1, async |simulation| {
+        let mut cluster = TestCluster::start(&simulation).await;
+        for node in &mut cluster.storage_nodes {
+            node.config.memory_budget_bytes = 8 * MIB;
+            node.start_process().await.unwrap();
+        }
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 0).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.pause_process());
+        write_until_refused(&mut tenant, Duration::ZERO, ErrorCode::QuotaExceeded).await;
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_capacity(0);
+            node.host.resume_process();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        tenant.verify_pages().await;
     });
 }
 
@@ -413,9 +432,17 @@ async fn commit_deletion(tenant: &TestTenant, pages: Range<u32>, version: u32) -
 }
 
 async fn write_until_storage_is_full(tenant: &mut TestTenant, commit_interval: Duration) {
+    write_until_refused(tenant, commit_interval, ErrorCode::StorageFull).await;
+}
+
+async fn write_until_refused(
+    tenant: &mut TestTenant,
+    commit_interval: Duration,
+    expected_code: ErrorCode,
+) {
     for start in (0..tenant.page_count).step_by(128) {
         if let Err(error) = tenant.write_pages(start..start + 128, 1).await {
-            return assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+            return assert_eq!(error.code, expected_code, "{error}");
         }
         time::sleep(commit_interval).await;
     }

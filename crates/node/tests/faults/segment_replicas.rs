@@ -765,7 +765,12 @@ async fn start_mock_storage(node: &TestNode) -> Arc<watch::Sender<MockStorage>> 
                     std::future::pending::<()>().await;
                 }
                 let (statuses, disk_space) = (vec![status; segments.len()], Default::default());
-                Ok(SegmentStatusResponse { incarnation: 1, statuses, disk_space })
+                Ok(SegmentStatusResponse {
+                    incarnation: 1,
+                    statuses,
+                    disk_space,
+                    limits: Default::default(),
+                })
             });
             Ok(())
         });

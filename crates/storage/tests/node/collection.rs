@@ -231,3 +231,80 @@ fn bound_the_memory_of_the_retained_sets_of_many_segments() {
         assert!(metadata_bytes < MEMORY_BUDGET_BYTES / 2, "metadata_bytes={metadata_bytes}");
     });
 }
+
+#[test]
+fn collect_deltas_in_the_run_of_a_version_that_a_fork_point_sees() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let fork_position = cluster.overwrite_pages(1, 0..20);
+        cluster.get_tenant(1).fork_timeline(fork_position);
+        let [.., (_, head_lsn)] =
+            [(); 30].map(|()| cluster.get_tenant(1).edit_pages(ROOT_ID, 0..20));
+        cluster.deliver_records(0, 1).await;
+        cluster.wait_until_durable(0, 1).await;
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 40;
+        wait_until("only the fork point and the head remain", is_collected).await;
+        cluster.check_retained_positions(0, 1).await;
+
+        wait_for_sweeps(&cluster, 10).await;
+        let read_bytes = cluster.get_statistics(0).await.store.disk_read_bytes;
+        wait_for_sweeps(&cluster, 10).await;
+        assert_eq!(cluster.get_statistics(0).await.store.disk_read_bytes, read_bytes);
+    });
+}
+
+#[test]
+fn collect_the_expired_discards_of_a_live_timeline() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        cluster.overwrite_pages(1, 0..20);
+        cluster.deliver_records(0, 1).await;
+        cluster.wait_until_durable(0, 1).await;
+        for _ in 0..200 {
+            let commit = ModelCommit { discards: vec![17..18, 19..20], ..ModelCommit::default() };
+            let (_, lsn) = cluster.get_tenant(1).apply_commit(ROOT_ID, commit);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(lsn));
+        }
+        cluster.deliver_records(0, 1).await;
+        let is_collected = async || cluster.get_statistics(0).await.store.discard_count == 0;
+        wait_until("no discard remains", is_collected).await;
+        cluster.check_retained_positions(0, 1).await;
+    });
+}
+
+#[test]
+fn remove_the_dead_objects_of_a_purged_tenant_from_a_shared_file() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |config| config.max_dead_ratio = 0.5).await;
+        cluster.overwrite_pages(1, 0..20);
+        let commit = ModelCommit { pages: generate_pages(77, 0..1), ..ModelCommit::default() };
+        let page = commit.pages[&0].clone();
+        cluster.get_tenant(2).apply_commit(ROOT_ID, commit);
+        for tenant in [1, 2] {
+            cluster.deliver_records(0, tenant).await;
+        }
+        cluster.wait_until_durable(0, 2).await;
+        let is_page_stored = || {
+            let file_system = cluster.hosts[0].get_disk().get_file_system();
+            cluster.list_data_files(0).iter().any(|(path, _)| {
+                let bytes = file_system.read_file(path).unwrap().unwrap();
+                bytes.windows(64).any(|window| window == &page[100..164])
+            })
+        };
+        // The collection moves tenant 2 out of the shared file.
+        let (_, head_lsn) = cluster.overwrite_pages(2, 0..1);
+        cluster.get_tenant(2).set_retained_from(ROOT_ID, Some(head_lsn));
+        cluster.deliver_records(0, 2).await;
+        wait_for_sweeps(&cluster, 5).await;
+        // The second start reads only the snapshot that the first wrote.
+        for _ in 0..2 {
+            cluster.restart_node(0).await;
+        }
+        assert!(is_page_stored());
+
+        cluster.log.lock().purged_tenants.insert(TenantId(2));
+        wait_until("the page is removed", async || !is_page_stored()).await;
+        cluster.check_retained_positions(0, 1).await;
+    });
+}

@@ -85,3 +85,20 @@ fn limit_concurrent_compactions_to_the_free_space() {
         .await;
     });
 }
+
+#[test]
+fn cancel_a_compaction_before_it_and_the_flushes_fill_the_disk() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_unmerged_cluster(&simulation, 1, SEGMENT_BYTES * 5 / 4).await;
+        let initial_bytes = cluster.measure_disk_bytes(0);
+        wait_until("the merge begins", async || cluster.measure_disk_bytes(0) > initial_bytes)
+            .await;
+        cluster.overwrite_pages(1, 0..3 * PAGES_PER_LAYER);
+        for _ in 0..500 {
+            cluster.send_records(0, 1).await;
+            assert!(!cluster.get_status(0, 1, true).await.disk_space.is_low);
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+        cluster.check_retained_positions(0, 0).await;
+    });
+}

@@ -9,3 +9,4 @@ mod isolation;
 mod reads;
 mod repair;
 mod reports;
+mod write_limits;
