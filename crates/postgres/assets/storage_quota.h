@@ -81,8 +81,9 @@ static void check_storage_state(int state, bool may_use_reserve, const char *ope
                     operation);
     } else if (state == QUOTA_REACHED && !may_use_reserve) {
         raise_error(DISK_FULL,
-                    "cannot execute %s: the tenant has reached its quota max_storage_bytes; delete "
-                    "branches, or delete data and lower retention_seconds",
+                    "cannot execute %s: the tenant has reached its quota max_storage_bytes, or "
+                    "its share of nearly full storage disks; delete branches, or delete data and "
+                    "lower retention_seconds",
                     operation);
     }
 }

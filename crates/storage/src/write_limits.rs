@@ -57,6 +57,8 @@ struct GarbageMeasurement {
 
 struct CollectionDebt {
     debt_bytes: u64,
+    /// The units of debt from which the current limit was computed.
+    unit_count: f64,
     /// The size of the tenant's layers at the last update.
     file_bytes: u64,
     measurements: BTreeMap<SegmentKey, GarbageMeasurement>,
@@ -69,7 +71,7 @@ impl CollectionDebt {
             (segment.key, GarbageMeasurement { file_bytes, garbage_bytes: 0 })
         };
         let measurements = segments.iter().map(create_measurement).collect();
-        Self { debt_bytes: 0, file_bytes: sum_file_bytes(segments), measurements }
+        Self { debt_bytes: 0, unit_count: 0.0, file_bytes: sum_file_bytes(segments), measurements }
     }
 }
 
@@ -119,18 +121,17 @@ impl Node {
         let compaction_rate = self.config.compaction_bytes_per_second;
         let base_bytes = debt.file_bytes.saturating_sub(debt.debt_bytes);
         let unit_bytes = (base_bytes / DEBT_UNIT_DIVISOR).max(compaction_rate);
-        // The growth during a slow scan must not lower the limit by many halvings at once.
-        let max_debt_bytes = debt.debt_bytes.saturating_add(unit_bytes);
-        debt.debt_bytes = file_bytes.saturating_sub(base_bytes).min(max_debt_bytes);
+        debt.debt_bytes = file_bytes.saturating_sub(base_bytes);
         debt.file_bytes = file_bytes;
         if debt.debt_bytes >= unit_bytes {
             let garbage_bytes = self.measure_garbage(&mut debt, segments).await;
             debt.debt_bytes = debt.debt_bytes.min(garbage_bytes);
         }
+        // The growth during a slow scan must not lower the limit by many halvings at once.
+        debt.unit_count = (debt.debt_bytes as f64 / unit_bytes as f64).min(debt.unit_count + 1.0);
         let mut limits = self.write_limits.collection_limits.lock();
-        if debt.debt_bytes >= unit_bytes {
-            let halvings =
-                (debt.debt_bytes as f64 / unit_bytes as f64 - 1.0).min(MAX_DEBT_HALVINGS);
+        if debt.unit_count >= 1.0 {
+            let halvings = (debt.unit_count - 1.0).min(MAX_DEBT_HALVINGS);
             let limit = compaction_rate as f64 / INITIAL_LIMIT_DIVISOR / halvings.exp2();
             if limits.insert(tenant_id, limit as u64).is_none() {
                 tracing::info!(%tenant_id, debt.debt_bytes, "slowing a tenant whose writes outrun garbage collection");

@@ -41,7 +41,7 @@ fn bound_the_disk_use_of_overwrites_at_the_quota() {
     run_simulation(1, async |simulation| {
         let (cluster, page_count) =
             (start_cluster(&simulation).await, 8 * LAYOUT.pages_per_segment);
-        let deadline = Instant::now() + Duration::from_secs(300);
+        let deadline = Instant::now() + Duration::from_secs(2400);
         let (mut max_disk_bytes, mut was_limited) = (0, false);
         // The stride visits every segment in turn.
         let mut starts = (0..).map(|index| index * 5 * PAGES_PER_COMMIT % page_count);
@@ -49,7 +49,8 @@ fn bound_the_disk_use_of_overwrites_at_the_quota() {
             && let Some(start) = starts.next()
         {
             was_limited |= write_at_permitted_rate(&cluster, start..start + PAGES_PER_COMMIT).await;
-            cluster.overwrite_pages(2, 0..1);
+            let (_, lsn) = cluster.overwrite_pages(2, 0..1);
+            cluster.get_tenant(2).set_retained_from(ROOT_TIMELINE_ID, Some(lsn));
             cluster.deliver_records(0, 2).await;
             max_disk_bytes = max_disk_bytes.max(cluster.measure_disk_bytes(0));
         }
