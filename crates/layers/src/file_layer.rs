@@ -20,7 +20,7 @@ use crate::{
     block_cache::CachedBlock,
     block_reader::{BlockReader, ReadResult},
     data_file::{BlockHandle, DataFiles, Object},
-    discard::{Discard, DiscardSet},
+    discard::DiscardSet,
     lineage::{Ancestry, AncestryStep},
     search::find_partition_point,
     version::{Version, VersionKey},
@@ -73,7 +73,7 @@ impl LayerRoot {
         size_of::<Self>()
             + self.pages.serialized_size()
             + size_of_val(&*self.index_blocks)
-            + 2 * size_of::<Discard>() * self.discards.len()
+            + self.discards.get_size_bytes()
     }
 }
 

@@ -44,11 +44,12 @@ impl MemoryLayer {
     }
 
     pub fn add_discards(&mut self, timeline_id: TimelineId, lsn: Lsn, ranges: &[PageRange]) {
+        let previous_bytes = self.discards.get_size_bytes();
         for &PageRange { start, end } in ranges.iter().filter(|range| !range.is_empty()) {
             self.min_lsn = self.min_lsn.min(lsn);
-            self.discards.insert(Discard { timeline_id, lsn, start, end });
-            self.charge.add_bytes(2 * size_of::<Discard>());
+            self.discards.add_discard(Discard { timeline_id, lsn, start, end });
         }
+        self.charge.add_bytes(self.discards.get_size_bytes() - previous_bytes);
     }
 
     /// Shares the bytes of `pages`.

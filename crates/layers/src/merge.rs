@@ -8,6 +8,7 @@
 //!   ancestry was unknown when a run was written.
 
 use std::{
+    collections::BTreeSet,
     convert::Infallible,
     ops::Range,
     sync::{Arc, atomic::Ordering},
@@ -89,7 +90,7 @@ pub(crate) struct Merge {
     page_buffer: Vec<u8>,
     timeline_ids: FxHashSet<TimelineId>,
     /// The discards that mask a version in the output.
-    masking_discards: DiscardSet,
+    masking_discards: BTreeSet<Discard>,
     pub has_dropped_garbage: bool,
 }
 
@@ -121,7 +122,7 @@ impl Merge {
             last_image: None,
             page_buffer: vec![0; page_size as usize],
             timeline_ids: FxHashSet::default(),
-            masking_discards: DiscardSet::new(),
+            masking_discards: BTreeSet::new(),
             has_dropped_garbage: false,
             collection_rules: rules.clone().filter(|_| is_collecting),
             lineage_rules: rules,

@@ -93,13 +93,13 @@ impl PageScan {
         for layer in layers {
             match layer {
                 Layer::Memory(layer) => {
-                    discards.extend(layer.discards.iter().copied());
+                    discards.extend(layer.discards.iter());
                     next_pages.push(layer.versions.keys().next().map(|key| key.page_number));
                     cursors.push(None);
                 }
                 Layer::File(layer) => {
                     let root = layer.load_root(&files, &mut reader)?;
-                    discards.extend(root.discards.iter().copied());
+                    discards.extend(root.discards.iter());
                     next_pages
                         .push(root.index_blocks.first().map(|block| block.first_key.page_number));
                     let entries = Arc::default();

@@ -213,7 +213,7 @@ impl SegmentRewrite {
             writer.begin_run(VersionKey::create_page_start(page_number), &image, 1);
             writer.finish_page(file);
         }
-        writer.finish_layer(file, DiscardSet::new(), &[])
+        writer.finish_layer(file, DiscardSet::default(), &[])
     }
 
     /// Returns the copy of `object` if it was relocated, else `object`.

@@ -9,6 +9,7 @@ use pagefork_types::{
 use super::replica::{Replica, run_job};
 use crate::{
     DetachedMerge, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
+    block_cache::CachedBlock,
     tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
 
@@ -138,6 +139,40 @@ fn keep_truncated_pages_zero_after_growth() {
     check_in_every_state(&model, &mut replica);
     let statistics = replica.store.get_statistics();
     assert_eq!((statistics.version_count, statistics.discard_count), (11, 0));
+}
+
+/// Discards each of the first 50 pages once, between 4,950 truncations of later pages.
+fn add_many_discards(model: &mut TenantModel) -> Vec<Position> {
+    let add_discard = |index: u32| {
+        let pages = if index.is_multiple_of(100) { index / 100..index / 100 + 1 } else { 60..256 };
+        let discards = std::iter::once(pages).collect();
+        model.apply_commit(ROOT_ID, ModelCommit { discards, ..ModelCommit::default() })
+    };
+    (0..5000).map(add_discard).collect()
+}
+
+#[test]
+fn read_positions_between_many_discards() {
+    let (mut model, replica) = create_tenant(64);
+    let positions = add_many_discards(&mut model);
+    replica.flush_all(&model).unwrap();
+    for &position in positions.iter().step_by(37) {
+        replica.check_position(&model, position).unwrap();
+    }
+}
+
+/// An open bug: see journal/bug-truncations-slow-reads.md.
+#[test]
+#[should_panic(expected = "each read decodes the root block again")]
+fn expect_failure_root_with_many_discards_exceeds_a_cache_shard() {
+    let (mut model, _) = create_tenant(64);
+    let replica = Replica::new(1, StoreOptions { cache_bytes: 1 << 20, ..StoreOptions::default() });
+    let positions = add_many_discards(&mut model);
+    replica.flush_all(&model).unwrap();
+    replica.check_position(&model, positions[0]).unwrap();
+    let mut blocks = replica.store.files.cache.indexes.iter();
+    let has_root = blocks.any(|(_, block)| matches!(block, CachedBlock::Root(_)));
+    assert!(has_root, "each read decodes the root block again");
 }
 
 /// The page spans many index blocks, so the read misses the cache after the layer's oldest delta.
