@@ -1,4 +1,4 @@
-//! What the Rust and Python `libsql` clients assume about a stream. See journal/hrana-closing-pipelines.md.
+//! What the stock `libsql` clients assume about a stream. See journal/hrana-closing-pipelines.md.
 
 use axum::http::HeaderMap;
 use pagefork_sqlite::{ControlStatement, classify_control_statement};
@@ -29,7 +29,7 @@ impl ClientKind {
     }
 }
 
-/// Returns whether `requests` are an operation after which these clients expect no transaction.
+/// Returns whether `requests` are an operation after which the Rust client expects no transaction.
 pub fn is_closing_pipeline(requests: &[Request<'_>]) -> bool {
     matches!(
         requests,
@@ -39,6 +39,17 @@ pub fn is_closing_pipeline(requests: &[Request<'_>]) -> bool {
             Request { operation: Operation::Close, .. }
         ]
     )
+}
+
+/// Returns whether `operation` has the last steps of `batch()` or `migrate()` of `@libsql/client`. Over a
+/// WebSocket, these calls close their stream only after the response.
+pub fn is_javascript_batch(operation: &SqlOperation<'_>, store: &SqlStore) -> bool {
+    let SqlOperation::Batch(batch) = operation else { return false };
+    (batch.steps.iter().rev())
+        .map(|step| store.resolve_sql(&step.statement.source).unwrap_or_default())
+        .skip_while(|&sql| sql == "PRAGMA foreign_keys=on")
+        .take(2)
+        .eq(["ROLLBACK", "COMMIT"])
 }
 
 fn get_first_batch<'a, 'b>(requests: &'a [Request<'b>]) -> Option<&'a Batch<'b>> {

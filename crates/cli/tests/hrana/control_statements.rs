@@ -301,6 +301,32 @@ async fn refuse_a_final_commit_whose_close_request_is_delayed() {
 }
 
 #[tokio::test]
+async fn refuse_a_javascript_batch_that_hides_a_table() {
+    let fixture = Fixture::start().await;
+    let batch = ["BEGIN", INSERT_ITEM, "CREATE TEMP TABLE items (id)", "COMMIT", "ROLLBACK"];
+    let migration =
+        [&["PRAGMA foreign_keys=off"], &batch[..], &["PRAGMA foreign_keys=on"]].concat();
+    for (statements, is_first_request, expected_code, expected_count) in [
+        (&batch[..], true, json!("SQLITE_MISUSE"), "0"),
+        (&migration, true, json!("SQLITE_MISUSE"), "0"),
+        (&batch, false, Value::Null, "1"),
+    ] {
+        let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;
+        if !is_first_request {
+            socket.query_rows(1, "SELECT 1").await;
+        }
+        let commit_index = statements.iter().position(|&sql| sql == "COMMIT").unwrap();
+        let mut batch = create_batch(statements);
+        batch["steps"][commit_index + 1]["condition"] =
+            json!({"type": "not", "cond": {"type": "ok", "step": commit_index}});
+        let response = socket.call_stream(1, json!({"type": "batch", "batch": batch})).await;
+        let errors = &response["response"]["result"]["step_errors"];
+        assert_eq!(errors[commit_index]["code"], expected_code, "{response}");
+        assert_eq!(fixture.query_rows(COUNT_ITEMS).await, json!([[expected_count]]));
+    }
+}
+
+#[tokio::test]
 async fn keep_temporary_tables_when_a_statement_is_interrupted() {
     let fixture = Fixture::start().await;
     let mut socket = Socket::open(&fixture.clients[0], &fixture.token).await;

@@ -11,6 +11,7 @@ use tokio_util::sync::CancellationToken;
 use super::{responder::Responder, round_trip::RoundTrips};
 use crate::{
     Service, Target,
+    client_kind::is_javascript_batch,
     cursor::{Chunk, ChunkReader, Cursor},
     limits::{LOCK_IDLE_TIMEOUT, TRANSACTION_IDLE_TIMEOUT},
     output::{JsonBuffer, Output},
@@ -55,11 +56,18 @@ pub struct JobQueue {
     round_trips: Arc<RoundTrips>,
     /// The client sent the requests before the pong of this ping without knowing of a failed prerequisite.
     failure_ping_number: Option<u64>,
+    has_finished_job: bool,
 }
 
 impl JobQueue {
     pub fn new(jobs: mpsc::UnboundedReceiver<StreamJob>, round_trips: Arc<RoundTrips>) -> Self {
-        Self { jobs, next_job: None, round_trips, failure_ping_number: None }
+        Self {
+            jobs,
+            next_job: None,
+            round_trips,
+            failure_ping_number: None,
+            has_finished_job: false,
+        }
     }
 
     /// Returns whether the client's next request closes the stream.
@@ -74,6 +82,7 @@ impl JobQueue {
 
     /// Precedes the response to each request.
     async fn finish_job(&mut self, stream: &mut Stream) {
+        self.has_finished_job = true;
         if stream.prerequisite_error.is_some() && self.failure_ping_number.is_none() {
             self.failure_ping_number = Some(Box::pin(self.round_trips.wait_for_pong()).await);
         }
@@ -124,7 +133,9 @@ async fn run_job(
             let permit = service.memory_limiter.create_empty_permit(target.branch.tenant_id);
             let mut output = Output::new(permit);
             responder.write_response_prefix(&mut output.json);
-            let task = stream.run_operation(operation, &store, &mut output, queue.is_closing());
+            let is_only_request = !queue.has_finished_job && is_javascript_batch(operation, &store);
+            let is_closing = async { is_only_request || queue.is_closing().await };
+            let task = stream.run_operation(operation, &store, &mut output, is_closing);
             let result = supervise_job(&target, &token_replacement, &interrupt, pin!(task)).await;
             if let Err(error) = &result {
                 Box::pin(abort_stopped_job(&mut stream, &request, &store, error)).await;
