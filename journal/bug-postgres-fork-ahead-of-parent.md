@@ -18,19 +18,19 @@ transaction that the catalog's head could contain was visible. That included com
 
 ## Other options
 
-- Waiting only for durable commit records would not hang. The server has no hook between a record's insertion and its flush, so the node
+- Waiting only for durable commit records would not hang on locks. The server has no hook between a record's insertion and its flush, so the node
   would have to decode the WAL of each major version. This was not tried.
 - The server's own state, `DELAY_CHKPT_START`, also covers the wait for the log. A write quota or a full log disk would block reads.
 - Making the fork wait. It would depend on the parent's owner, and a later fork at an earlier LSN shows the same.
 - Waiting inside the server. It has no hook before it takes a snapshot.
 
-## What any fix needs
+## Why exact knowledge would not help
 
-A fork contains a commit from the instant at which the log applies its WAL, and the owner learns of that instant only later. So while such
-WAL is in flight, the owner cannot start a statement without first asking the log, and if the log has applied it, without waiting for the
-committing backend. Every fix therefore adds a round trip before reads beside writers, and lets one paused backend hold all requests of its branch.
-Nodes without cgroups pause backends routinely. Holding requests for less than that leaves the bug, and holding them for more is the
-undone fix. The exact set needs the commit records decoded from WAL. Such a fix is possible, and has not been built.
+A commit record can be durable while its backend cannot return. Another process may have written the record, and the flush for which the
+backend waits also covers all WAL written since, because `fdatasync` has no range. If a full disk or a write quota holds that later WAL, a
+fork has the commit, and the parent's server cannot show it until the log accepts writes again. A read of the parent must then miss the commit or
+wait for writers, and that wait is the failure of the undone fix. Delaying the fork does not help a fork at that LSN through another node.
+This argument is from reading; no further fix was built.
 
 ## Test
 

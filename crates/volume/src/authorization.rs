@@ -11,10 +11,13 @@ use std::{
     time::Duration,
 };
 
-use pagefork_types::{Result, ensure};
+use pagefork_types::{Result, ensure, error};
 use tokio::time::{self, Instant};
 
-use crate::{ClientBackend, branch::Branch};
+use crate::{
+    ClientBackend,
+    branch::{Branch, RETRY_TIMEOUT},
+};
 
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which a backend without a valid token can show that it has no commit record in flight.
@@ -80,10 +83,11 @@ impl Branch {
             }
             let mut has_expired_commit = false;
             for (backend, _) in self.list_committers(commit_number) {
-                match (
-                    backend.authorizer.confirm_token().await,
-                    &mut *backend.pending_commit.lock(),
-                ) {
+                let confirmation = time::timeout(RETRY_TIMEOUT, backend.authorizer.confirm_token());
+                let deadline = confirmation.await.map_err(|_| {
+                    error!(Unavailable, "cannot check a commit's token within {RETRY_TIMEOUT:?}")
+                })?;
+                match (deadline, &mut *backend.pending_commit.lock()) {
                     (_, None) => {}
                     (Some(deadline), Some(pending_commit)) => pending_commit.deadline = deadline,
                     (None, Some(pending_commit)) => {

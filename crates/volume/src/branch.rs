@@ -24,7 +24,7 @@ use crate::{
 };
 
 /// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A read of this size comes from the kernel's readahead, and so from a scan.
 const SCAN_READ_BYTES: u32 = 64 << 10;
