@@ -22,7 +22,9 @@ use tokio::{task::JoinSet, time};
 
 use crate::{
     Controller,
-    state::{Command, Directory, DirectoryChange, Operation, RecordResult},
+    state::{
+        Command, Directory, DirectoryChange, Operation, RecordResult, choose_first_tenant_number,
+    },
 };
 
 const OUTCOME_TIMEOUT: Duration = Duration::from_secs(5);
@@ -110,7 +112,10 @@ impl Controller {
         change: DirectoryChange,
     ) -> Result<DirectoryEntry> {
         validate_tenant_name(&name)?;
-        self.propose_once(ticket, Command::BeginChange { request_key, name, change }).await?;
+        let min_tenant_number = *(self.min_tenant_number.lock())
+            .get_or_insert_with(|| choose_first_tenant_number(self.random.generate_u64()));
+        let command = Command::BeginChangeInTerm { request_key, name, change, min_tenant_number };
+        self.propose_once(ticket, command).await?;
         let outcome =
             self.state_machine.wait_for_state(|state| state.directory.get_outcome(request_key));
         time::timeout(OUTCOME_TIMEOUT, outcome).await.map_err(|_| {

@@ -95,7 +95,10 @@ impl Controller {
     pub(crate) async fn initialize_cluster(&self, node_founding_id: FoundingId) -> Result<()> {
         if self.state_machine.read_state().membership.get_settings().is_none() {
             let founding_id = match self.founding_id.get_id() {
-                FoundingId::Unknown => FoundingId::Original(self.random.generate_u64()),
+                FoundingId::Unknown => {
+                    *self.min_tenant_number.lock() = Some(1);
+                    FoundingId::Original(self.random.generate_u64())
+                }
                 own_id => own_id,
             };
             self.group.propose(Command::SetFoundingId(founding_id)).await??;

@@ -98,6 +98,8 @@ struct Controller {
     /// On the leader, what the heartbeats have reported.
     load_tracker: Mutex<LoadTracker>,
     reported_members: Arc<Mutex<ReportedMembers>>,
+    /// On the leader, the number from which its term assigns tenant IDs, once it is chosen.
+    min_tenant_number: Mutex<Option<u32>>,
     /// Keeps a retried removal from being refused while its earlier attempt can still succeed.
     removal_lock: tokio::sync::Mutex<()>,
 }
@@ -153,6 +155,7 @@ pub async fn start_controller(
         missed_check_counts: Mutex::default(),
         load_tracker: Mutex::default(),
         reported_members,
+        min_tenant_number: Mutex::default(),
         removal_lock: tokio::sync::Mutex::default(),
     });
     membership_service::add_routes(&controller, router);
@@ -169,6 +172,7 @@ async fn run_leader_tasks(controller: Arc<Controller>) {
     let mut leadership = controller.group.subscribe_to_leadership();
     loop {
         let term = *leadership.borrow_and_update();
+        controller.min_tenant_number.lock().take();
         let lead = async {
             tracing::info!(term, "leading the controller");
             tokio::join!(

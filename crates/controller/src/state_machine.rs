@@ -5,7 +5,7 @@ use std::sync::Arc;
 use pagefork_membership::SharedFoundingId;
 use pagefork_protocol::cluster::ClusterMap;
 use pagefork_replication::StateMachine;
-use pagefork_types::{Result, Timestamp};
+use pagefork_types::{Result, Timestamp, codec};
 use parking_lot::{RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 
@@ -87,10 +87,11 @@ impl StateMachine for ControllerStateMachine {
     type Command = Command;
     type Output = Result<()>;
     type Snapshot = ControllerState;
-    const FORMAT_VERSION: u32 = 3;
+    const FORMAT_VERSION: u32 = 4;
 
     fn decode_older_snapshot(format_version: u32, bytes: &[u8]) -> Result<ControllerState> {
         match format_version {
+            3 => codec::decode_version(bytes, format_version),
             2 => ControllerState::decode_version_2_snapshot(bytes),
             _ => ControllerState::decode_legacy_snapshot(bytes),
         }

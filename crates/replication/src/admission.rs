@@ -20,6 +20,7 @@ use crate::{
     },
     generations::Generations,
     group::{GroupState, Statuses},
+    history::DIVERGENCE_ADVICE,
     identity::Origin,
     messages::{RecordGeneration, ReplicaKey, ReplicaStatus},
     raft_types::{Membership, ReplicaId, is_quorum},
@@ -158,16 +159,25 @@ pub(crate) async fn collect_all_statuses(
     addresses.extend(replica.find_membership().iter().flat_map(list_addresses));
     let collect_statuses = async |addresses: BTreeSet<String>| {
         let mut statuses = group.collect_statuses(addresses).await;
+        let history = replica.compute_history();
         statuses.retain(|address, status| {
-            let is_other_history = replica.is_other_history(status.history_id);
-            if is_other_history {
+            if replica.is_other_history(status.history_id) {
                 tracing::warn!(
                     group_id = group.id,
                     address,
                     "a node holds another founding of the group"
                 );
+                return false;
             }
-            !is_other_history
+            let has_diverged = history.has_diverged_from(&status.history);
+            if has_diverged {
+                tracing::error!(
+                    group_id = group.id,
+                    address,
+                    "a node's log has diverged from this one: {DIVERGENCE_ADVICE}"
+                );
+            }
+            !has_diverged
         });
         statuses
     };

@@ -50,6 +50,7 @@ impl GroupState {
         );
         let proof = RemovalProof {
             history_id: replica.get_identity().history_id,
+            history: replica.compute_history(),
             membership_log_id: *state.committed().log_id(),
         };
         Ok((state.committed().membership().clone(), proof))
@@ -268,7 +269,11 @@ impl Convergence<'_> {
         let (mut new_learners, mut old_learner_ids) = (BTreeMap::new(), BTreeSet::new());
         for (address, status) in statuses {
             let target = ReplicaKey { group_id: self.group.id, replica_id: status.replica_id };
-            let request = ResetReplica { target, proof, expected_last_log_id: status.last_log_id };
+            let request = ResetReplica {
+                target,
+                proof: proof.clone(),
+                expected_last_log_id: status.last_log_id,
+            };
             match self.group.node.control_rpc.call(&address, &request, CHANGE_TIMEOUT).await {
                 Ok(replica_id) => {
                     old_learner_ids

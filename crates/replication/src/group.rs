@@ -197,6 +197,7 @@ impl GroupState {
             format_version: self.format_version,
             origin,
             history_id,
+            history: replica.compute_history(),
             tombstone,
             // Trust is read first: the log that justifies it is then visible too.
             trust: replica.get_trust(),

@@ -150,7 +150,7 @@ async fn reset_replica(
 ) -> Result<ReplicaId> {
     let group = groups.get_group(key.group_id)?;
     let replica = get_replica(&groups, key)?;
-    replica.check_removal_proof(proof)?;
+    replica.check_removal_proof(&proof)?;
     ensure!(
         replica.log.get_last_log_id() == expected_last_log_id,
         Unavailable,

@@ -21,6 +21,7 @@ mod generations;
 mod group;
 mod group_status;
 mod handlers;
+mod history;
 mod host;
 mod identity;
 mod log_store;

@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 
 use crate::{
     generations::Generations,
+    history::MembershipHistory,
     host::Node,
     raft_types::{Entry, LogId, Membership, Payload, RaftTypes, ReplicaId, Vote, create_log_id},
     wal::{self, HardState, LogContent, StoredEntry},
@@ -108,6 +109,21 @@ impl LogStore {
     pub fn find_last_membership(&self) -> Option<Membership> {
         let content = self.content.lock();
         content.entries.values().rev().find_map(|entry| entry.membership.as_deref().cloned())
+    }
+
+    /// Adds the entries from `first_index` on to `history`, unless a snapshot has replaced some of them.
+    pub fn extend_history(&self, history: &mut MembershipHistory, first_index: u64) {
+        let content = self.content.lock();
+        if content.state.last_purged.next_index() > first_index {
+            return;
+        }
+        for (&index, entry) in content.entries.range(first_index..) {
+            if let Some(membership) = &entry.membership {
+                history.add_membership(index, membership);
+            } else if let Some(time) = entry.recovery_time {
+                history.add_recovery(time);
+            }
+        }
     }
 
     /// Returns the index of the last entry that lies in a segment before `segment_number`.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     generations::{CheckedResponse, Generations},
+    history::MembershipHistory,
     identity::Origin,
     raft_types::{LogId, Membership, RaftTypes, ReplicaId, SnapshotMeta, Vote},
 };
@@ -94,9 +95,10 @@ pub(crate) struct GetReplicaStatus {
 define_request!(505, GetReplicaStatus => ReplicaStatus);
 
 /// Names the membership that a leader has confirmed before it allows a replica to be erased.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RemovalProof {
     pub history_id: Option<u64>,
+    pub history: MembershipHistory,
     pub membership_log_id: Option<LogId>,
 }
 
@@ -154,6 +156,7 @@ pub(crate) struct ReplicaStatus {
     pub format_version: u32,
     pub origin: Origin,
     pub history_id: Option<u64>,
+    pub history: MembershipHistory,
     pub tombstone: Option<LogId>,
     pub trust: Trust,
     pub generations: Generations,

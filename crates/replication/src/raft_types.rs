@@ -22,6 +22,13 @@ pub(crate) struct CommandBatch {
     pub commands: Bytes,
 }
 
+impl CommandBatch {
+    /// Returns the time of the forced recovery that this entry marks.
+    pub fn get_recovery_time(&self) -> Option<Timestamp> {
+        self.commands.is_empty().then_some(self.time)
+    }
+}
+
 impl fmt::Display for CommandBatch {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "batch of {} bytes", self.commands.len())

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use openraft::{Instant, async_runtime::WatchReceiver};
+use openraft::{Instant, LogIdOptionExt, async_runtime::WatchReceiver};
 use pagefork_types::{Error, Result, ensure, error};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{SetOnce, watch};
@@ -16,6 +16,7 @@ use tokio::sync::{SetOnce, watch};
 use crate::{
     disk_space::LowSpacePeers,
     generations::TermGenerations,
+    history::{DIVERGENCE_ADVICE, MembershipHistory},
     host::Node,
     identity::{Identity, Origin},
     log_store::LogStore,
@@ -23,7 +24,9 @@ use crate::{
     network::NetworkFactory,
     quorum_time::{ClockSource, ClockStepDetector, PeerClocks},
     raft_runtime::RANDOM_SOURCE,
-    raft_types::{LogId, Membership, Raft, ReplicaId, SnapshotMeta, StoredMembership, Vote},
+    raft_types::{
+        Entry, LogId, Membership, Payload, Raft, ReplicaId, SnapshotMeta, StoredMembership, Vote,
+    },
     snapshot_store::{PartialSnapshot, SnapshotContent, SnapshotStore},
     state_machine::{Application, ApplicationHandle, StateMachineAdapter},
 };
@@ -46,6 +49,8 @@ pub(crate) struct Replica {
     pub log: Arc<LogStore>,
     pub snapshots: Arc<SnapshotStore>,
     pub application: Arc<ApplicationHandle>,
+    /// The history of the applied entries, and their count. Its lock precedes the log's.
+    pub applied_history: Mutex<(MembershipHistory, u64)>,
     pub peer_clocks: PeerClocks,
     pub clock_source: Mutex<ClockSource>,
     pub clock_step_detector: Mutex<ClockStepDetector>,
@@ -89,6 +94,7 @@ impl Replica {
             log: storage.log,
             snapshots: storage.snapshots,
             application: ApplicationHandle::new(application),
+            applied_history: Mutex::default(),
             peer_clocks: PeerClocks::default(),
             clock_source: Mutex::default(),
             low_space_peers: LowSpacePeers::default(),
@@ -128,13 +134,40 @@ impl Replica {
         self.identity.lock().history_id.zip(history_id).is_some_and(|(own, other)| own != other)
     }
 
+    pub fn record_applied_entry(&self, entry: &Entry) {
+        let (history, entry_count) = &mut *self.applied_history.lock();
+        *entry_count = entry.log_id.index + 1;
+        if let Payload::Membership(membership) = &entry.payload {
+            history.add_membership(entry.log_id.index, membership);
+        } else if let Payload::Normal(batch) = &entry.payload
+            && let Some(time) = batch.get_recovery_time()
+        {
+            history.add_recovery(time);
+        }
+    }
+
+    /// Returns the history of the whole log, committed or not.
+    pub fn compute_history(&self) -> MembershipHistory {
+        let (applied_history, entry_count) = &*self.applied_history.lock();
+        let mut history = applied_history.clone();
+        self.log.extend_history(&mut history, *entry_count);
+        history
+    }
+
     /// Fails if erasing this replica would drop entries of another history than that of `proof`.
-    pub fn check_removal_proof(&self, proof: RemovalProof) -> Result<()> {
+    pub fn check_removal_proof(&self, proof: &RemovalProof) -> Result<()> {
         ensure!(
             !self.is_other_history(proof.history_id) || self.log.get_last_log_id().is_none(),
             InvalidArgument,
             "node {} holds data of another founding of group {}, and keeps it; if that data is \
              obsolete, start the node on an empty directory",
+            self.node.config.address,
+            self.group_id
+        );
+        ensure!(
+            !proof.history.lacks_voter_of(&self.compute_history()),
+            InvalidArgument,
+            "node {} holds commits of group {} that its leader lacks, and keeps them; {DIVERGENCE_ADVICE}",
             self.node.config.address,
             self.group_id
         );
@@ -206,6 +239,9 @@ impl Replica {
 
     /// Restores the initial state if `content` is `None`.
     pub async fn restore_application(&self, content: Option<SnapshotContent>) -> Result<()> {
+        *self.applied_history.lock() = (content.as_ref())
+            .map(|content| (content.history.clone(), content.meta.last_log_id.next_index()))
+            .unwrap_or_default();
         let handle = self.application.clone();
         let restore = move || {
             handle.with_application(|application| application.restore_state(content.as_ref()))

@@ -1,8 +1,8 @@
 //! One replica's snapshot file.
 //!
-//! Format, version 1, little-endian: `"PFSNAPSH", version: u32, body_crc32c: u32, body_length: u64`,
-//! the body, and zero padding to 4 KiB. The body is `(StateMachine::FORMAT_VERSION, SnapshotMeta)` and
-//! then the `StateMachine::Snapshot`, in `pagefork_types::codec`.
+//! Format, version 2, little-endian: `"PFSNAPSH", version: u32, body_crc32c: u32, body_length: u64`,
+//! the body, and zero padding to 4 KiB. The body is `(StateMachine::FORMAT_VERSION, SnapshotMeta)`, a
+//! `MembershipHistory` and the `StateMachine::Snapshot`, in `pagefork_types::codec`. Version 1 lacks the history.
 //!
 //! Invariant: the file is replaced atomically, and never by an older snapshot.
 
@@ -23,6 +23,7 @@ use pagefork_types::{ErrorCode, Result, codec, ensure, error};
 use parking_lot::Mutex;
 
 use crate::{
+    history::MembershipHistory,
     host::{BACKGROUND_CHUNK_BYTES, Node, write_paced_chunk},
     raft_types::{ReplicaId, SnapshotMeta},
     scrubbing::wait_for_next_read,
@@ -30,7 +31,7 @@ use crate::{
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
 const MAGIC: &[u8; 8] = b"PFSNAPSH";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const HEADER_BYTES: usize = 24;
 
 /// A synced snapshot file. The handle stays readable after the file is replaced.
@@ -47,7 +48,8 @@ pub(crate) struct SnapshotFile {
 pub(crate) struct SnapshotContent {
     /// The `StateMachine::FORMAT_VERSION` of the node that built the snapshot.
     pub format_version: u32,
-    meta: SnapshotMeta,
+    pub meta: SnapshotMeta,
+    pub history: MembershipHistory,
     buffer: AlignedBuffer,
     state_range: Range<usize>,
 }
@@ -152,7 +154,7 @@ impl SnapshotStore {
             file.read_exact_at(&mut first_block, 0)?;
             Ok((decode_header(&first_block, file.get_length()? as usize)?, file))
         };
-        let ((checksum, end), file) = self.node.environment.run_blocking(open).await?;
+        let ((_, checksum, end), file) = self.node.environment.run_blocking(open).await?;
         let mut digest = Digest::new(CrcAlgorithm::Crc32Iscsi);
         for offset in (0..end).step_by(BACKGROUND_CHUNK_BYTES) {
             let (file, length) = (file.clone(), BACKGROUND_CHUNK_BYTES.min(end - offset));
@@ -173,10 +175,11 @@ impl SnapshotStore {
     pub fn encode_snapshot(
         &self,
         meta: &SnapshotMeta,
+        history: &MembershipHistory,
         encode_state: impl FnOnce(&mut Vec<u8>),
     ) -> Vec<u8> {
         let mut bytes = vec![0; HEADER_BYTES];
-        codec::encode_into(&(self.format_version, meta), &mut bytes);
+        codec::encode_into(&(self.format_version, meta, history), &mut bytes);
         encode_state(&mut bytes);
         write_header(&mut bytes);
         bytes
@@ -277,23 +280,23 @@ fn write_header(bytes: &mut [u8]) {
     header.put_u64_le(body.len() as u64);
 }
 
-/// Returns the body's checksum and end offset. `buffer` holds whole blocks from the start of the file.
-fn decode_header(buffer: &AlignedBuffer, file_length: usize) -> Result<(u32, usize)> {
+/// Returns the version, and the body's checksum and end offset. `buffer` holds the file's first blocks.
+fn decode_header(buffer: &AlignedBuffer, file_length: usize) -> Result<(u32, u32, usize)> {
     let mut bytes = (buffer.strip_prefix(MAGIC))
         .ok_or_else(|| error!(Corrupt, "the snapshot's magic number is missing"))?;
     let (version, checksum) = (bytes.get_u32_le(), bytes.get_u32_le());
     let end = HEADER_BYTES.saturating_add(bytes.get_u64_le() as usize);
-    // The `disk` file's version changes whenever this one does, so another value is damage.
+    // The data directory's version changes whenever this one does, so another value is damage.
     ensure!(
-        version == VERSION && end <= file_length,
+        (1..=VERSION).contains(&version) && end <= file_length,
         Corrupt,
         "the snapshot has version={version} and ends at offset {end} of {file_length} bytes"
     );
-    Ok((checksum, end))
+    Ok((version, checksum, end))
 }
 
 fn decode_snapshot(buffer: AlignedBuffer, max_format_version: u32) -> Result<SnapshotContent> {
-    let (checksum, end) = decode_header(&buffer, buffer.len())?;
+    let (version, checksum, end) = decode_header(&buffer, buffer.len())?;
     let body = &buffer[HEADER_BYTES..end];
     ensure!(
         crc_fast::crc32_iscsi(body) == checksum,
@@ -307,8 +310,13 @@ fn decode_snapshot(buffer: AlignedBuffer, max_format_version: u32) -> Result<Sna
         InvalidArgument,
         "the snapshot has format version {format_version}, expected at most {max_format_version}"
     );
+    let (history, state) = match version {
+        1 => (MembershipHistory::from_snapshot_meta(&meta), state),
+        _ => postcard::take_from_bytes(state)
+            .map_err(|cause| error!(Corrupt, "cannot decode the snapshot's history: {cause}"))?,
+    };
     let state_range = end - state.len()..end;
-    Ok(SnapshotContent { format_version, meta, buffer, state_range })
+    Ok(SnapshotContent { format_version, meta, history, buffer, state_range })
 }
 
 #[cfg(test)]
@@ -323,7 +331,7 @@ mod tests {
         run_cases("snapshot", 10_000, |random| {
             let mut bytes = vec![0; HEADER_BYTES];
             codec::encode_into(&1u32, &mut bytes);
-            bytes.extend(generate_encoding::<SnapshotMeta>(random));
+            bytes.extend(generate_encoding::<(SnapshotMeta, MembershipHistory)>(random));
             mutate_bytes(&mut bytes, random);
             if bytes.len() >= HEADER_BYTES {
                 write_header(&mut bytes);

@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
+    history::MembershipHistory,
     host::DISK_RETRY_DELAY,
     raft_types::{CommandBatch, LogId, RaftTypes, SnapshotMeta, StoredMembership},
     replica::Replica,
@@ -129,6 +130,7 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
         S: Stream<Item = io::Result<EntryResponder<RaftTypes>>> + Unpin + Send,
     {
         while let Some((entry, responder)) = entries.try_next().await? {
+            self.replica.record_applied_entry(&entry);
             match entry.payload {
                 EntryPayload::Normal(batch) => (self.replica.application)
                     .with_application(|application| application.apply_batch(batch))
@@ -154,7 +156,13 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         let capture = |application: &dyn Application| Ok(application.capture_state());
         let encoder = Mutex::new(self.replica.application.with_application(capture).ok());
-        SnapshotBuilder { replica: self.replica.clone(), meta: self.applied.clone(), encoder }
+        let history = self.replica.applied_history.lock().0.clone();
+        SnapshotBuilder {
+            replica: self.replica.clone(),
+            meta: self.applied.clone(),
+            history,
+            encoder,
+        }
     }
 
     async fn install_snapshot(
@@ -180,6 +188,7 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
 pub(crate) struct SnapshotBuilder {
     replica: Arc<Replica>,
     meta: SnapshotMeta,
+    history: MembershipHistory,
     /// Absent if the replica has stopped.
     encoder: Mutex<Option<SnapshotEncoder>>,
 }
@@ -194,7 +203,8 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         let (snapshots, meta) = (self.replica.snapshots.clone(), self.meta.clone());
         let node = &self.replica.node;
         let _guard = node.snapshot_build_lock.lock().await;
-        let encode = move || snapshots.encode_snapshot(&meta, encoder);
+        let history = self.history.clone();
+        let encode = move || snapshots.encode_snapshot(&meta, &history, encoder);
         let bytes = node.environment.run_blocking(encode).await;
         while self.replica.get_raft().is_ok() {
             match self.replica.snapshots.write_snapshot(&self.meta, &bytes).await {

@@ -119,12 +119,12 @@ impl Supervisor {
             match exit {
                 Exit::Reset(request) => {
                     tracing::info!(group_id = group.id, "joining as a new learner");
-                    storage = self.replace_storage(storage, Origin::Learner, request.proof).await;
+                    storage = self.replace_storage(storage, Origin::Learner, &request.proof).await;
                     completed_reset = Some(request);
                 }
                 Exit::Removed(proof) => {
                     tracing::info!(group_id = group.id, "dropping the data of a removed replica");
-                    storage = self.replace_storage(storage, Origin::Removed, proof).await;
+                    storage = self.replace_storage(storage, Origin::Removed, &proof).await;
                 }
                 Exit::Superseded { generation } => {
                     tracing::error!(
@@ -181,7 +181,7 @@ impl Supervisor {
         }
     }
 
-    async fn create_storage(&self, origin: Origin, proof: Option<RemovalProof>) -> ReplicaStorage {
+    async fn create_storage(&self, origin: Origin, proof: Option<&RemovalProof>) -> ReplicaStorage {
         let group = &self.group;
         let identity = Identity {
             history_id: proof.and_then(|proof| proof.history_id),
@@ -196,7 +196,7 @@ impl Supervisor {
         &self,
         old_storage: ReplicaStorage,
         origin: Origin,
-        proof: RemovalProof,
+        proof: &RemovalProof,
     ) -> ReplicaStorage {
         forced_recovery::end_override(&self.group).await;
         let storage = self.create_storage(origin, Some(proof)).await;
@@ -403,7 +403,7 @@ impl Supervisor {
                     let request = CheckRemoval(replica.get_key());
                     let response = group.node.control_rpc.call(&address, &request, REMOVAL_TIMEOUT);
                     let Ok(Some(proof)) = response.await else { continue };
-                    match replica.check_removal_proof(proof) {
+                    match replica.check_removal_proof(&proof) {
                         Ok(()) => return proof,
                         Err(error) => tracing::error!(%error, address, "ignoring a removal"),
                     }

@@ -25,7 +25,10 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use super::{Membership, name_changes::NameChanges, placement::choose_partition};
+use super::{
+    Membership, name_changes::NameChanges, placement::choose_partition,
+    tenant_numbers::TenantNumbers,
+};
 
 pub(super) const OUTCOME_RETENTION: Duration = Duration::from_secs(10 * 60);
 /// A mirror that is disconnected for longer keeps a stale entry, which the tenant's partition rejects.
@@ -110,6 +113,7 @@ pub(crate) struct Directory {
     /// Includes tenants that are being created or can be restored.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     tenant_counts: OrdMap<PartitionId, u64>,
+    /// Earlier releases, and the entries of theirs that a recovery lost, used no higher number.
     last_tenant_number: u32,
 
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
@@ -121,6 +125,14 @@ pub(crate) struct Directory {
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     outcomes: OrdMap<DirectoryRequestKey, Option<Result<DirectoryEntry>>>,
     deadlines: OrdSet<(Timestamp, Deadline)>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    tenant_numbers: TenantNumbers,
+}
+
+/// Restricts the ID of a new tenant. The commands of earlier releases have fewer restrictions.
+pub(super) struct TenantIdConstraints<'a> {
+    pub excluded_partition_ids: &'a BTreeSet<PartitionId>,
+    pub min_number: Option<u32>,
 }
 
 impl Directory {
@@ -228,7 +240,7 @@ impl Directory {
         name: String,
         change: DirectoryChange,
         membership: &Membership,
-        excluded_partition_ids: &BTreeSet<PartitionId>,
+        constraints: TenantIdConstraints,
         now: Timestamp,
     ) -> Result<()> {
         if self.is_request_key_used(request_key) {
@@ -253,10 +265,10 @@ impl Directory {
                 let partition_id = choose_partition(
                     membership.get_map(),
                     &self.tenant_counts,
-                    excluded_partition_ids,
+                    constraints.excluded_partition_ids,
                 )
                 .ok_or_else(|| error!(Unavailable, "no log partition has been founded yet"))?;
-                self.allocate_tenant(&name, *engine, partition_id, now)
+                self.allocate_tenant(&name, *engine, partition_id, constraints.min_number, now)
             }
             DirectoryChange::Delete { .. } => self.resolve_tenant(&name),
             DirectoryChange::DeleteById { tenant_id, .. } => self
@@ -344,15 +356,14 @@ impl Directory {
         name: &str,
         engine: Engine,
         partition_id: PartitionId,
+        min_number: Option<u32>,
         now: Timestamp,
     ) -> Result<DirectoryEntry> {
         self.check_name_is_free(name)?;
-        self.last_tenant_number = self
-            .last_tenant_number
-            .checked_add(1)
-            .ok_or_else(|| error!(TooLarge, "the cluster has used all {} tenant IDs", u32::MAX))?;
+        let number = (self.allocate_number(min_number))
+            .ok_or_else(|| error!(TooLarge, "the cluster has used all its tenant IDs"))?;
         *self.tenant_counts.entry(partition_id).or_default() += 1;
-        let id = TenantId::new(partition_id, self.last_tenant_number);
+        let id = TenantId::new(partition_id, number);
         Ok(DirectoryEntry {
             id,
             name: name.to_owned(),
@@ -360,6 +371,15 @@ impl Directory {
             created_at: now,
             restorable_until: None,
         })
+    }
+
+    fn allocate_number(&mut self, min_number: Option<u32>) -> Option<u32> {
+        let next_number = self.last_tenant_number.checked_add(1)?;
+        if let Some(min_number) = min_number {
+            return self.tenant_numbers.allocate_number(min_number.max(next_number));
+        }
+        self.last_tenant_number = next_number;
+        Some(next_number)
     }
 
     fn find_deleted_tenant(

@@ -9,12 +9,14 @@ mod directory;
 mod membership;
 mod name_changes;
 mod placement;
+mod tenant_numbers;
 mod tenant_refusals;
 #[cfg(test)]
 pub(crate) mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use directory::TenantIdConstraints;
 pub(crate) use directory::{Directory, DirectoryChange, Operation, RecordResult};
 use imbl::{OrdMap, Vector};
 pub(crate) use membership::{ClusterSettings, Membership};
@@ -30,6 +32,7 @@ use pagefork_types::{
 };
 pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
+pub(crate) use tenant_numbers::choose_first_tenant_number;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -75,8 +78,7 @@ pub(crate) enum Command {
     /// Recognizes a repeated rotation only while its key exists. Only old logs hold it.
     LegacyChangeTokenKeys(ChangeTokenKeys),
     AppendAuditEvents(AppendAuditEvents),
-    /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
-    /// `request_key`.
+    /// Like `BeginChangeInTerm`, and numbers tenants consecutively. Only old logs hold it.
     BeginChange {
         request_key: DirectoryRequestKey,
         name: String,
@@ -108,6 +110,14 @@ pub(crate) enum Command {
     MarkUpgraded(NodeId),
     /// Ignored if the tenant is live.
     StoreTenantRefusal(Box<StoreTenantRefusal>),
+    /// Fails only with `Unavailable`. Otherwise the directory has, or will have, an outcome for
+    /// `request_key`. A leader uses one `min_tenant_number` throughout its term.
+    BeginChangeInTerm {
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+        min_tenant_number: u32,
+    },
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -145,13 +155,13 @@ struct ControllerStateV2 {
 impl ControllerState {
     /// Decodes format version 1, to the state that a replay of the snapshot's entries gives.
     pub fn decode_legacy_snapshot(bytes: &[u8]) -> Result<Self> {
-        let (time, membership, directory, audit_log) = codec::decode(bytes)?;
+        let (time, membership, directory, audit_log) = codec::decode_version(bytes, 1)?;
         let membership = Membership::from_legacy(membership);
         Ok(Self { time, membership, directory, audit_log, ..Self::default() })
     }
 
     pub fn decode_version_2_snapshot(bytes: &[u8]) -> Result<Self> {
-        let state: ControllerStateV2 = codec::decode(bytes)?;
+        let state: ControllerStateV2 = codec::decode_version(bytes, 2)?;
         Ok(Self {
             time: state.time,
             membership: Membership::from_older_layout(
@@ -217,6 +227,19 @@ impl ControllerState {
         Ok(())
     }
 
+    fn begin_change(
+        &mut self,
+        request_key: DirectoryRequestKey,
+        name: String,
+        change: DirectoryChange,
+        min_number: Option<u32>,
+    ) -> Result<()> {
+        let Self { directory, membership, time, .. } = self;
+        let excluded_partition_ids = &membership.get_map().unfounded_partition_ids;
+        let constraints = TenantIdConstraints { excluded_partition_ids, min_number };
+        directory.begin_change(request_key, name, change, membership, constraints, *time)
+    }
+
     fn apply_once(&mut self, ticket: Ticket, command: Command) -> Result<()> {
         ensure!(
             ticket.deadline > self.time,
@@ -257,28 +280,18 @@ impl ControllerState {
             }
             Command::ChangeLoad(change) => self.membership.apply_load_change(change),
             Command::BeginChange { request_key, name, change } => {
-                let Self { directory, membership, time, .. } = self;
-                let excluded_ids = &membership.get_map().unfounded_partition_ids;
-                directory.begin_change(
-                    request_key,
-                    name,
-                    change,
-                    membership,
-                    excluded_ids,
-                    *time,
-                )?
+                self.begin_change(request_key, name, change, None)?
+            }
+            Command::BeginChangeInTerm { request_key, name, change, min_tenant_number } => {
+                self.begin_change(request_key, name, change, Some(min_tenant_number))?
             }
             Command::LegacyBeginChange { request_key, name, change } => {
                 let Self { directory, membership, time, .. } = self;
-                let excluded_ids = &BTreeSet::new();
-                directory.begin_change(
-                    request_key,
-                    name,
-                    change,
-                    membership,
-                    excluded_ids,
-                    *time,
-                )?
+                let constraints = TenantIdConstraints {
+                    excluded_partition_ids: &BTreeSet::new(),
+                    min_number: None,
+                };
+                directory.begin_change(request_key, name, change, membership, constraints, *time)?
             }
             Command::ChangeTokenKeys(change) => self.change_token_keys(&change)?,
             Command::LegacyChangeTokenKeys(change) => {

@@ -442,15 +442,22 @@ fn keep_the_encoding_of_commands_that_need_a_larger_cluster() {
 }
 
 #[test]
-fn decode_a_snapshot_of_format_version_2() {
+fn decode_snapshots_of_format_versions_2_and_3() {
     let mut fixture = Fixture::create_serving();
     fixture.run_change("acme", get_create_change()).unwrap();
     fixture.apply_command(Command::SetFoundingId(FoundingId::Upgraded(7))).unwrap();
     fixture.state.membership.skip_lost_partition_ids(Timestamp(1));
     let (expected, map_bytes) = (codec::encode(&fixture.state), codec::encode(fixture.get_map()));
+    // Version 3 lacks the directory's last field, which is an empty map here.
+    let directory_bytes = codec::encode(&fixture.state.directory);
+    let mut windows = expected.windows(directory_bytes.len());
+    let directory_offset = windows.position(|it| it == &directory_bytes[..]).unwrap();
+    let mut bytes = expected.to_vec();
+    assert_eq!(bytes.remove(directory_offset + directory_bytes.len() - 1), 0);
+    let state = ControllerStateMachine::decode_older_snapshot(3, &bytes).unwrap();
+    assert_eq!(codec::encode(&state), expected);
     // Version 2 lacks the map's last field, which is an empty set here.
     let map_offset = expected.windows(map_bytes.len()).position(|it| it == &map_bytes[..]).unwrap();
-    let mut bytes = expected.to_vec();
     assert_eq!(bytes.remove(map_offset + map_bytes.len() - 1), 0);
     // It also lacks `tenant_refusals`, whose two collections are empty here.
     assert_eq!(bytes.split_off(bytes.len() - 2), [0, 0]);

@@ -211,7 +211,7 @@ fn readmit_nodes_and_skip_partition_ids_after_a_forced_recovery() {
 }
 
 #[test]
-fn refuse_a_tenant_id_that_rolled_back_controllers_assign_again() {
+fn assign_no_tenant_id_again_after_a_rollback_of_the_controllers() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let controllers = &cluster.controllers;
@@ -224,11 +224,7 @@ fn refuse_a_tenant_id_that_rolled_back_controllers_assign_again() {
             node.start_process();
         }
         cluster.wait_until_serving().await;
-        let result = cluster.submit_request(&create_request(2, "bob")).await;
-        assert_eq!(result, Err(ErrorCode::Internal));
-        let result = cluster.submit_request(&ResolveTenant { name: "bob".to_owned() }).await;
-        assert_eq!(result, Err(ErrorCode::TenantNotFound));
-        let entry = cluster.submit_request(&create_request(3, "bob")).await.unwrap();
+        let entry = cluster.submit_request(&create_request(2, "bob")).await.unwrap();
         assert_ne!(entry.id, tenant.get_main_address().tenant_id);
         tenant.verify_pages().await;
     });

@@ -12,6 +12,7 @@ mod late_changes;
 mod moves;
 mod partitions;
 mod quotas;
+mod revivals;
 mod segment_replicas;
 mod tenant;
 mod token_keys;

@@ -10,6 +10,7 @@ pub(super) fn create_status(replica_id: ReplicaId) -> ReplicaStatus {
         format_version: 1,
         origin: Origin::Learner,
         history_id: None,
+        history: Default::default(),
         tombstone: None,
         trust: Verified,
         generations: Generations::default(),

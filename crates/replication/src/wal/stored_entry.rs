@@ -9,7 +9,7 @@ use std::{
 };
 
 use pagefork_platform::AlignedBuffer;
-use pagefork_types::{Result, codec, ensure, error};
+use pagefork_types::{Result, Timestamp, codec, ensure, error};
 use parking_lot::Mutex;
 
 use super::{
@@ -26,6 +26,8 @@ pub(crate) struct StoredEntry {
     pub size: usize,
     /// Present if the entry changes the membership.
     pub membership: Option<Box<Membership>>,
+    /// Present if the entry marks a forced recovery.
+    pub recovery_time: Option<Timestamp>,
     cached_entry: Mutex<Option<Entry>>,
     location: OnceLock<Location>,
 }
@@ -47,14 +49,18 @@ impl Location {
 
 impl StoredEntry {
     pub(super) fn new(entry: Entry) -> Arc<Self> {
-        let membership = match &entry.payload {
-            openraft::EntryPayload::Membership(membership) => Some(Box::new(membership.clone())),
-            _ => None,
+        let (membership, recovery_time) = match &entry.payload {
+            openraft::EntryPayload::Membership(membership) => {
+                (Some(Box::new(membership.clone())), None)
+            }
+            openraft::EntryPayload::Normal(batch) => (None, batch.get_recovery_time()),
+            openraft::EntryPayload::Blank => (None, None),
         };
         Arc::new(Self {
             log_id: entry.log_id,
             size: get_entry_size(&entry),
             membership,
+            recovery_time,
             cached_entry: Mutex::new(Some(entry)),
             location: OnceLock::new(),
         })
