@@ -19,11 +19,15 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, Ticketed { ticket, request }| {
-            let request_key = match request {
-                ChangeTokenKeys::Rotate { request_key, .. } => Some(request_key),
-                ChangeTokenKeys::Retire { .. } => None,
+            let command = Command::ChangeTokenKeys(ChangeTokenKeys::clone(&request));
+            let (command, request_key) = match request {
+                ChangeTokenKeys::Rotate { request_key, .. } => (command, Some(request_key)),
+                ChangeTokenKeys::Retire { .. } => (command, None),
+                ChangeTokenKeys::RetireOnce { request_key, .. } => {
+                    (Command::ApplyWithKey { request_key, command: command.into() }, None)
+                }
             };
-            controller.propose_once(ticket, Command::ChangeTokenKeys(request)).await?;
+            controller.propose_once(ticket, command).await?;
             let created_key = request_key
                 .and_then(|key| controller.state_machine.read_state().find_created_key(key));
             Ok(ChangedTokenKeys { keys: controller.get_token_keys(), created_key })

@@ -100,8 +100,6 @@ struct Controller {
     reported_members: Arc<Mutex<ReportedMembers>>,
     /// On the leader, the number from which its term assigns tenant IDs, once it is chosen.
     min_tenant_number: Mutex<Option<u32>>,
-    /// Keeps a retried removal from being refused while its earlier attempt can still succeed.
-    removal_lock: tokio::sync::Mutex<()>,
 }
 
 /// Opens this replica of the controller and registers its routes. Does not wait for its peers.
@@ -156,7 +154,6 @@ pub async fn start_controller(
         load_tracker: Mutex::default(),
         reported_members,
         min_tenant_number: Mutex::default(),
-        removal_lock: tokio::sync::Mutex::default(),
     });
     membership_service::add_routes(&controller, router);
     directory_service::add_routes(&controller, router);

@@ -5,11 +5,11 @@ use std::{sync::Arc, time::Duration};
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::cluster::{
     AnnounceShutdown, DrainNode, DrainNodeOnce, GetControllerStatus, MIN_HEARTBEAT_INTERVAL,
-    MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, SendHeartbeat,
+    MapUpdate, NodeInfo, NodeRole, NodeState, RemoveNode, RemoveNodeOnce, SendHeartbeat,
 };
-use pagefork_protocol::ticket::Ticketed;
+use pagefork_protocol::ticket::{Ticket, Ticketed};
 use pagefork_rpc::Router;
-use pagefork_types::{NodeId, Result, ensure, error};
+use pagefork_types::{ErrorCode, NodeId, Result, ensure, error};
 use tokio::time::{self, Instant};
 
 use crate::{Controller, ControllerConfig, state::Command};
@@ -26,7 +26,20 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
     router.add_route(controller.clone(), Controller::handle_shutdown);
     router.add_route(controller.clone(), Controller::drain_node);
     router.add_route(controller.clone(), Controller::drain_node_once);
-    router.add_route(controller.clone(), Controller::remove_node);
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            controller.remove_node(ticket, request).await
+        },
+    );
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, Ticketed { ticket, request }| {
+            let RemoveNode { node_id } = request;
+            let request = RemoveNodeOnce { request_key: ticket.nonce, node_id };
+            controller.remove_node(ticket, request).await
+        },
+    );
     router.add_route(
         controller.clone(),
         async |controller: Arc<Controller>, GetControllerStatus| {
@@ -99,19 +112,20 @@ impl Controller {
         self.state_machine.read_state().membership.require_node(node_id).cloned()
     }
 
-    async fn remove_node(
-        self: Arc<Self>,
-        Ticketed { ticket, request }: Ticketed<RemoveNode>,
-    ) -> Result<()> {
-        let RemoveNode { node_id } = request;
-        self.group.check_leadership()?;
-        let _guard = self.removal_lock.lock().await;
-        let leadership = self.group.subscribe_to_leadership();
-        let term = *leadership.borrow();
+    async fn remove_node(&self, ticket: Ticket, request: RemoveNodeOnce) -> Result<()> {
+        let RemoveNodeOnce { request_key, node_id } = request;
         self.group.confirm_leadership().await?;
+        let command = Box::new(match self.plan_removal(node_id).await {
+            Err(error) if error.code != ErrorCode::Unavailable => Command::RefuseRequest(error),
+            result => result?,
+        });
+        self.propose_once(ticket, Command::ApplyWithKey { request_key, command }).await
+    }
+
+    async fn plan_removal(&self, node_id: NodeId) -> Result<Command> {
         let membership = self.state_machine.read_state().membership.clone();
         if membership.was_removed(node_id) {
-            return Ok(());
+            return Ok(Command::AdvanceTime);
         }
         let node = membership.require_node(node_id)?;
         if node.descriptor.role == NodeRole::Controller {
@@ -123,10 +137,8 @@ impl Controller {
         {
             return Err(error!(NodeRequired, "cannot remove node {node_id}: {reason}"));
         }
-        // Another leader may have refused a retry of this request meanwhile.
-        ensure!(*leadership.borrow() == term, Unavailable, "the controller's leader has changed");
         tracing::info!(%node_id, address = node.descriptor.address, "removing a node");
-        self.propose_once(ticket, Command::RemoveNode { node_id, version: node.version }).await
+        Ok(Command::RemoveNode { node_id, version: node.version })
     }
 
     /// Proposes a command only if the node is new, has changed or was unreachable.

@@ -36,6 +36,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<cluster::DrainNode>();
     fuzz_request::<cluster::DrainNodeOnce>();
     fuzz_request::<cluster::RemoveNode>();
+    fuzz_request::<cluster::RemoveNodeOnce>();
     fuzz_request::<cluster::GetControllerStatus>();
     fuzz_request::<cluster::GetPartitionStatus>();
     fuzz_request::<directory::CreateTenant>();

@@ -161,15 +161,8 @@ impl LeaderRoute {
                             last_error = Some(error);
                         }
                     }
-                    // A node can fail before the leader recognizes the request as a retry, and a delayed
-                    // attempt can remove a node that is no longer required.
-                    Err(error)
-                        if is_outcome_open
-                            && matches!(
-                                error.code,
-                                ErrorCode::Internal | ErrorCode::NodeRequired
-                            ) =>
-                    {
+                    // A node can fail before the leader recognizes the request as a retry.
+                    Err(error) if is_outcome_open && error.code == ErrorCode::Internal => {
                         return Err(Error::new(ErrorCode::OutcomeUnknown, error.message));
                     }
                     Err(error) if error.code == ErrorCode::Overloaded => {

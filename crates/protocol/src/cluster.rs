@@ -309,6 +309,14 @@ pub struct RemoveNode {
 }
 define_request!(103, RemoveNode => (), needs_ticket = true);
 
+/// A [`RemoveNode`] that has one result for each `request_key` within ten minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemoveNodeOnce {
+    pub request_key: u64,
+    pub node_id: NodeId,
+}
+define_request!(106, RemoveNodeOnce => (), needs_ticket = true);
+
 /// The addresses of a Raft group's members, as its confirmed leader sees them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GroupStatus {

@@ -84,7 +84,7 @@ impl TokenKeys {
                     retires_at,
                 });
             }
-            ChangeTokenKeys::Retire { key_id } => {
+            ChangeTokenKeys::Retire { key_id } | ChangeTokenKeys::RetireOnce { key_id, .. } => {
                 let index = keys.iter().position(|key| key.id == key_id);
                 match index.map(|index| keys.remove(index)) {
                     Some(key) if key.id == self.get_current_key(key.kind).id => {
@@ -132,6 +132,11 @@ pub enum ChangeTokenKeys {
         overlap: Option<std::time::Duration>,
     },
     Retire {
+        key_id: u64,
+    },
+    /// A `Retire` that has one result for each `request_key` within ten minutes.
+    RetireOnce {
+        request_key: u64,
         key_id: u64,
     },
 }

@@ -28,7 +28,7 @@ use pagefork_protocol::{
     ticket::Ticket,
 };
 use pagefork_types::{
-    ErrorCode, FoundingId, NodeId, PartitionId, Result, Timestamp, codec, ensure,
+    Error, ErrorCode, FoundingId, NodeId, PartitionId, Result, Timestamp, codec, ensure,
 };
 pub(crate) use placement::{LogNodeLoads, can_join_replicas, has_domain_excess};
 use serde::{Deserialize, Serialize};
@@ -118,6 +118,8 @@ pub(crate) enum Command {
         change: DirectoryChange,
         min_tenant_number: u32,
     },
+    /// Returns the leader's refusal, which makes it the result of an enclosing `ApplyWithKey`.
+    RefuseRequest(Error),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -260,6 +262,7 @@ impl ControllerState {
     fn apply_command(&mut self, command: Command) -> Result<()> {
         match command {
             Command::AdvanceTime => {}
+            Command::RefuseRequest(error) => return Err(error),
             Command::InitializeCluster(settings) => self.membership.initialize_cluster(settings),
             Command::RegisterNode(descriptor) => self.membership.register_node(descriptor)?,
             Command::MarkUnreachable(node_ids) => {

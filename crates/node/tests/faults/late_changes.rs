@@ -4,8 +4,9 @@ use std::{slice, time::Duration};
 
 use pagefork_protocol::{
     Request,
-    cluster::{DrainNode, GetControllerStatus, NodeRole, RemoveNode},
+    cluster::{DrainNode, GetControllerStatus, NodeRole, RemoveNode, RemoveNodeOnce},
     directory::{PurgeTenant, ResolveTenant},
+    keys::{ChangeTokenKeys, KeyKind},
 };
 use pagefork_simulated_platform::{Host, Simulation, run_simulation};
 use pagefork_types::{ErrorCode, Result};
@@ -107,18 +108,54 @@ fn accept_changes_while_any_one_clock_is_wrong() {
 }
 
 #[test]
-fn report_no_refusal_of_a_removal_whose_late_copy_applies() {
+fn apply_no_late_copy_of_a_refused_removal() {
     run_simulation(0, async |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let node = TestNode::new(&simulation, NodeRole::Storage, 3).start_process().await.unwrap();
         let node_id = node.get_map().find_node("Storage3:1").unwrap().id;
         let (relay, result) =
             try_submit_past_paused_relay(&simulation, &cluster, &RemoveNode { node_id }).await;
-        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::OutcomeUnknown));
+        assert_eq!(result.map_err(|error| error.code), Err(ErrorCode::NodeRequired));
         cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
         time::sleep(Duration::from_secs(1)).await;
         relay.resume_process();
         time::sleep(SETTLING_DELAY).await;
-        assert_eq!(cluster.cluster.get_map().get_node(node_id), None);
+        assert!(cluster.cluster.get_map().get_node(node_id).is_some());
+    });
+}
+
+#[test]
+fn keep_the_refusal_of_a_removal_for_its_request_key() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let node = TestNode::new(&simulation, NodeRole::Storage, 3).start_process().await.unwrap();
+        let node_id = node.get_map().find_node("Storage3:1").unwrap().id;
+        let remove_node = async |request_key| {
+            cluster.submit_request(&RemoveNodeOnce { request_key, node_id }).await
+        };
+        assert_eq!(remove_node(1).await, Err(ErrorCode::NodeRequired));
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(SETTLING_DELAY).await;
+        for _ in 0..2 {
+            assert_eq!(remove_node(1).await, Err(ErrorCode::NodeRequired));
+            assert_eq!(remove_node(2).await, Ok(()));
+        }
+    });
+}
+
+#[test]
+fn keep_the_refusal_of_a_retirement_for_its_request_key() {
+    run_simulation(0, async |simulation| {
+        let (cluster, kind) = (TestCluster::start(&simulation).await, KeyKind::Signing);
+        let key_id = cluster.cluster.get_map().token_keys.get_current_key(kind).id;
+        let retire_key = async |request_key| {
+            let request = ChangeTokenKeys::RetireOnce { request_key, key_id };
+            cluster.submit_request(&request).await.map(drop)
+        };
+        assert_eq!(retire_key(1).await, Err(ErrorCode::InvalidArgument));
+        let rotation = ChangeTokenKeys::Rotate { request_key: 3, kind, salt: 4, overlap: None };
+        cluster.submit_request(&rotation).await.unwrap();
+        assert_eq!(retire_key(1).await, Err(ErrorCode::InvalidArgument));
+        assert_eq!(retire_key(2).await, Ok(()));
     });
 }

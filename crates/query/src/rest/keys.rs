@@ -64,7 +64,8 @@ pub(super) async fn retire_key(
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
     let key_id = id.parse().map_err(|_| error!(InvalidArgument, "a key's id is an integer"))?;
-    let change = ChangeTokenKeys::Retire { key_id };
+    let request_key = create_request_key(&context, &("retire", key_id))? as u64;
+    let change = ChangeTokenKeys::RetireOnce { request_key, key_id };
     let (_, is_confirmed) = context.state.authenticator.change_keys(&change).await?;
     if !is_confirmed {
         return Err(error!(

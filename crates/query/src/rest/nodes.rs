@@ -8,7 +8,7 @@ use pagefork_api::{ClusterStatus, Node, NodeDrain, Partition};
 use pagefork_membership::{Cluster, ClusterHealth};
 use pagefork_protocol::cluster::{
     DrainNode, DrainNodeOnce, GetControllerStatus, NodeInfo, NodeRole, NodeState, PartitionInfo,
-    Ping, RemoveNode,
+    Ping, RemoveNodeOnce,
 };
 use pagefork_types::{ErrorCode, NodeId, Result};
 
@@ -104,7 +104,9 @@ pub(super) async fn remove_node(
     RestRequest { context, path: id, .. }: RestRequest<u32>,
 ) -> RestResult<StatusCode> {
     context.require_admin(None)?;
-    context.state.cluster.submit_to_controller(&RemoveNode { node_id: NodeId(id) }).await?;
+    let request_key = create_request_key(&context, &("remove", id))? as u64;
+    let request = RemoveNodeOnce { request_key, node_id: NodeId(id) };
+    context.state.cluster.submit_to_controller(&request).await?;
     Ok(StatusCode::NO_CONTENT)
 }
 
