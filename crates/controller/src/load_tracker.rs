@@ -71,13 +71,15 @@ pub(crate) struct LoadTracker {
     /// The consecutive updates in which a partition had less than half of its published rate.
     low_rate_update_counts: BTreeMap<PartitionId, u32>,
     page_read_counts: Counters<NodeId>,
+    /// 1 for a log node that is low on space, and 0 for any other log node.
     disk_shares: BTreeMap<NodeId, f64>,
 }
 
 impl LoadTracker {
     pub fn record_load(&mut self, node_id: NodeId, load: NodeLoad, now: Instant) {
         match load {
-            NodeLoad::Log { request_counts } => {
+            NodeLoad::Log { request_counts, is_space_low } => {
+                self.disk_shares.insert(node_id, is_space_low.into());
                 for (partition_id, count) in request_counts {
                     self.request_counts.record_count((partition_id, node_id), count, now);
                 }
@@ -99,7 +101,7 @@ impl LoadTracker {
         if check_count.is_multiple_of(CHECKS_PER_OFFLOAD_STEP) {
             offloaded_percents = self.plan_offloading(map);
         }
-        for NodeInfo { id: node_id, assignment, .. } in map.list_nodes(NodeRole::Storage) {
+        for NodeInfo { id: node_id, assignment, .. } in &map.nodes {
             let Some(&disk_share) = self.disk_shares.get(node_id) else { continue };
             let limit = if assignment.is_disk_full { NOT_FULL_DISK_SHARE } else { FULL_DISK_SHARE };
             let old_values = (assignment.is_disk_full, assignment.offloaded_percent);
@@ -219,7 +221,11 @@ mod tests {
                 let now = self.start + CHECK_INTERVAL * self.check_count as u32;
                 let request_counts = vec![(PartitionId(1), self.counts[0])];
                 let leader_id = NodeId((self.get_leader_id)(self.check_count));
-                self.tracker.record_load(leader_id, NodeLoad::Log { request_counts }, now);
+                self.tracker.record_load(
+                    leader_id,
+                    NodeLoad::Log { request_counts, is_space_low: false },
+                    now,
+                );
                 for id in 2..=5 {
                     let (used_bytes, page_read_count) =
                         if id == 2 { (used_bytes, self.counts[1]) } else { (30, 0) };

@@ -149,9 +149,10 @@ pub async fn start_log_node(
     crate::quotas::add_routes(&node, router);
     crate::replica_status::add_routes(&node, router);
 
-    let measured_node = node.clone();
+    let (measured_node, measured_host) = (node.clone(), host.clone());
     node.context.cluster.set_load_source(move || NodeLoad::Log {
         request_counts: measured_node.list_led_request_counts(),
+        is_space_low: measured_host.is_space_low(),
     });
 
     let handle = LogNodeHandle { node: node.clone(), host: host.clone() };

@@ -45,7 +45,7 @@ pub struct Assignment {
     pub cell_id: CellId,
     /// The node receives nothing new, and its replicas move to other nodes.
     pub is_draining: bool,
-    /// A storage node keeps its segments, but others take the new ones.
+    /// A storage node keeps its segments, but others take the new ones. A log node is avoided as a move's target.
     pub is_disk_full: bool,
     /// The share of a storage node's segments that other nodes hold instead, because of its load or
     /// disk use.
@@ -274,7 +274,7 @@ define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
 /// Counts are totals since the node started.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeLoad {
-    Log { request_counts: Vec<(PartitionId, u64)> },
+    Log { request_counts: Vec<(PartitionId, u64)>, is_space_low: bool },
     Storage { used_bytes: u64, available_bytes: u64, page_read_count: u64 },
 }
 

@@ -221,6 +221,11 @@ impl<S: StateMachine> ReplicationHost<S> {
         self.node.max_voter_count.store(voter_count, Ordering::Relaxed);
     }
 
+    /// Returns whether the volume has less than `min_free_disk_bytes`.
+    pub fn is_space_low(&self) -> bool {
+        self.node.is_space_low()
+    }
+
     /// Makes this node hand over the groups that it leads, and accept no handover.
     pub fn begin_shutdown(&self) {
         self.node.is_stopping.store(true, Ordering::Relaxed);

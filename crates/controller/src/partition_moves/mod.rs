@@ -157,7 +157,8 @@ impl Planner {
         move_replica().or_else(move_leader)
     }
 
-    /// Returns the list that replaces `old_node` with the least loaded node below `weight_limit`.
+    /// Returns the list that replaces `old_node` with the least loaded node below `weight_limit`. A node
+    /// that is low on space is the last choice, and only without a limit.
     fn plan_move(
         &self,
         replicas: &[&NodeInfo],
@@ -174,11 +175,14 @@ impl Planner {
         let candidates = map.list_nodes(NodeRole::Log).filter(|node| {
             self.loads.get_load(node).replica_weight < weight_limit
                 && node.id != old_node.id
+                && (weight_limit == u32::MAX || !node.assignment.is_disk_full)
                 && can_join_replicas(map, node, &nodes)
                 && count_moves(node) < MAX_MOVES_PER_NODE
         });
         nodes.extend([
-            candidates.min_by_key(|it| self.loads.get_load(it).replica_weight)?,
+            candidates.min_by_key(|it| {
+                (it.assignment.is_disk_full, self.loads.get_load(it).replica_weight)
+            })?,
             old_node,
         ]);
         Some(nodes.iter().map(|node| node.id).collect())
@@ -213,10 +217,17 @@ fn approve_step(
             if !is_voter(old_node) && new_nodes.iter().all(|node| is_voter(node)) {
                 return Some(new_nodes.iter().map(|node| node.id).collect());
             }
-            let target_id = new_nodes.last()?.id;
+            let (target, staying_nodes) = new_nodes.split_last()?;
+            let has_alternative = map.list_nodes(NodeRole::Log).any(|node| {
+                node.id != old_node.id
+                    && !node.assignment.is_disk_full
+                    && can_join_replicas(map, node, staying_nodes)
+            });
             let has_failed = |node: &NodeInfo| {
-                let is_drained_target = node.id == target_id && node.assignment.is_draining;
-                (node.state != NodeState::Healthy || is_drained_target) && !is_ready(node)
+                let is_unusable_target = node.id == target.id
+                    && (node.assignment.is_draining
+                        || (node.assignment.is_disk_full && has_alternative));
+                (node.state != NodeState::Healthy || is_unusable_target) && !is_ready(node)
             };
             // The last of several equal nodes is the one that the move set out to replace.
             let (index, _) = (replicas.iter().enumerate())

@@ -125,8 +125,16 @@ pub(crate) enum Command {
 /// A measurement that has changed enough to be published in the map.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum LoadChange {
-    Partition { partition_id: PartitionId, requests_per_second: u32 },
-    StorageNode { node_id: NodeId, is_disk_full: bool, offloaded_percent: u8 },
+    Partition {
+        partition_id: PartitionId,
+        requests_per_second: u32,
+    },
+    /// Also applies to a log node.
+    StorageNode {
+        node_id: NodeId,
+        is_disk_full: bool,
+        offloaded_percent: u8,
+    },
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]

@@ -145,10 +145,8 @@ async fn check_drain_with_small_target(
     assert_eq!(replica_count, 0, "the drain has not ended");
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
-fn expect_failure_small_log_target_blocks_a_drain() {
+fn finish_a_drain_beside_a_small_log_target() {
     run_simulation(0, async |simulation| {
         let (cluster, _) = start_with_tenant(&simulation).await;
         let old_node = &cluster.log_nodes[0];

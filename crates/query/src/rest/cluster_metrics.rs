@@ -2,6 +2,7 @@
 
 use axum::response::IntoResponse;
 use pagefork_membership::ClusterHealth;
+use pagefork_protocol::cluster::NodeRole;
 use prometheus_client::{
     metrics::{
         family::Family,
@@ -39,7 +40,8 @@ pub(super) async fn get_cluster_metrics(
     }
     registry.register("nodes", "Nodes by role and state", nodes);
 
-    let full_disk_count = map.nodes.iter().filter(|node| node.assignment.is_disk_full).count();
+    let full_disk_count =
+        map.list_nodes(NodeRole::Storage).filter(|node| node.assignment.is_disk_full).count();
     let degraded_count: u64 = partitions.values().map(|it| it.segments.degraded_count).sum();
     for (name, help, value) in [
         (

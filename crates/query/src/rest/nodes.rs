@@ -153,7 +153,7 @@ fn describe_node(node: &NodeInfo, health: &ClusterHealth) -> Node {
         url: node.descriptor.public_url.clone(),
         cell: has_cell.then_some(node.assignment.cell_id.0),
         draining: node.assignment.is_draining,
-        disk_full: node.assignment.is_disk_full,
+        disk_full: node.descriptor.role == NodeRole::Storage && node.assignment.is_disk_full,
         offloaded_percent: node.assignment.offloaded_percent,
         replica_count: node_health.replica_count,
         safe_to_stop: node_health.stop_blocker.is_none(),
