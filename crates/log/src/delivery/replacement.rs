@@ -4,11 +4,16 @@
 //! Invariant: a replica is removed only when all that remain are complete. A move's state is in the
 //! catalog, so the next leader continues it.
 
-use std::{collections::VecDeque, sync::atomic::Ordering, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::atomic::Ordering,
+    time::Duration,
+};
 
-use futures_util::{StreamExt, stream::FuturesUnordered};
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use pagefork_catalog::{Command, PartitionSettings, PlacementChange, Segment};
 use pagefork_membership::Cluster;
+use pagefork_protocol::cluster::{NodeState, Ping};
 use pagefork_types::{NodeId, PartitionId, SegmentKey};
 use parking_lot::RwLock;
 use rustc_hash::FxHashSet;
@@ -26,12 +31,17 @@ const MAX_CONCURRENT_REPAIRS: usize = 128;
 const MAX_CONCURRENT_MOVES: usize = 32;
 /// A move that takes longer gives up its slot, and continues after the next scan.
 const MOVE_TIMEOUT: Duration = Duration::from_secs(120);
+const PROBE_INTERVAL: Duration = Duration::from_secs(5);
+/// A storage node that has heartbeats, but does not respond to this leader for this long, counts as lost.
+const DISCONNECTION_TIMEOUT: Duration = Duration::from_secs(5 * 60);
 
 struct Mover<'a> {
     partition: &'a Partition,
     delivery: &'a Delivery,
     /// From this node's map, with the storage nodes of every cell.
     settings: RwLock<PartitionSettings>,
+    /// The nodes that have exceeded `DISCONNECTION_TIMEOUT`.
+    disconnected_ids: RwLock<BTreeSet<NodeId>>,
 }
 
 pub(super) async fn run_replacements(
@@ -40,13 +50,22 @@ pub(super) async fn run_replacements(
     cluster: &Cluster,
     partition_id: PartitionId,
 ) {
-    let mover = Mover { partition, delivery, settings: RwLock::default() };
+    let mover = Mover {
+        partition,
+        delivery,
+        settings: RwLock::default(),
+        disconnected_ids: RwLock::default(),
+    };
+    tokio::join!(biased; run_moves(&mover, cluster, partition_id), mover.probe_failing_nodes(cluster));
+}
+
+async fn run_moves(mover: &Mover<'_>, cluster: &Cluster, partition_id: PartitionId) {
     let (mut queue, mut active_keys) = (VecDeque::new(), FxHashSet::default());
     let mut moves = FuturesUnordered::new();
     let mut next_scan_time = Instant::now();
     loop {
         if mover.update_settings(cluster, partition_id)
-            || delivery.is_scan_requested.swap(false, Ordering::Relaxed)
+            || mover.delivery.is_scan_requested.swap(false, Ordering::Relaxed)
             || Instant::now() >= next_scan_time
         {
             queue = mover.list_misplaced_segments().await;
@@ -68,6 +87,40 @@ pub(super) async fn run_replacements(
 }
 
 impl Mover<'_> {
+    /// The controller judges the nodes that it does not list as healthy.
+    async fn probe_failing_nodes(&self, cluster: &Cluster) {
+        let mut failure_times = BTreeMap::new();
+        loop {
+            time::sleep(PROBE_INTERVAL).await;
+            for (&node_id, queue) in self.delivery.queues.read().iter() {
+                if queue.is_failing.load(Ordering::Relaxed) {
+                    failure_times.entry(node_id).or_insert_with(Instant::now);
+                }
+            }
+            let map = cluster.get_map();
+            failure_times
+                .retain(|&id, _| map.get_node(id).is_some_and(|it| it.state == NodeState::Healthy));
+            let probe_node = async |(node_id, failure_time): (NodeId, Instant)| {
+                let response = time::timeout(PROBE_INTERVAL, cluster.send_to_node(node_id, &Ping));
+                (!matches!(response.await, Ok(Ok(_)))).then_some((node_id, failure_time))
+            };
+            let failures = join_all(failure_times.into_iter().map(probe_node)).await;
+            failure_times = failures.into_iter().flatten().collect();
+            let disconnected_ids: BTreeSet<_> = (failure_times.iter())
+                .filter_map(|(&id, time)| (time.elapsed() >= DISCONNECTION_TIMEOUT).then_some(id))
+                .collect();
+            if *self.disconnected_ids.read() != disconnected_ids {
+                tracing::warn!(
+                    ?disconnected_ids,
+                    "the storage nodes that only the log cannot reach have changed"
+                );
+                *self.disconnected_ids.write() = disconnected_ids;
+                // Makes `update_settings` read the map again.
+                self.settings.write().map_version = 0;
+            }
+        }
+    }
+
     /// Returns whether the storage nodes have changed.
     fn update_settings(&self, cluster: &Cluster, partition_id: PartitionId) -> bool {
         let (map, mut settings) = (cluster.get_map(), self.settings.write());
@@ -76,7 +129,12 @@ impl Mover<'_> {
         if map.version == settings.map_version || map.version < installed_version {
             return false;
         }
-        let new_settings = PartitionSettings::from_map(&map, partition_id);
+        let mut new_settings = PartitionSettings::from_map(&map, partition_id);
+        for node in &mut new_settings.storage_nodes {
+            if self.disconnected_ids.read().contains(&node.id) {
+                node.state = NodeState::Lost;
+            }
+        }
         !std::mem::replace(&mut *settings, new_settings).has_same_content(&settings)
     }
 

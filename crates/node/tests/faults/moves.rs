@@ -223,3 +223,27 @@ fn trim_no_record_that_only_the_domain_of_a_move_holds() {
         tenant.verify_pages().await;
     });
 }
+
+#[test]
+fn replace_a_storage_node_that_is_cut_off_only_from_the_log() {
+    run_simulation(0, async |simulation| {
+        let (cluster, mut tenant) = start_with_tenant(&simulation).await;
+        let old_node = &cluster.storage_nodes[0];
+        // The spare shares another node's failure domain, so no balancing move replaces `old_node`.
+        let spare = create_successor(&simulation, &cluster.storage_nodes[1], 3);
+        join_cluster(&cluster, &spare).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let log_hosts = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
+        simulation.partition_network(std::slice::from_ref(&old_node.host), &log_hosts);
+        tenant.write_pages(0..1, 7).await.unwrap();
+        for (wait_seconds, expected_count) in [(240, 1), (180, 0), (180, 0)] {
+            time::sleep(Duration::from_secs(wait_seconds)).await;
+            assert_eq!(assess_node(&cluster, old_node).await.replica_count, expected_count);
+        }
+        tenant.verify_pages().await;
+
+        simulation.heal_network();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(assess_node(&cluster, old_node).await.replica_count, 1);
+    });
+}
