@@ -141,6 +141,10 @@ impl StateMachine for PartitionMachine {
         self.0.write().catalog.start_new_history(time, &mut Effects::default());
     }
 
+    fn get_transient_bytes(&self) -> u64 {
+        self.0.read().catalog.get_backlog_bytes()
+    }
+
     fn capture_snapshot(&self) -> Catalog {
         self.0.read().catalog.clone()
     }

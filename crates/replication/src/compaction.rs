@@ -1,12 +1,14 @@
 //! Takes snapshots and purges entries, so that the WAL holds only a window of recent bytes.
 //!
 //! One rule serves busy and idle groups: an entry that falls out of the window is purged, after a
-//! snapshot if none covers it. Each group thus takes at most one snapshot per window.
+//! snapshot if none covers it. Each group thus takes at most one snapshot per window, and one more
+//! after its state has shrunk, because the window grows with the snapshots.
 //!
 //! A group with an empty member list may never have a quorum again, and a replica that waits to rejoin runs
 //! no Raft. Neither can purge, so their expired entries are copied to the end of the WAL instead.
 
 use std::{
+    collections::BTreeMap,
     sync::{Arc, atomic::Ordering},
     time::Duration,
 };
@@ -17,7 +19,7 @@ use tokio::time::Instant;
 
 use crate::{
     host::{Node, OpenGroups},
-    raft_types::Raft,
+    raft_types::{Raft, ReplicaId},
     replica::{Replica, convert_raft_error},
 };
 
@@ -29,12 +31,16 @@ const SNAPSHOT_WAIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// A follower that needs expired entries for this long gets a snapshot instead.
 const PURGE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// A state that shrinks for a shorter time, as under a steady load, causes no snapshot.
+const OVERSIZED_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
+    let mut oversized_since = BTreeMap::new();
     loop {
         tokio::time::sleep(COMPACTION_INTERVAL).await;
         let replicas: Vec<_> =
             groups.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect();
+        oversized_since = request_smaller_snapshots(&replicas, &oversized_since);
         let snapshots = replicas.iter().filter_map(|replica| replica.snapshots.get_current());
         let snapshot_bytes: u64 = snapshots.map(|snapshot| snapshot.length).sum();
         let window_bytes =
@@ -58,6 +64,23 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         let _ =
             tokio::time::timeout(RELOCATION_TIMEOUT, relocate_inactive_logs(&node, &groups)).await;
     }
+}
+
+/// Takes and returns the time since which each replica has had an oversized snapshot.
+fn request_smaller_snapshots(
+    replicas: &[Arc<Replica>],
+    start_times: &BTreeMap<ReplicaId, Instant>,
+) -> BTreeMap<ReplicaId, Instant> {
+    let mut next_start_times = BTreeMap::new();
+    for replica in replicas.iter().filter(|replica| replica.has_oversized_snapshot()) {
+        let start_time = start_times.get(&replica.id).copied().unwrap_or_else(Instant::now);
+        if start_time.elapsed() >= OVERSIZED_SNAPSHOT_TIMEOUT {
+            replica.snapshots.needs_rebuild.store(true, Ordering::Relaxed);
+        } else {
+            next_start_times.insert(replica.id, start_time);
+        }
+    }
+    next_start_times
 }
 
 async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {

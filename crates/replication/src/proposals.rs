@@ -293,6 +293,10 @@ impl<S: StateMachine> Application for Proposer<S> {
         Ok(())
     }
 
+    fn get_transient_bytes(&self) -> u64 {
+        self.state_machine.get_transient_bytes()
+    }
+
     fn capture_state(&self) -> SnapshotEncoder {
         let snapshot = self.state_machine.capture_snapshot();
         Box::new(move |buffer| codec::encode_into(&snapshot, buffer))

@@ -71,6 +71,8 @@ pub(crate) struct Replica {
     raft: RwLock<Option<Raft>>,
     /// The latest term whose first entry is applied.
     applied_term: AtomicU64,
+    /// `StateMachine::get_transient_bytes` of the last snapshot.
+    snapshot_transient_bytes: AtomicU64,
 }
 
 pub(crate) fn convert_raft_error(cause: impl std::fmt::Display) -> Error {
@@ -107,6 +109,7 @@ impl Replica {
             incoming_snapshot: tokio::sync::Mutex::default(),
             raft: RwLock::default(),
             applied_term: AtomicU64::new(0),
+            snapshot_transient_bytes: AtomicU64::new(0),
         })
     }
 
@@ -246,7 +249,26 @@ impl Replica {
         let restore = move || {
             handle.with_application(|application| application.restore_state(content.as_ref()))
         };
-        self.node.environment.run_blocking(restore).await
+        self.node.environment.run_blocking(restore).await?;
+        self.record_snapshot_transient_bytes();
+        Ok(())
+    }
+
+    fn get_transient_bytes(&self) -> u64 {
+        self.application.with_application(|it| Ok(it.get_transient_bytes())).unwrap_or_default()
+    }
+
+    pub fn record_snapshot_transient_bytes(&self) {
+        self.snapshot_transient_bytes.store(self.get_transient_bytes(), Ordering::Relaxed);
+    }
+
+    /// Returns whether a new snapshot would be smaller by half, and by at least a WAL segment.
+    pub fn has_oversized_snapshot(&self) -> bool {
+        let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);
+        let min_saved_bytes = self.node.config.wal_segment_bytes.max(length / 2);
+        let snapshot_bytes = self.snapshot_transient_bytes.load(Ordering::Relaxed);
+        (snapshot_bytes.checked_sub(min_saved_bytes))
+            .is_some_and(|max_bytes| self.get_transient_bytes() <= max_bytes)
     }
 
     /// Applies the committed entries after `applied`, and starts Raft with elections disabled.

@@ -61,6 +61,12 @@ pub trait StateMachine: Send + Sync + 'static {
         self.handle_forced_recovery(time);
     }
 
+    /// Returns the approximate size of the state that later commands are expected to remove. A snapshot
+    /// that consists mostly of such state is replaced once that is gone.
+    fn get_transient_bytes(&self) -> u64 {
+        0
+    }
+
     /// Runs between entries, so it must be cheap. The result is serialized elsewhere.
     fn capture_snapshot(&self) -> Self::Snapshot;
 
@@ -75,6 +81,7 @@ pub(crate) type SnapshotEncoder = Box<dyn FnOnce(&mut Vec<u8>) + Send>;
 pub(crate) trait Application: Send + Sync + 'static {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()>;
     fn capture_state(&self) -> SnapshotEncoder;
+    fn get_transient_bytes(&self) -> u64;
     /// Restores the initial state if `content` is `None`. Blocks.
     fn restore_state(&self, content: Option<&SnapshotContent>) -> Result<()>;
 }
@@ -154,6 +161,7 @@ impl RaftStateMachine<RaftTypes> for StateMachineAdapter {
     }
 
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
+        self.replica.record_snapshot_transient_bytes();
         let capture = |application: &dyn Application| Ok(application.capture_state());
         let encoder = Mutex::new(self.replica.application.with_application(capture).ok());
         let history = self.replica.applied_history.lock().0.clone();

@@ -9,6 +9,7 @@ mod controllers;
 mod disks;
 mod founding;
 mod late_changes;
+mod log_disk_use;
 mod moves;
 mod partitions;
 mod quotas;

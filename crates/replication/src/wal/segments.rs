@@ -63,6 +63,16 @@ impl Segments {
         self.active.iter().find(is_referenced).unwrap_or(self.get_current()).number
     }
 
+    fn get_spare_limit(&self) -> usize {
+        MIN_SPARE_LIMIT.max(self.active.len() / 2)
+    }
+
+    /// Takes the last spare if the window has shrunk so far that there are too many.
+    fn take_excess_spare(&mut self) -> Option<Arc<Segment>> {
+        let has_excess = self.spares.len() > self.get_spare_limit() + 1;
+        self.spares.pop_back_if(|_| has_excess)
+    }
+
     fn get_next_number(&self) -> u64 {
         self.spares.back().unwrap_or(self.get_current()).number + 1
     }
@@ -102,7 +112,7 @@ impl Wal {
             )
         };
         let spare = if let Some(segment) = obsolete_segment {
-            let spare_limit = MIN_SPARE_LIMIT.max(self.segments.lock().active.len() / 2);
+            let spare_limit = self.segments.lock().get_spare_limit();
             let is_reusable = spare_count < spare_limit && segment.number >= first_intact_number;
             let spare_number = is_reusable.then_some(number);
             let spare = self.retire_segment(segment, spare_number).await;
@@ -111,7 +121,8 @@ impl Wal {
         } else if is_spare_needed && spare_count == 0 {
             Some(self.create_segment(number).await?)
         } else {
-            return Ok(false);
+            let Some(segment) = self.segments.lock().take_excess_spare() else { return Ok(false) };
+            self.retire_segment(segment, None).await
         };
         self.segments.lock().spares.extend(spare);
         Ok(true)
