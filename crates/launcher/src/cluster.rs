@@ -2,13 +2,17 @@ use std::{fmt, fs, io, path::Path, pin::pin, process::ExitStatus, sync::Arc, tim
 
 use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, stream::FuturesUnordered};
+use pagefork_membership::Cluster;
 use pagefork_node::{check_cluster_readiness, get_cached_map, get_role_name};
 use pagefork_platform::{FileSystem, OsFileSystem, TcpNetwork};
-use pagefork_protocol::cluster::NodeRole;
+use pagefork_protocol::cluster::{ClusterMap, NodeRole, RemoveNode};
 use pagefork_rpc::{RpcClient, TlsNetwork};
 use parking_lot::Mutex;
 use rustix::process::Signal;
-use tokio::time::{self, Instant};
+use tokio::{
+    sync::watch,
+    time::{self, Instant},
+};
 
 use crate::{
     ClusterDescription, Credentials, DirectoryLock, LocalClusterConfig, NodeDescription,
@@ -79,8 +83,31 @@ impl LocalCluster {
         let rpc = RpcClient::new(Arc::new(network));
         let state = Mutex::new(state);
         let cluster = Self { state, config, credentials, rpc, _lock: lock };
+        cluster.remove_former_query_nodes().await?;
         cluster.wait_until_serving().await?;
         Ok(cluster)
+    }
+
+    async fn remove_former_query_nodes(&self) -> Result<()> {
+        let addresses = self.state.lock().topology.list_former_query_addresses();
+        if addresses.is_empty() {
+            return Ok(());
+        }
+        let map = self.wait_for_common_map().await?;
+        let cluster = Cluster::new(self.rpc.clone(), Vec::new(), watch::channel(map.clone()).1);
+        for address in addresses {
+            if let Some(node) = map.find_node(&address) {
+                let request = RemoveNode { node_id: node.id };
+                self.poll_until_success(|| cluster.submit_to_controller(&request)).await?;
+            }
+        }
+        self.state.lock().topology.clear_former_query_addresses(&self.config)
+    }
+
+    async fn wait_for_common_map(&self) -> Result<Arc<ClusterMap>> {
+        let addresses: Vec<_> =
+            self.get_description().nodes.into_iter().map(|node| node.address).collect();
+        self.poll_until_success(|| check_cluster_readiness(&self.rpc, &addresses)).await
     }
 
     pub fn get_description(&self) -> ClusterDescription {
@@ -199,10 +226,7 @@ impl LocalCluster {
     /// Waits until every node answers with the current cluster map, and every log partition and the
     /// controller have a leader. Fails if a node exits meanwhile.
     pub async fn wait_until_serving(&self) -> Result<()> {
-        let addresses: Vec<_> =
-            self.get_description().nodes.into_iter().map(|node| node.address).collect();
-        let map =
-            self.poll_until_success(|| check_cluster_readiness(&self.rpc, &addresses)).await?;
+        let map = self.wait_for_common_map().await?;
         let description = &mut self.state.lock().description;
         description.admin_token = self.credentials.refresh_admin_token(&map.token_keys)?;
         for node in &mut description.nodes {

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use pagefork_node::{NODE_ROLES, get_role_name};
+use pagefork_node::{NODE_ROLES, get_role_name, reset_query_identity};
+use pagefork_platform::OsFileSystem;
 use pagefork_protocol::cluster::NodeRole;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +31,9 @@ pub(crate) struct Topology {
     storage_replica_count: usize,
     /// Sorted by role, then by `number`, apart from those added since the topology was opened.
     nodes: Vec<TopologyNode>,
+    /// The addresses that query nodes no longer have, and that the cluster map may still list.
+    #[serde(default)]
+    former_query_addresses: Vec<SocketAddr>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -40,6 +44,9 @@ struct TopologyNode {
     address: SocketAddr,
     /// Present for a query node.
     http_address: Option<SocketAddr>,
+    /// Another program has the node's port, so this run omits the node.
+    #[serde(skip)]
+    is_omitted: bool,
 }
 
 impl Topology {
@@ -56,24 +63,69 @@ impl Topology {
         let path = config.data_directory.join(FILE_NAME);
         let mut topology =
             if path.try_exists()? { Self::read_file(&path)? } else { Self::new(config) };
-        for node in &topology.nodes {
+        for index in 0..topology.nodes.len() {
+            let node = &topology.nodes[index];
             // The node of a killed run holds its port until the kernel has finished its I/O.
             drop(
                 DirectoryLock::lock_directory(&config.data_directory.join(node.get_name())).await?,
             );
-            ports.reserve_address(node.address).with_context(|| {
-                format!("the address of node {} is unavailable", node.get_name())
-            })?;
+            if let Err(error) = ports.reserve_address(node.address) {
+                let error = error
+                    .context(format!("the address of node {} is unavailable", node.get_name()));
+                if !topology.can_omit_node(node.role) {
+                    return Err(error);
+                }
+                if node.role != NodeRole::Query {
+                    tracing::warn!("{error:#}; this run omits that node");
+                }
+                topology.nodes[index].is_omitted = true;
+            }
         }
+        let previous_query_addresses = topology.list_query_addresses();
         for role in NODE_ROLES {
             topology.set_node_count(role, config.get_role_config(role).node_count, ports)?;
         }
         topology.nodes.sort_by_key(|node| (node.role, node.number));
         for node in topology.nodes.iter_mut().filter(|node| node.role == NodeRole::Query) {
+            let needs_address = std::mem::take(&mut node.is_omitted);
+            if needs_address {
+                node.address.set_port(ports.reserve_free_port(INTERNAL_HOST)?);
+            }
+            if needs_address || !previous_query_addresses.contains(&node.address) {
+                reset_query_identity(&OsFileSystem, &config.data_directory.join(node.get_name()))?;
+            }
             node.reserve_http_address(listen_address, ports)?;
         }
+        let Self { nodes, former_query_addresses, .. } = &mut topology;
+        former_query_addresses.extend(previous_query_addresses);
+        former_query_addresses.retain(|address| nodes.iter().all(|node| node.address != *address));
         topology.write_file(config)?;
         Ok(topology)
+    }
+
+    /// A query node gets another address instead.
+    fn can_omit_node(&self, role: NodeRole) -> bool {
+        let mut nodes = self.nodes.iter().filter(|node| node.role == role);
+        let replica_count = match role {
+            NodeRole::Controller => nodes.clone().count(),
+            NodeRole::Log => self.log_replica_count,
+            NodeRole::Storage => self.storage_replica_count,
+            NodeRole::Query => return true,
+        };
+        replica_count >= 3 && nodes.all(|node| !node.is_omitted)
+    }
+
+    fn list_query_addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.iter().filter(|it| it.role == NodeRole::Query).map(|it| it.address).collect()
+    }
+
+    pub fn list_former_query_addresses(&self) -> Vec<String> {
+        self.former_query_addresses.iter().map(SocketAddr::to_string).collect()
+    }
+
+    pub fn clear_former_query_addresses(&mut self, config: &LocalClusterConfig) -> Result<()> {
+        self.former_query_addresses.clear();
+        self.write_file(config)
     }
 
     /// Returns the new nodes as [`Self::describe_nodes`] does. Panics for a role without data.
@@ -104,6 +156,7 @@ impl Topology {
             log_replica_count: if log_node_count >= 5 { 5 } else { log_node_count.min(3) },
             storage_replica_count: config.storage.node_count.unwrap_or(3).min(3),
             nodes: Vec::new(),
+            former_query_addresses: Vec::new(),
         }
     }
 
@@ -147,7 +200,13 @@ impl Topology {
         self.nodes.retain(|node| node.role != role || node.number <= node_count);
         for number in existing_count + 1..=node_count {
             let address = SocketAddr::new(INTERNAL_HOST, ports.reserve_free_port(INTERNAL_HOST)?);
-            self.nodes.push(TopologyNode { role, number, address, http_address: None });
+            self.nodes.push(TopologyNode {
+                role,
+                number,
+                address,
+                http_address: None,
+                is_omitted: false,
+            });
         }
         Ok(())
     }
@@ -160,7 +219,8 @@ impl Topology {
 
     /// Returns the nodes with `id` and `pid` set to 0. The paths in `config` must be absolute.
     pub fn describe_nodes(&self, config: &LocalClusterConfig) -> Result<Vec<NodeDescription>> {
-        self.nodes.iter().map(|node| self.describe_node(node, config)).collect()
+        let nodes = self.nodes.iter().filter(|node| !node.is_omitted);
+        nodes.map(|node| self.describe_node(node, config)).collect()
     }
 
     /// Divides the cores among the nodes. With a thread per core in every process, most requests

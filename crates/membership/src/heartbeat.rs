@@ -22,7 +22,7 @@ use crate::{
 const MAP_FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFCLUMAP", version: 3 };
 const MAP_FORMAT_V2: MetadataFormat = MetadataFormat { version: 2, ..MAP_FORMAT };
 const LEGACY_MAP_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..MAP_FORMAT };
-const MAP_FILE_NAME: &str = "cluster-map";
+pub const MAP_FILE_NAME: &str = "cluster-map";
 
 /// Starts the node's heartbeats, and returns once it has a map that contains the node: at once if
 /// `data_directory` holds one from an earlier run. Waits for the controller without a time limit, and

@@ -21,7 +21,7 @@ pub use cell::{add_reachability_route, list_cell_partitions};
 pub use cluster::Cluster;
 pub use founding::SharedFoundingId;
 pub use health::{ClusterHealth, NodeHealth, PartitionHealth};
-pub use heartbeat::join_cluster;
+pub use heartbeat::{MAP_FILE_NAME, join_cluster};
 use pagefork_platform::Environment;
 use pagefork_scheduler::Isolation;
 pub use query_routes::QueryRoutes;

@@ -4,22 +4,38 @@
 //! it first, and its version stands for the whole directory: a release that can store anything that its
 //! predecessor cannot read raises it, so that the predecessor refuses the directory instead of repairing it.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    io,
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use pagefork_membership::SharedFoundingId;
-use pagefork_platform::{Environment, MetadataFormat};
+use pagefork_membership::{MAP_FILE_NAME, SharedFoundingId};
+use pagefork_platform::{Environment, FileSystem, MetadataFormat};
 use pagefork_protocol::cluster::NodeRole;
 use pagefork_types::{ErrorCode, FoundingId, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{NodeConfig, get_role_name};
 
+const FILE_NAME: &str = "identity";
 const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 4 };
 /// It has the same content. A node replaces it at once, so that its release refuses the directory.
 const FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..FORMAT };
 /// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
 const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// Lets the directory of a stopped query node join as a new node, with its queued audit events. Blocks.
+pub fn reset_query_identity(file_system: &dyn FileSystem, data_directory: &Path) -> Result<()> {
+    for name in [MAP_FILE_NAME, FILE_NAME] {
+        match file_system.remove_file(&data_directory.join(name)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            result => result.and_then(|()| file_system.sync_directory(data_directory))?,
+        }
+    }
+    Ok(())
+}
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Identity {
@@ -43,7 +59,7 @@ impl IdentityFile {
     pub async fn open(environment: Environment, config: &NodeConfig) -> Result<Self> {
         let NodeConfig { descriptor, cluster_id, data_directory, .. } = config.clone();
         let identity = Identity { cluster_id, role: descriptor.role, address: descriptor.address };
-        let path = data_directory.join("identity");
+        let path = data_directory.join(FILE_NAME);
         let (file_system, job_path) = (environment.file_system.clone(), path.clone());
         let expected_identity = identity.clone();
         let read_content = move || {

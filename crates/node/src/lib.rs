@@ -7,6 +7,7 @@ mod identity;
 mod readiness;
 
 pub use assembly::{NodeConfig, start_controller_node, start_node};
+pub use identity::reset_query_identity;
 use pagefork_protocol::cluster::NodeRole;
 pub use readiness::{check_cluster_readiness, get_cached_map};
 

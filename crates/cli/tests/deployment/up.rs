@@ -163,6 +163,43 @@ async fn add_nodes_on_reopening_and_refuse_to_drop_any_that_hold_data() {
 }
 
 #[tokio::test]
+async fn lower_and_raise_the_number_of_query_nodes() {
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    for query_node_count in [2, 1, 2] {
+        let option = format!("--query-nodes={query_node_count}");
+        let options = [&SINGLE_NODE_OPTIONS[..], &[&option]].concat();
+        let mut up = Up::start(directory.get_path(), &options).await;
+        let status = up.client.get_cluster_status().await.unwrap();
+        assert_eq!(status.nodes.len(), 3 + query_node_count);
+        up.process.stop_with_signal(Signal::TERM).await;
+    }
+}
+
+#[tokio::test]
+async fn reopen_the_data_while_one_port_of_each_role_is_in_use() {
+    let directory = ClusterDirectory::create_temporary().unwrap();
+    let mut up = Up::start(directory.get_path(), &[]).await;
+    write_marker(&up.client, 1).await;
+    up.process.stop_with_signal(Signal::TERM).await;
+    let bind_port = |role, index| {
+        TcpListener::bind(&up.description.list_nodes(role).nth(index).unwrap().address).unwrap()
+    };
+    let roles = [NodeRole::Controller, NodeRole::Log, NodeRole::Storage, NodeRole::Query];
+    let listeners = roles.map(|role| bind_port(role, 0));
+    let second_listener = bind_port(NodeRole::Log, 1);
+    assert_failure(&create_arguments(directory.get_path(), &[]), 1, "node log-2").await;
+    drop(second_listener);
+
+    for (listeners, expected_count) in [(Some(listeners), 7), (None, 10)] {
+        let mut up = Up::start(directory.get_path(), &[]).await;
+        assert_eq!(up.count_running_nodes(), expected_count);
+        assert_marker(&up.client, 1).await;
+        up.process.stop_with_signal(Signal::TERM).await;
+        drop(listeners);
+    }
+}
+
+#[tokio::test]
 async fn refuse_invalid_options() {
     let directory = ClusterDirectory::create_temporary().unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
