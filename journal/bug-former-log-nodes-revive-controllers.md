@@ -31,7 +31,23 @@ No format or message changes.
 
 No rule can separate them before a node with a newer map responds. `tests/known_issues/former_log_nodes_revive_controllers.py` shows the second.
 
-**Not built: keeping the successors' data in that case.** A leader resets each listed member whose replica is not in its membership, and `check_removal_proof` compares only
-the founding's ID, which both histories share. A replica could refuse a proof that precedes an entry it knows to be committed. But the leader of a forced recovery
-sends such proofs rightly, so a proof would need a stored count of forced recoveries. The two histories also reuse terms and indexes, so that comparison misses a revived
-group that has run for long enough. It would keep the data for an operator, and would not stop the revived controllers from reusing a tenant ID.
+**Fix, for the successors' data.** The revived leader erased D and E, because both histories have one founding ID. Each replica now keeps a history of its log: the index at which
+each replica ID was added, and the time of the last forced recovery. A voter's addition is committed, so a leader of the same history has it. D and E are missing from the revived
+leader's history, and refuse its reset and its removal, unless it has a later forced recovery. They also treat A as unreachable, because each log has a voter that the other lacks.
+Otherwise they would elect a leader and append to A's diverged log.
+
+| Other option (reasoned) | Why it lost |
+|---|---|
+| Compare log IDs | Both histories use the same terms and indexes |
+| Count the forced recoveries | Two recoveries from one copy have the same count |
+| Stop the revived history when D responds | It may have served for months. One old machine would then discard its commits |
+| Require an operator whenever a voter is empty after a power loss | It ends the recovery from an ordinary fault, and C on an old copy still revives the group |
+
+**Fix, for the reused tenant ID.** Each term of the controller numbers its tenants from a random start among about 3 billion, and the state keeps the used ranges. Only the founding term
+starts at 1. A term that creates M tenants meets a lost term's N with a probability of about (M + N) / 3 billion. A number from the clock lost: 32 bits allow about one tenant a second.
+
+**Tests.** `crates/node/tests/faults/revivals.rs`, and the unit tests in `crates/replication/src/history.rs`.
+
+**Cost.** The snapshot file has version 2 and the controller's state version 4. Tenant IDs no longer follow the order of creation.
+
+**Left.** The revived history serves until the operator stops it, and its writes are lost if the other one is chosen. The history has the last 256 additions, and none that precede a snapshot of an earlier release.

@@ -32,5 +32,4 @@ The catalog and the controller have new records.
 
 ## Not covered
 
-A node's removal and a key's retirement ignore the header. Repeating a successful one returns 204, but a copy of a refused one applies once the
-refusal's cause has ended. `tests/known_issues/removal_ignores_idempotency_key.py` shows it.
+A node's removal and a key's retirement were [fixed later](bug-removal-ignores-idempotency-key.md).

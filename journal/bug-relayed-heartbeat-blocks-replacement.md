@@ -14,4 +14,4 @@ lost: it needs new messages, and a rule for leaders that disagree.
 **Cost.** A storage node that is cut only from the controllers is replaced again. From reading: one that is also cut from the log
 nodes receives no new cluster map, so its relayed requests start from the log replicas of its cached map.
 
-**Open.** From reading: a storage node that is cut only from the log nodes stays healthy, and is not replaced.
+**Later.** A storage node that is cut only from the log nodes is [replaced too](bug-storage-node-cut-from-log-is-never-replaced.md).

@@ -9,7 +9,8 @@ and read that tenant's rows.
 the request fails with `internal`, the error is logged, and the name stays free. The next attempt gets the next ID. Retrying silently would hide
 that the controller has lost changes.
 
-**Test.** `founding::refuse_a_tenant_id_that_rolled_back_controllers_assign_again` in `crates/node/tests/faults`, which failed with a constant nonce.
+**Test.** `crates/catalog/tests/catalog/delayed_requests.rs`. A test with rolled-back controllers failed with a constant nonce. Those now
+[choose another ID](bug-former-log-nodes-revive-controllers.md).
 
 **Cost.** The catalog stores the nonce of each tenant. A creation that is in progress during the upgrade can fail in this way.
 It was never acknowledged, and leaves an empty tenant without a name in its partition. Accepting any nonce for a tenant without one would bring this bug

@@ -9,4 +9,4 @@ Model reviews of the code suspected these. Each was tried on simulated nodes or 
 | A forgotten vote allows two leaders in one term among five replicas | [Fixed earlier](bug-rolled-back-replica-counts-in-quorum.md). The model finds two leaders under the rule of 35b8736, and none under the current one | `find_the_violations_of_each_weaker_rule`, `stay_safe_with_two_old_disks_among_five_voters` |
 | A late answer to `CheckRemoval` erases the only voter | [Fixed earlier](bug-erased-learner-stops-log.md). It does not repeat with any of 30 delays | `keep_a_new_sole_voter_whose_member_list_omits_it` |
 | Partition IDs are reused after the controller's forced recovery | [Fixed earlier](bug-controller-recovery-strands-newer-nodes.md). The next partition's ID exceeds the lost one | `readmit_nodes_and_skip_partition_ids_after_a_forced_recovery` |
-| `cluster remove` applies although it was refused | [Fixed earlier](simulator.md). A copy that a paused relay holds does apply later, but the caller gets `outcome_unknown`, not the refusal | `report_no_refusal_of_a_removal_whose_late_copy_applies` |
+| `cluster remove` applies although it was refused | [Fixed earlier](simulator.md). A copy that a paused relay holds [gets the same refusal](bug-removal-ignores-idempotency-key.md) | `apply_no_late_copy_of_a_refused_removal` |

@@ -1,4 +1,4 @@
-"""One rolled-back controller disk loses no tenant, although removed machines boot again.
+"""One rolled-back controller disk hides no tenant, although removed machines boot again.
 
 Machines A, B and C each run a controller, a log node and a storage node. B dies. B and C are replaced by D and E with `drain` and
 `remove`, and C's directories are emptied. Tenant alice is created. Every node loses power. A, B and C boot 12 s before the others.

@@ -19,9 +19,9 @@ use serde::{Deserialize, Serialize};
 use crate::{NodeConfig, get_role_name};
 
 const FILE_NAME: &str = "identity";
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 4 };
-/// It has the same content. A node replaces it at once, so that its release refuses the directory.
-const FORMAT_V3: MetadataFormat = MetadataFormat { version: 3, ..FORMAT };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFNODEID", version: 5 };
+/// These have the same content. A node replaces such a file at once, so that its release refuses the directory.
+const SAME_CONTENT_VERSIONS: [u32; 2] = [3, 4];
 /// These hold only an [`Identity`]. A node replaces such a file before it writes anything else.
 const PREVIOUS_VERSIONS: [u32; 2] = [1, 2];
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -70,11 +70,14 @@ impl IdentityFile {
                     return Ok(Some((identity, None)));
                 }
             }
-            if let Ok(Some(content)) =
-                FORMAT_V3.read_file::<(Identity, FoundingId)>(&*file_system, &job_path)
-            {
-                content.0.check_match(&expected_identity)?;
-                FORMAT.write_file(&*file_system, &job_path, &content)?;
+            for version in SAME_CONTENT_VERSIONS {
+                let format = MetadataFormat { version, ..FORMAT };
+                if let Ok(Some(content)) =
+                    format.read_file::<(Identity, FoundingId)>(&*file_system, &job_path)
+                {
+                    content.0.check_match(&expected_identity)?;
+                    FORMAT.write_file(&*file_system, &job_path, &content)?;
+                }
             }
             match FORMAT.read_file(&*file_system, &job_path) {
                 // The cached cluster map supplies the founding ID.
