@@ -94,9 +94,7 @@ impl Catalog {
             }
             Command::ConfirmLsns(lsns) => {
                 for (tenant_id, lsn) in lsns {
-                    self.modify_tenant(tenant_id, effects, |tenant, _| {
-                        tenant.confirmed_lsn = tenant.confirmed_lsn.max(lsn);
-                    });
+                    self.modify_tenant(tenant_id, effects, |tenant, _| tenant.confirm_lsn(lsn));
                 }
             }
             Command::Configure(settings) => self.settings = settings.into(),
@@ -125,6 +123,9 @@ impl Catalog {
 
     /// Makes the catalog safe to use after the entries that followed it were lost.
     pub fn start_new_history(&mut self, time: Timestamp, effects: &mut Effects) {
+        if self.tenants.values().any(|tenant| tenant.get_required_confirmation().is_some()) {
+            self.sessions.discard_outcomes();
+        }
         self.modify_all_tenants(effects, |tenant, context| tenant.start_new_history(time, context));
     }
 

@@ -11,7 +11,7 @@ use pagefork_protocol::{
 use pagefork_types::{PageBatch, PageRange, Result, SegmentIndex, StageId, ensure};
 use smallvec::SmallVec;
 
-use crate::{RulesVersion, Tenant, tenant::ApplyContext};
+use crate::{RulesVersion, Tenant, recovery_stages::StagedCommit, tenant::ApplyContext};
 
 const MAX_DISCARD_COUNT: usize = 4096;
 /// The event of a commit with more pages reports one range that covers them.
@@ -111,6 +111,10 @@ impl Tenant {
         }
 
         let lsn = self.allocate_lsn();
+        if let Some(stage_id) = stage_id.filter(|_| context.rules_version >= RulesVersion::V4) {
+            let commit = StagedCommit { lsn, stage_id, timeline_id, base_attributes };
+            self.unconfirmed_staged_commits.push(commit);
+        }
         for (index, SegmentPart { discards, stage_id, pages }) in parts {
             self.append_segment_record(
                 index,

@@ -28,6 +28,7 @@ mod placement;
 mod preconditions;
 mod quotas;
 mod recovery;
+mod recovery_stages;
 mod recovery_tail;
 mod replaced_timelines;
 mod retention;

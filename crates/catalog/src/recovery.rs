@@ -29,6 +29,7 @@ impl Tenant {
             }
         }
         let tail = self.replay_tail(common_lsn, surviving_lsn, context);
+        self.unconfirmed_staged_commits.clear();
         self.retention.skip_versions(time.0);
         self.is_token_generation_latest = false;
         self.mark_all_segments_changed();
@@ -54,7 +55,9 @@ impl Tenant {
             let head = ForkPoint {
                 timeline_id: Some(head_timeline_id),
                 lsn,
-                attributes: timeline.get_head_attributes(),
+                attributes: (tail.dropped_commits)
+                    .find_attributes(timeline_id, timeline.get_head_lsn())
+                    .unwrap_or(timeline.get_head_attributes()),
             };
             let new_timeline_id = self.create_timeline(head, context);
             self.purge_branch(timeline_id, context);

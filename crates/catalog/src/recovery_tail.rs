@@ -6,13 +6,17 @@
 //!
 //! Invariant: after the recovery, no branch reads an earlier timeline past the common LSN.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use pagefork_protocol::storage::{MIN_RECOVERED_LSN, SegmentChange};
 use pagefork_types::{Lsn, StageId, TimelineId, Timestamp};
 
 use crate::{
     RulesVersion, Tenant,
+    recovery_stages::DroppedCommits,
     tenant::ApplyContext,
     timelines::{BranchState, ForkPoint},
 };
@@ -23,6 +27,7 @@ pub(crate) struct ReplayedTail {
     lsn_offset: u64,
     /// The copy of each timeline that the tail created or wrote. A copy has no branch.
     copy_ids: BTreeMap<TimelineId, TimelineId>,
+    pub dropped_commits: DroppedCommits,
 }
 
 impl ReplayedTail {
@@ -56,9 +61,11 @@ impl Tenant {
             .flat_map(|(_, segment)| segment.list_records_after(trimmed_lsn))
             .filter_map(|record| Some((record.lsn, Lsn(get_committed_stage(&record.change)?.0))))
             .collect();
+        let can_be_dropped = |lsn| self.unconfirmed_staged_commits.iter().any(|it| it.lsn == lsn);
         let skip_split_stages = |start_lsn| {
             staged_commits.iter().fold(start_lsn, |lsn, (&commit_lsn, &stage_lsn)| {
-                if (stage_lsn..commit_lsn).contains(&lsn) { commit_lsn } else { lsn }
+                let is_split = (stage_lsn..commit_lsn).contains(&lsn);
+                if is_split && !can_be_dropped(commit_lsn) { commit_lsn } else { lsn }
             })
         };
         if rules_version < RulesVersion::V3 {
@@ -115,7 +122,9 @@ impl Tenant {
         surviving_lsn: Lsn,
         context: &mut ApplyContext,
     ) -> ReplayedTail {
-        let mut tail = ReplayedTail { common_lsn, lsn_offset: 0, copy_ids: BTreeMap::new() };
+        let dropped_commits = self.find_dropped_commits(common_lsn);
+        let mut tail =
+            ReplayedTail { common_lsn, lsn_offset: 0, copy_ids: BTreeMap::new(), dropped_commits };
         let timelines = self.timelines.clone();
         for (&id, timeline) in timelines.range(..=TimelineId(common_lsn.0)) {
             if timeline.get_head_lsn() > common_lsn {
@@ -152,7 +161,15 @@ impl Tenant {
 
     /// `end_lsn` is the last of the tail's new LSNs.
     fn replay_records(&mut self, tail: &ReplayedTail, end_lsn: Lsn, context: &mut ApplyContext) {
-        let records = self.take_records_after(tail.common_lsn);
+        let mut records = self.take_records_after(tail.common_lsn);
+        for record in &mut records {
+            if let SegmentChange::Commit { timeline, stage_id, .. } = record.change
+                && tail.dropped_commits.find_attributes(timeline.id, record.lsn).is_some()
+            {
+                let stage_id = stage_id.unwrap_or(StageId(tail.map_lsn(record.lsn).0));
+                Arc::make_mut(record).change = SegmentChange::AbortStage { stage_id };
+            }
+        }
         let committed_stages: BTreeSet<_> = (records.iter())
             .filter_map(|record| Some((record.segment.index, get_committed_stage(&record.change)?)))
             .collect();

@@ -49,6 +49,15 @@ impl ClientSessions {
         })
     }
 
+    /// Makes every earlier request expire, so that no retry reports a commit that a recovery has dropped.
+    pub fn discard_outcomes(&mut self) {
+        *self = Self {
+            generation: self.generation + 2,
+            rotated_at: self.rotated_at,
+            ..Self::default()
+        };
+    }
+
     fn get_stored_outcome(&self, request_id: &RequestId) -> Option<Result<RecordOutcome>> {
         let RequestId { client_id, sequence_number, .. } = request_id;
         let session = self.active.get(client_id).or_else(|| self.idle.get(client_id))?;

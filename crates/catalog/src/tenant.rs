@@ -24,6 +24,7 @@ use crate::{
     nested_names::NameRule,
     pins::Pin,
     quotas::StorageAccount,
+    recovery_stages::StagedCommit,
     retention::RetentionState,
     segments::Segments,
     stages::Stage,
@@ -98,6 +99,9 @@ pub struct Tenant {
     /// At least the sum of `CommitState::count_charged_pages`. It is 0 before `RulesVersion::V3`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub(crate) charged_page_count: usize,
+    /// The staged commits after `confirmed_lsn`, in order. Empty before `RulesVersion::V4`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -146,6 +150,7 @@ impl Tenant {
             created_at: context.now,
             last_lsn: Lsn::ZERO,
             confirmed_lsn: Lsn::ZERO,
+            unconfirmed_staged_commits: Vec::new(),
             usage: TenantUsage::default(),
             storage: StorageAccount::default(),
             lifecycle: Lifecycle::Live,

@@ -44,6 +44,7 @@ pub enum RulesVersion {
     /// - A tenant's history of sizes has a limit.
     /// - A log outage or a shorter retention period postpones the cutoff and the expiry of leases and pins.
     /// - A restorable tenant's leases can be renewed.
+    /// - A forced recovery drops an unconfirmed staged commit that it cannot replay.
     V4,
 }
 

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use pagefork_catalog::Command;
-use pagefork_types::{Lsn, TenantId};
+use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId};
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time};
 
@@ -27,6 +27,18 @@ impl Confirmations {
         if self.pending_lsns.lock().insert(tenant_id, lsn).is_none() {
             self.lsn_added.notify_one();
         }
+    }
+}
+
+impl Partition {
+    /// Must precede the acknowledgement of an applied record, because a forced recovery can drop an
+    /// unconfirmed staged commit and the records that build on it.
+    pub async fn confirm_staged_commits(&self, tenant_id: TenantId) -> Result<()> {
+        let lsn = (self.machine.0.read().catalog.get_tenant(tenant_id))
+            .and_then(|tenant| tenant.get_required_confirmation());
+        let Some(lsn) = lsn else { return Ok(()) };
+        let result = self.group.propose(Command::ConfirmLsns(vec![(tenant_id, lsn)])).await;
+        result.map(drop).map_err(|error| Error::new(ErrorCode::OutcomeUnknown, error.message))
     }
 }
 

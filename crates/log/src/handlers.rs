@@ -183,6 +183,7 @@ pub(crate) async fn append_record(
     let permit = partition.admission.admit_record(&partition.machine, &command).await?;
     let outcome = partition.group.propose(Command::Record(command)).await??;
     drop(permit);
+    partition.confirm_staged_commits(tenant_id).await?;
     if let Some(owner) = release_lock {
         partition.locks.release_lock(owner);
     }

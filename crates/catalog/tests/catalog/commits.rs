@@ -119,3 +119,42 @@ fn refuse_only_the_tenant_with_the_large_backlog() {
         .unwrap();
     fixture.write_branch("main", 1).unwrap();
 }
+
+#[test]
+fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
+    for (is_confirmed, expected_counts) in [(false, [5, 5, 7]), (true, [41, 42, 7])] {
+        let mut fixture = Fixture::new();
+        fixture.write_branch("main", 5).unwrap();
+        fixture.fork_branch("sibling", "main").unwrap();
+        let stage_id = Some(stage_pages(&mut fixture, &[11]));
+        let segment = SegmentKey { tenant_id: TENANT_ID, index: SegmentIndex(1) };
+        let trim =
+            Command::TrimBacklog(vec![TrimPoint { segment, epoch: 0, durable_lsn: Lsn::MAX }]);
+        fixture.catalog.apply_command(trim, &mut fixture.effects).unwrap();
+        let commit = Commit { stage_id, ..fixture.create_commit("main", 40) };
+        let mut command = fixture.create_command(Record::Commit(commit));
+        command.request_id = Some(pagefork_protocol::record::RequestId {
+            client_id: 1,
+            sequence_number: 1,
+            acknowledged_below: 0,
+            generation: 0,
+        });
+        fixture.apply_command(command.clone()).unwrap();
+        if is_confirmed {
+            let lsn = fixture.get_tenant().get_required_confirmation().unwrap();
+            let confirmation = Command::ConfirmLsns(vec![(TENANT_ID, lsn)]);
+            fixture.catalog.apply_command(confirmation, &mut fixture.effects).unwrap();
+        }
+        fixture.fork_branch("child", "main").unwrap();
+        let names = ["main", "child", "sibling"];
+        for (name, page_count) in names.into_iter().zip([41, 42, 7]) {
+            fixture.write_branch(name, page_count).unwrap();
+        }
+
+        fixture.catalog.start_new_history(fixture.catalog.get_time(), &mut fixture.effects);
+        let open_head =
+            |name| fixture.open_snapshot(name, pagefork_protocol::tenant::Position::Head).unwrap();
+        assert_eq!(names.map(|name| open_head(name).attributes.page_count), expected_counts);
+        assert_eq!(fixture.apply_command(command).is_ok(), is_confirmed);
+    }
+}

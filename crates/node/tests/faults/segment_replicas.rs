@@ -1,13 +1,13 @@
 //! Gives the log false or outdated knowledge of a segment's replicas, and checks that no copy is lost.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{ops::Range, path::PathBuf, sync::Arc, time::Duration};
 
 use futures_util::future::join_all;
 use pagefork_client::CommitBuilder;
 use pagefork_log::{GetPartitionStatistics, LogConfig, start_log_node};
 use pagefork_node::start_node;
 use pagefork_protocol::{
-    cluster::{DrainNode, NodeRole, RemoveNode},
+    cluster::{DrainNode, GetPartitionStatus, NodeRole, RemoveNode},
     directory::{DeleteTenant, RestoreTenant},
     record::{Fork, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     retention::{GetRetention, ListReplicas, Retention},
@@ -52,6 +52,8 @@ struct Fixture {
     nodes: TestCluster,
     tenant: TestTenant,
     segment: SegmentKey,
+    /// The log node from whose disk a forced recovery continues.
+    survivor_index: usize,
 }
 
 impl Fixture {
@@ -61,7 +63,12 @@ impl Fixture {
         tenant.write_pages(0..16, 0).await.unwrap();
         time::sleep(SETTLING_DURATION).await;
         let tenant_id = tenant.get_main_address().tenant_id;
-        Self { nodes, tenant, segment: SegmentKey { tenant_id, index: SegmentIndex(0) } }
+        Self {
+            nodes,
+            tenant,
+            segment: SegmentKey { tenant_id, index: SegmentIndex(0) },
+            survivor_index: 0,
+        }
     }
 
     async fn find_node_id(&self, node: &TestNode) -> NodeId {
@@ -103,10 +110,11 @@ impl Fixture {
         self.tenant.client = create_client(&self.nodes.query_host, self.nodes.cluster.clone());
     }
 
-    /// Continues the log from the first node's copy, and empties the other log disks.
+    /// Continues the log from the survivor's copy, and empties the other log disks.
     async fn force_recovery(&mut self, copies: &[DiskCopy]) {
         self.nodes.log_nodes.iter().for_each(|node| node.host.get_disk().wipe_content());
-        self.nodes.log_nodes[0].host.get_disk().restore_copy(&copies[0]);
+        let index = self.survivor_index;
+        self.nodes.log_nodes[index].host.get_disk().restore_copy(&copies[index]);
         self.restart_log_nodes(LogConfig {
             adjust_replication: Arc::new(|config| config.force_recovery = Some(Vec::new())),
             ..LogConfig::default()
@@ -136,6 +144,26 @@ impl Fixture {
         time::sleep(SETTLING_DURATION).await;
     }
 
+    /// Writes the commit's record to the leader's disk alone, and makes the leader the survivor.
+    async fn commit_on_isolated_leader(&mut self, commit: CommitBuilder) {
+        let request =
+            GetPartitionStatus { partition_id: self.segment.tenant_id.get_partition_id() };
+        wait_until("the leader responds", async || {
+            self.survivor_index = (self.survivor_index + 1) % self.nodes.log_nodes.len();
+            let node_id = self.find_node_id(&self.nodes.log_nodes[self.survivor_index]).await;
+            self.nodes.cluster.send_to_node(node_id, &request).await.is_ok()
+        })
+        .await;
+        for (index, node) in self.nodes.log_nodes.iter().enumerate() {
+            if index != self.survivor_index {
+                node.host.crash_process();
+            }
+        }
+        let attributes = TimelineAttributes { page_count: self.tenant.page_count, engine_tag: 0 };
+        assert!(commit.commit(attributes, None).await.is_err());
+    }
+
+    /// The commit is confirmed, so its replacement takes old copies of every log disk.
     async fn recover_superseded_staged_commit(&mut self) {
         let commit = self.stage_pages().await;
         // The chunks leave the backlog, so that the recovery cannot replay the commit.
@@ -169,10 +197,14 @@ impl Fixture {
 
     /// Writes version 1 of so many pages that the first ones are staged.
     async fn stage_pages(&self) -> CommitBuilder {
+        self.stage_page_range(0..(2 * MAX_RECORD_PAGE_BYTES / 4096) as u32, 1).await
+    }
+
+    async fn stage_page_range(&self, pages: Range<u32>, version: u32) -> CommitBuilder {
         let base = self.tenant.open_head().await.unwrap();
         let mut commit = CommitBuilder::new(base, Principal::Admin, Vec::new());
-        for page_number in 0..(2 * MAX_RECORD_PAGE_BYTES / 4096) as u32 {
-            commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+        for page_number in pages {
+            commit.write_page(page_number, generate_page(page_number, version)).await.unwrap();
         }
         commit
     }
@@ -240,8 +272,10 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
             fixture.tenant.write_pages(0..1, 1).await.unwrap();
             fixture.tenant.fork_branch("late").await.unwrap();
             fixture.tenant.write_pages(1..2, 2).await.unwrap();
-            let staged_page_count = (MAX_RECORD_PAGE_BYTES / 4096) as u32;
-            fixture.tenant.write_pages(16..16 + staged_page_count, 4).await.unwrap();
+            let staged_pages = 16..16 + (MAX_RECORD_PAGE_BYTES / 4096) as u32;
+            let commit = fixture.stage_page_range(staged_pages.clone(), 4).await;
+            fixture.commit_on_isolated_leader(commit).await;
+            fixture.tenant.set_versions(staged_pages, 4);
             time::sleep(Duration::from_secs(1)).await;
             let surviving_disks = fixture.copy_log_disks();
 
@@ -309,9 +343,7 @@ fn replay_a_superseded_commit_whose_chunks_are_confirmed() {
         fixture.nodes.storage_nodes[1..].iter().for_each(|node| node.host.crash_process());
         let commit = fixture.stage_pages().await;
         let common_disks = fixture.begin_superseded_entries().await;
-        let attributes =
-            TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
-        commit.commit(attributes, None).await.unwrap();
+        fixture.commit_on_isolated_leader(commit).await;
         fixture.recover_superseded_entries(&common_disks).await;
         fixture.check_versions("main", &[1, 1, 1]).await;
     });
@@ -380,17 +412,21 @@ fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the recovered tenant is fenced")]
-fn expect_failure_superseded_staged_commit_fences_its_tenant() {
+fn drop_a_superseded_commit_whose_chunks_have_left_the_backlog() {
     run_simulation(1, async |simulation| {
         let mut fixture = Fixture::start(&simulation).await;
-        fixture.recover_superseded_staged_commit().await;
-        let snapshot = fixture.tenant.open_head().await.unwrap();
-        if let Err(error) = snapshot.read_page_uncached(0).await {
-            assert!(!error.message.contains("diverged"), "the recovered tenant is fenced: {error}");
-        }
+        let commit = fixture.stage_pages().await;
+        time::sleep(Duration::from_secs(20)).await;
+        let common_disks = fixture.begin_superseded_entries().await;
+        fixture.commit_on_isolated_leader(commit).await;
+        fixture.recover_superseded_entries(&common_disks).await;
+        fixture.check_versions("main", &[0, 0, 0]).await;
+        fixture.tenant.write_pages(0..1, 3).await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        fixture.compact_replicas().await;
+        fixture.check_versions("main", &[3, 0, 0]).await;
+        assert_eq!(fixture.count_segments().await.degraded_count, 0);
     });
 }
 

@@ -74,8 +74,12 @@ impl TestTenant {
         commit
             .commit(TimelineAttributes { page_count: self.page_count, engine_tag: 0 }, None)
             .await?;
-        self.versions.extend(pages.map(|page_number| (page_number, version)));
+        self.set_versions(pages, version);
         Ok(())
+    }
+
+    pub fn set_versions(&mut self, pages: Range<PageNumber>, version: u32) {
+        self.versions.extend(pages.map(|page_number| (page_number, version)));
     }
 
     pub async fn write_pages(&mut self, pages: Range<PageNumber>, version: u32) -> Result<()> {

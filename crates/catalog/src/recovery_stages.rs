@@ -1,0 +1,63 @@
+//! Drops the staged commits that a forced recovery can neither prove committed nor replay.
+//!
+//! Their chunks have left the backlog, and if a later leader superseded the commit, storage nodes have
+//! discarded them too.
+//!
+//! Invariant: a leader acknowledges a staged commit, or a later record of its tenant, only after a majority
+//! holds the commit's confirmation. To a survivor without that entry, they are among the lost entries.
+
+use std::collections::BTreeMap;
+
+use pagefork_protocol::tenant::TimelineAttributes;
+use pagefork_types::{Lsn, StageId, TimelineId};
+use serde::{Deserialize, Serialize};
+
+use crate::Tenant;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct StagedCommit {
+    pub lsn: Lsn,
+    pub stage_id: StageId,
+    pub timeline_id: TimelineId,
+    pub base_attributes: TimelineAttributes,
+}
+
+/// Each timeline that loses commits: the LSN from which it does, and its attributes before that.
+pub(crate) struct DroppedCommits(BTreeMap<TimelineId, (Lsn, TimelineAttributes)>);
+
+impl DroppedCommits {
+    /// Returns the attributes that the position has instead, if it contains a dropped commit.
+    pub fn find_attributes(&self, timeline_id: TimelineId, lsn: Lsn) -> Option<TimelineAttributes> {
+        let &(first_lsn, attributes) = self.0.get(&timeline_id)?;
+        (lsn >= first_lsn).then_some(attributes)
+    }
+}
+
+impl Tenant {
+    pub(crate) fn confirm_lsn(&mut self, lsn: Lsn) {
+        self.confirmed_lsn = self.confirmed_lsn.max(lsn);
+        self.unconfirmed_staged_commits.retain(|commit| commit.lsn > lsn);
+    }
+
+    /// Returns the LSN that must be confirmed before a record of the tenant is acknowledged.
+    pub fn get_required_confirmation(&self) -> Option<Lsn> {
+        (!self.unconfirmed_staged_commits.is_empty()).then_some(self.last_lsn)
+    }
+
+    /// Returns the commits whose stages span `common_lsn`, with the commits that build on them.
+    pub(crate) fn find_dropped_commits(&self, common_lsn: Lsn) -> DroppedCommits {
+        let mut dropped = DroppedCommits(BTreeMap::new());
+        for commit in &self.unconfirmed_staged_commits {
+            if (Lsn(commit.stage_id.0)..commit.lsn).contains(&common_lsn) {
+                dropped.0.entry(commit.timeline_id).or_insert((commit.lsn, commit.base_attributes));
+            }
+        }
+        for (&id, timeline) in self.timelines.range(TimelineId(common_lsn.0 + 1)..) {
+            let link = timeline.link;
+            let attributes =
+                link.parent_id.and_then(|it| dropped.find_attributes(it, link.fork_lsn));
+            dropped.0.extend(attributes.map(|attributes| (id, (Lsn::ZERO, attributes))));
+        }
+        dropped
+    }
+}
