@@ -7,11 +7,11 @@
 **Fix.** A segment's target that is draining or full is not counted, so the move is cancelled or gets another target. Without another it stays,
 and is kept if it completes. A log target that is draining and not ready counts as failed.
 
-**Left.** A target that is too small, but not above 85%, is left only when it is drained.
+**Later, for small storage nodes.** A node below 85% that refuses a copy for its size counts as full until that copy would fit. Meanwhile it takes no smaller segment either.
+`finish_a_drain_beside_a_small_storage_target` shows it.
 
 **Later, for log nodes.** Heartbeats report low space, and the map records it. Such a node is the last choice for a replacement and no choice for balancing, and a move leaves it
 once another node can take its place. `finish_a_drain_beside_a_small_log_target` shows it.
 
 **Tests.** `placement::replace_a_target_that_is_draining_or_full` in `crates/catalog`, and `moves::leave_a_drained_log_target_that_is_low_on_space`
 in `crates/node`. Both failed before the fix.
-`expect_failure_small_storage_target_blocks_a_drain` shows the open case.

@@ -15,6 +15,4 @@ A staged commit is replayed with its confirmed chunks while those are in the bac
 
 **Cost.** An unconfirmed commit that was not superseded is now replayed in those cases too, and its reads fail if the base has been collected.
 
-**Not covered.** A staged commit cannot be replayed once a record after its stage's beginning has been trimmed. If it was superseded, its tenant is fenced or corrupt.
-`accept_commits_of_other_tenants_if_a_recovery_fences_a_segment` builds that state. Dropping such a commit instead would lose it when it was acknowledged.
-`expect_failure_superseded_staged_commit_fences_its_tenant` shows the fence. No test shows the corruption.
+**Later.** A staged commit whose chunks have been trimmed is [dropped unless it is confirmed](bug-superseded-staged-commit-fences-its-tenant.md).

@@ -71,7 +71,8 @@ pub(crate) struct LoadTracker {
     /// The consecutive updates in which a partition had less than half of its published rate.
     low_rate_update_counts: BTreeMap<PartitionId, u32>,
     page_read_counts: Counters<NodeId>,
-    /// 1 for a log node that is low on space, and 0 for any other log node.
+    /// Whether each log or storage node has too little space to be a move's target.
+    low_space_flags: BTreeMap<NodeId, bool>,
     disk_shares: BTreeMap<NodeId, f64>,
 }
 
@@ -79,12 +80,18 @@ impl LoadTracker {
     pub fn record_load(&mut self, node_id: NodeId, load: NodeLoad, now: Instant) {
         match load {
             NodeLoad::Log { request_counts, is_space_low } => {
-                self.disk_shares.insert(node_id, is_space_low.into());
+                self.low_space_flags.insert(node_id, is_space_low);
                 for (partition_id, count) in request_counts {
                     self.request_counts.record_count((partition_id, node_id), count, now);
                 }
             }
-            NodeLoad::Storage { used_bytes, available_bytes, page_read_count } => {
+            NodeLoad::Storage {
+                used_bytes,
+                available_bytes,
+                lacks_move_space,
+                page_read_count,
+            } => {
+                self.low_space_flags.insert(node_id, lacks_move_space);
                 let capacity_bytes = used_bytes.saturating_add(available_bytes).max(1);
                 self.disk_shares.insert(node_id, used_bytes as f64 / capacity_bytes as f64);
                 self.page_read_counts.record_count(node_id, page_read_count, now);
@@ -102,11 +109,14 @@ impl LoadTracker {
             offloaded_percents = self.plan_offloading(map);
         }
         for NodeInfo { id: node_id, assignment, .. } in &map.nodes {
-            let Some(&disk_share) = self.disk_shares.get(node_id) else { continue };
+            let Some(&is_space_low) = self.low_space_flags.get(node_id) else { continue };
+            let disk_share = self.disk_shares.get(node_id).copied().unwrap_or_default();
             let limit = if assignment.is_disk_full { NOT_FULL_DISK_SHARE } else { FULL_DISK_SHARE };
             let old_values = (assignment.is_disk_full, assignment.offloaded_percent);
-            let new_values @ (is_disk_full, offloaded_percent) =
-                (disk_share > limit, *offloaded_percents.get(node_id).unwrap_or(&old_values.1));
+            let new_values @ (is_disk_full, offloaded_percent) = (
+                is_space_low || disk_share > limit,
+                *offloaded_percents.get(node_id).unwrap_or(&old_values.1),
+            );
             if new_values != old_values {
                 let node_id = *node_id;
                 changes.push(LoadChange::StorageNode { node_id, is_disk_full, offloaded_percent });
@@ -230,7 +240,12 @@ mod tests {
                     let (used_bytes, page_read_count) =
                         if id == 2 { (used_bytes, self.counts[1]) } else { (30, 0) };
                     let available_bytes = 100 - used_bytes;
-                    let load = NodeLoad::Storage { used_bytes, available_bytes, page_read_count };
+                    let load = NodeLoad::Storage {
+                        used_bytes,
+                        available_bytes,
+                        lacks_move_space: false,
+                        page_read_count,
+                    };
                     self.tracker.record_load(NodeId(id), load, now);
                 }
                 for change in self.tracker.list_changes(self.fixture.get_map(), self.check_count) {

@@ -275,7 +275,7 @@ define_request!(190, GetCachedMap => Option<Arc<ClusterMap>>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum NodeLoad {
     Log { request_counts: Vec<(PartitionId, u64)>, is_space_low: bool },
-    Storage { used_bytes: u64, available_bytes: u64, page_read_count: u64 },
+    Storage { used_bytes: u64, available_bytes: u64, lacks_move_space: bool, page_read_count: u64 },
 }
 
 /// Marks the node as unreachable without waiting for the failure timeout.

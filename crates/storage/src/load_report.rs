@@ -15,6 +15,7 @@ impl Node {
                 .disk_space
                 .get_available_bytes()
                 .saturating_sub(node.store.get_unflushed_bytes()),
+            lacks_move_space: node.lacks_move_space(),
             page_read_count: node.counters.page_read_count.load(Ordering::Relaxed),
         });
     }

@@ -46,6 +46,8 @@ pub(crate) struct Repairs {
     active_segments: Mutex<BTreeSet<SegmentKey>>,
     /// The size of each running copy for a move.
     reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
+    /// The size of the last copy for a move that did not fit by itself, until it would fit.
+    refused_copy_bytes: Mutex<Option<u64>>,
     slots: Semaphore,
     manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
@@ -61,6 +63,7 @@ impl Repairs {
             active_segments: Mutex::default(),
             reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
+            refused_copy_bytes: Mutex::default(),
             slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
         }
@@ -228,7 +231,18 @@ impl Node {
             reservations.insert(key, copy_bytes);
             reservations.values().copied().fold(0, u64::saturating_add)
         };
-        self.check_unrationed_space(reserved_bytes).await
+        let result = self.check_unrationed_space(reserved_bytes).await;
+        if self.check_measured_space(copy_bytes).is_err() {
+            *self.repairs.refused_copy_bytes.lock() = Some(copy_bytes);
+        }
+        result
+    }
+
+    /// Returns whether the last copy that was refused for its size still does not fit.
+    pub fn lacks_move_space(&self) -> bool {
+        let mut refused_bytes = self.repairs.refused_copy_bytes.lock();
+        refused_bytes.take_if(|bytes| self.check_measured_space(*bytes).is_ok());
+        refused_bytes.is_some()
     }
 
     /// Returns a synced and verified copy of the source's durable state. It reuses the objects of

@@ -154,10 +154,8 @@ fn finish_a_drain_beside_a_small_log_target() {
     });
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "the drain has not ended")]
-fn expect_failure_small_storage_target_blocks_a_drain() {
+fn finish_a_drain_beside_a_small_storage_target() {
     run_simulation(0, async |simulation| {
         let (cluster, mut tenant) = start_with_tenant(&simulation).await;
         // The segment has 8 MiB.

@@ -431,6 +431,25 @@ fn drop_a_superseded_commit_whose_chunks_have_left_the_backlog() {
 }
 
 #[test]
+fn keep_an_acknowledged_staged_commit_in_a_recovery() {
+    run_simulation(1, async |simulation| {
+        let mut fixture = Fixture::start(&simulation).await;
+        let confirmation_interval = Duration::from_secs(3600);
+        fixture
+            .restart_log_nodes(LogConfig { confirmation_interval, ..LogConfig::default() })
+            .await;
+        let commit = fixture.stage_pages().await;
+        time::sleep(Duration::from_secs(30)).await;
+        let attributes =
+            TimelineAttributes { page_count: fixture.tenant.page_count, engine_tag: 0 };
+        commit.commit(attributes, None).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        fixture.force_recovery(&fixture.copy_log_disks()).await;
+        fixture.check_versions("main", &[1, 1, 1]).await;
+    });
+}
+
+#[test]
 fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
     for is_restored in [true, false] {
         run_simulation(1, async |simulation| {
