@@ -20,7 +20,7 @@ use pagefork_protocol::{
 };
 use pagefork_simulated_platform::{DiskCopy, DiskOperation, Simulation, run_simulation};
 use pagefork_storage::admin::CompactEverything;
-use pagefork_types::{Lsn, NodeId, SegmentIndex, SegmentKey};
+use pagefork_types::{ErrorCode, Lsn, NodeId, SegmentIndex, SegmentKey};
 use tokio::{
     sync::watch,
     time::{self, Instant},
@@ -33,6 +33,8 @@ use crate::{
 
 /// Covers a flush, the trim of the backlog and several sweeps.
 const SETTLING_DURATION: Duration = Duration::from_secs(60);
+/// Fills the commit's own record and five chunks exactly, so that `CommitBuilder::commit` sends no chunk.
+const STAGED_PAGE_COUNT: u32 = 240 + 5 * 64;
 
 async fn wait_until(description: &str, mut condition: impl AsyncFnMut() -> bool) {
     let deadline = Instant::now() + RECOVERY_TIMEOUT;
@@ -148,6 +150,9 @@ impl Fixture {
     async fn commit_on_isolated_leader(&mut self, commit: CommitBuilder) {
         let request =
             GetPartitionStatus { partition_id: self.segment.tenant_id.get_partition_id() };
+        // The chunks must be acknowledged, and the client must know the leader.
+        time::sleep(Duration::from_secs(1)).await;
+        self.nodes.cluster.query_partition(request.partition_id, &request).await.unwrap();
         wait_until("the leader responds", async || {
             self.survivor_index = (self.survivor_index + 1) % self.nodes.log_nodes.len();
             let node_id = self.find_node_id(&self.nodes.log_nodes[self.survivor_index]).await;
@@ -160,12 +165,13 @@ impl Fixture {
             }
         }
         let attributes = TimelineAttributes { page_count: self.tenant.page_count, engine_tag: 0 };
-        assert!(commit.commit(attributes, None).await.is_err());
+        let error = commit.commit(attributes, None).await.err().unwrap();
+        assert_eq!(error.code, ErrorCode::OutcomeUnknown, "{error}");
     }
 
     /// The commit is confirmed, so its replacement takes old copies of every log disk.
     async fn recover_superseded_staged_commit(&mut self) {
-        let commit = self.stage_pages().await;
+        let commit = self.stage_page_range(0..(2 * MAX_RECORD_PAGE_BYTES / 4096) as u32, 1).await;
         // The chunks leave the backlog, so that the recovery cannot replay the commit.
         time::sleep(Duration::from_secs(20)).await;
         let common_disks = self.begin_superseded_entries().await;
@@ -197,7 +203,7 @@ impl Fixture {
 
     /// Writes version 1 of so many pages that the first ones are staged.
     async fn stage_pages(&self) -> CommitBuilder {
-        self.stage_page_range(0..(2 * MAX_RECORD_PAGE_BYTES / 4096) as u32, 1).await
+        self.stage_page_range(0..STAGED_PAGE_COUNT, 1).await
     }
 
     async fn stage_page_range(&self, pages: Range<u32>, version: u32) -> CommitBuilder {
@@ -272,7 +278,7 @@ fn recover_from_a_log_whose_last_entries_were_superseded() {
             fixture.tenant.write_pages(0..1, 1).await.unwrap();
             fixture.tenant.fork_branch("late").await.unwrap();
             fixture.tenant.write_pages(1..2, 2).await.unwrap();
-            let staged_pages = 16..16 + (MAX_RECORD_PAGE_BYTES / 4096) as u32;
+            let staged_pages = 16..16 + STAGED_PAGE_COUNT;
             let commit = fixture.stage_page_range(staged_pages.clone(), 4).await;
             fixture.commit_on_isolated_leader(commit).await;
             fixture.tenant.set_versions(staged_pages, 4);
