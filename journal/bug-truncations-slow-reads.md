@@ -6,7 +6,8 @@ quiet tenant's slowest page read beside it 70 to 230 ms instead of 15 ms.
 **Cause.** For each page, `find_discard` compared every discard after the page's version.
 
 **Fix.** Each timeline's discards form groups of 64 and of 4,096, each with the union of its pages. A search skips a group that lacks the
-page, so it compares fewer than 200 of 100,000. The groups are built when a root block is decoded, so the format is unchanged.
+page, so it compares fewer than 200 of 100,000. The groups are built when a root block is decoded, so the format is unchanged. The tester's script then measured exports
+of 0.30 to 0.38 s after the truncations, and 0.19 to 0.63 s before them, in a development build on a busy machine.
 
 **Rejected options.** One union per layer fails for a page that a single old discard covers, as after a `VACUUM`. A map from each page to its
 newest discard answers only reads at the head.

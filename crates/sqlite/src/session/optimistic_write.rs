@@ -24,7 +24,10 @@ impl Session {
             may_have_returning_clause(sql) || self.state.settings.0.contains_key("count_changes");
         let is_plain =
             self.position == Position::Head && self.connection.is_none() && self.is_autocommit();
-        if may_return_rows || !is_plain || self.is_cancelled {
+        // SQLite would ignore the interrupt at the guess's deadline, and use the part of the schema
+        // that it has parsed.
+        let ignores_schema_errors = self.state.settings.0.contains_key("writable_schema");
+        if may_return_rows || ignores_schema_errors || !is_plain || self.is_cancelled {
             return None;
         }
         self.guessed_head = Some(self.engine.0.client.guess_head(&self.branch)?);

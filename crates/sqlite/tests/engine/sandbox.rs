@@ -242,3 +242,39 @@ async fn visit_no_row_whose_value_cannot_be_allocated() {
     );
     assert!(rows.is_empty());
 }
+
+/// Creates the table `users`, whose index follows `table_count` other tables in the schema.
+async fn create_late_index(store: &TestStore, table_count: usize) {
+    let columns = String::from_iter((0..200).map(|index| format!("c{index} DEFAULT '', ")));
+    let tables = (0..table_count).map(|index| format!("CREATE TABLE t{index}({columns} c);"));
+    let script = format!(
+        "BEGIN; CREATE TABLE users(email); {} CREATE INDEX by_email ON users(email); COMMIT",
+        String::from_iter(tables)
+    );
+    run_script(&mut store.open_session("main"), &script).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_indexes_current_with_a_writable_schema() {
+    let store = TestStore::start().await;
+    create_late_index(&store, 1000).await;
+    let session = &mut store.open_session("main");
+    run_script(session, "PRAGMA writable_schema = ON").await;
+    for _ in 0..3 {
+        query(session, "INSERT INTO users VALUES ('a')").await;
+    }
+    assert_eq!(query(&mut store.open_session("main"), "PRAGMA integrity_check(users)").await, "ok");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn discard_the_schema_of_a_load_whose_read_failed() {
+    let store = TestStore::start().await;
+    create_late_index(&store, 200).await;
+    let session = &mut store.open_cold_session("main");
+    store.get_state().first_unreadable_page = Some(300);
+    run_script(session, "PRAGMA writable_schema = ON; BEGIN").await;
+    assert_eq!(get_error_code(session, "SELECT * FROM users").await, "PositionNotRetained");
+    store.get_state().first_unreadable_page = None;
+    query(session, "INSERT INTO users VALUES ('a')").await;
+    assert_eq!(query(session, "SELECT email FROM users INDEXED BY by_email").await, "a");
+}
