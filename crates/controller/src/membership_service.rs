@@ -57,7 +57,10 @@ impl Controller {
         // A deposed leader that kept accepting heartbeats would hide the nodes from its successor.
         self.group.confirm_leadership().await?;
         self.upgrade_cluster(&request).await?;
-        let node_id = self.register_node(&request).await?;
+        let node_id = match self.register_node(&request).await {
+            Ok(node_id) => node_id,
+            Err(error) => return self.create_removal_update(&request).map(Some).ok_or(error),
+        };
         self.record_upgraded_node(node_id, &request).await?;
         self.missed_check_counts.lock().remove(&node_id);
         if let Some(load) = request.load {
@@ -71,6 +74,27 @@ impl Controller {
         // A map without the cluster's founding ID may be another cluster's, so it is replaced whole.
         let has_founding_id = request.founding_id == membership.get_map().founding_id;
         Ok(membership.create_map_update(if has_founding_id { version } else { 0 }))
+    }
+
+    /// Returns the map for a query node that was removed between two heartbeats, so that it fails its health check.
+    fn create_removal_update(&self, request: &SendHeartbeat) -> Option<MapUpdate> {
+        let membership = &self.state_machine.read_state().membership;
+        let map = membership.get_map();
+        let is_removed = request.descriptor.role == NodeRole::Query
+            && request.known_node_id.is_some()
+            && map.founding_id.is_final()
+            && request.founding_id == map.founding_id
+            && request.known_map_version < map.version
+            && membership.find_node(&request.descriptor.address).is_none();
+        let is_forgotten = request.known_node_id.is_some_and(|id| {
+            membership.has_forgotten_node(
+                id,
+                &request.descriptor.address,
+                request.known_map_version,
+            )
+        });
+        (is_removed && !is_forgotten)
+            .then(|| membership.create_map_update(request.known_map_version))?
     }
 
     /// Delays a response that every node waits for, until shortly after `change` or for at most the

@@ -5,10 +5,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
 };
 
 use pagefork_types::TenantId;
@@ -19,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 pub enum ConnectionOwner {
     Admin,
     Tenant(TenantId),
-    /// All connections that have presented no valid token, whatever their addresses.
+    /// All connections whose last request had no valid token, whatever their addresses.
     Unauthenticated,
 }
 
@@ -65,7 +62,7 @@ pub struct ConnectionSlot {
     table: Arc<ConnectionTable>,
     id: u64,
     eviction: CancellationToken,
-    is_authenticated: AtomicBool,
+    owner: Mutex<ConnectionOwner>,
 }
 
 impl ConnectionTable {
@@ -80,8 +77,7 @@ impl ConnectionTable {
 
     /// Adds the connection that has `slot` in another table. Either table can then displace it.
     pub fn add_existing_connection(self: &Arc<Self>, slot: &ConnectionSlot) -> Arc<ConnectionSlot> {
-        let owner = slot.table.state.lock().owners.get(&slot.id).copied();
-        self.add_slot(owner.unwrap_or(ConnectionOwner::Unauthenticated), slot.eviction.clone())
+        self.add_slot(slot.get_owner(), slot.eviction.clone())
     }
 
     fn add_slot(
@@ -99,22 +95,19 @@ impl ConnectionTable {
         state.next_id += 1;
         let id = state.next_id;
         state.add_entry(id, owner, eviction.clone());
-        Arc::new(ConnectionSlot {
-            table: self.clone(),
-            id,
-            eviction,
-            is_authenticated: (owner != ConnectionOwner::Unauthenticated).into(),
-        })
+        Arc::new(ConnectionSlot { table: self.clone(), id, eviction, owner: owner.into() })
     }
 }
 
 impl ConnectionSlot {
-    pub fn is_authenticated(&self) -> bool {
-        self.is_authenticated.load(Relaxed)
+    pub fn get_owner(&self) -> ConnectionOwner {
+        *self.owner.lock()
     }
 
     pub fn set_owner(&self, owner: ConnectionOwner) {
-        self.is_authenticated.store(true, Relaxed);
+        if std::mem::replace(&mut *self.owner.lock(), owner) == owner {
+            return;
+        }
         let mut state = self.table.state.lock();
         if let Some(eviction) = state.remove_entry(self.id) {
             state.add_entry(self.id, owner, eviction);

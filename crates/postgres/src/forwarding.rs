@@ -19,6 +19,7 @@ use tokio::{
     sync::{Mutex as AsyncMutex, Notify},
     time,
 };
+use tokio_util::task::TaskTracker;
 
 use crate::{
     Service,
@@ -63,7 +64,7 @@ define_request!(426, WatchSession => ());
 
 /// The sessions that other nodes forward to this one.
 #[derive(Default)]
-pub struct ForwardedSessions(Mutex<FxHashMap<SessionId, Arc<ForwardedSession>>>);
+pub struct ForwardedSessions(Mutex<FxHashMap<SessionId, Arc<ForwardedSession>>>, TaskTracker);
 
 /// The client's end of an in-memory connection.
 struct ForwardedSession {
@@ -84,6 +85,11 @@ impl Drop for DisconnectGuard<'_> {
 }
 
 impl ForwardedSessions {
+    pub async fn wait_until_ended(&self) {
+        self.1.close();
+        self.1.wait().await;
+    }
+
     fn get_session(&self, id: SessionId) -> Result<Arc<ForwardedSession>> {
         let session = self.0.lock().get(&id).cloned();
         session.ok_or_else(|| error!(Unavailable, "the forwarded session has expired"))
@@ -143,10 +149,11 @@ fn accept_session(service: Arc<Service>, id: SessionId, request: SessionRequest)
             session.disconnect.notified().await;
             time::sleep(PROBE_INTERVAL).await;
         };
+        let serve = serve_session(&service, Box::new(server_end), request);
         tokio::select! {
             biased;
             () = wait_for_expiry() => {}
-            () = serve_session(&service, Box::new(server_end), request) => {
+            () = service.forwarded_sessions.1.track_future(serve) => {
                 // The last responses may still be unread.
                 wait_for_expiry().await;
             }

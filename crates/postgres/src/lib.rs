@@ -156,6 +156,11 @@ impl PostgresService {
         self.0.registry.stop_instances().await;
     }
 
+    /// Waits until no other query node forwards a session to this one.
+    pub async fn wait_for_forwarded_sessions(&self) {
+        self.0.forwarded_sessions.wait_until_ended().await;
+    }
+
     /// Waits for the stop of each instance that would lose unlogged rows if the node exited.
     pub async fn wait_for_unlogged_data(&self) {
         self.0.registry.wait_for_unlogged_data().await;

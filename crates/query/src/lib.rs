@@ -130,6 +130,7 @@ pub async fn start_query_node(
         http_metrics,
     );
     let state = RestState {
+        initial_url: rest::get_published_url(&cluster.get_map(), &address).map(str::to_owned),
         environment,
         cluster: cluster.clone(),
         address,

@@ -68,9 +68,8 @@ impl<S: AsyncRead + Unpin> AsyncRead for LimitedInput<S> {
         let Self { stream, allowance, slot, long_headers, long_header_slot } = self.get_mut();
         let allowed_bytes = allowance.0.load(Relaxed);
         // Checked before the read, so that a body that arrives together with its header does not count.
-        let has_new_owner = long_header_slot
-            .take_if(|it| it.is_authenticated() != slot.is_authenticated())
-            .is_some();
+        let has_new_owner =
+            long_header_slot.take_if(|it| it.get_owner() != slot.get_owner()).is_some();
         if allowed_bytes == 0 || has_new_owner {
             long_header_slot.get_or_insert_with(|| long_headers.add_existing_connection(slot));
         }

@@ -1,6 +1,6 @@
 //! Whether a load balancer should send clients to the node.
 //!
-//! Readiness reverts only when the node drains or stops, or its cluster has been rebuilt: an outage of a log
+//! Readiness reverts only when the node drains, stops or is removed, or its cluster has been rebuilt: an outage of a log
 //! partition affects many query nodes alike, and must not make a load balancer remove them all.
 
 use std::time::Duration;
@@ -39,16 +39,23 @@ impl Readiness {
         readiness
     }
 
-    /// Fails with the reason why the node should receive no clients.
-    pub async fn check_is_ready(&self) -> Result<()> {
+    /// Fails if the node is stopping, draining or removed.
+    pub fn check_is_in_service(&self) -> Result<()> {
         ensure!(!self.stopping.is_cancelled(), Unavailable, "the node is stopping");
         let node = self.cluster.get_map().find_node(&self.address).map(|node| node.assignment);
+        ensure!(node.is_some(), Unavailable, "the node has been removed from the cluster");
         ensure!(!node.is_some_and(|it| it.is_draining), Unavailable, "the node is draining");
+        Ok(())
+    }
+
+    /// Fails with the reason why the node should receive no clients.
+    pub async fn check_is_ready(&self) -> Result<()> {
         ensure!(
             !self.cluster.is_superseded(),
             Unavailable,
             "the node belongs to a former cluster; restart it on an empty data directory"
         );
+        self.check_is_in_service()?;
         let mut probe_result = self.probe_result.clone();
         let _ =
             tokio::time::timeout(PROBE_WAIT_TIMEOUT, probe_result.wait_for(Result::is_ok)).await;

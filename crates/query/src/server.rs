@@ -163,17 +163,17 @@ impl HttpServer {
         }
     }
 
-    /// Assigns a connection to the first caller that presents a token of this cluster on it.
-    async fn identify_owner(&self, slot: &ConnectionSlot, headers: &HeaderMap) {
+    /// A connection belongs to the caller of its latest request, because a proxy reuses it for several tenants.
+    async fn identify_owner(&self, headers: &HeaderMap) -> ConnectionOwner {
         let authorization = headers.get(header::AUTHORIZATION);
-        if let Some(token) = authorization.and_then(|value| parse_bearer_token(value.as_bytes())) {
-            match self.authenticator.identify_actor(token).await {
-                Some(Actor::Admin { .. }) => slot.set_owner(ConnectionOwner::Admin),
-                Some(Actor::Token { tenant_id, .. }) => {
-                    slot.set_owner(ConnectionOwner::Tenant(tenant_id))
-                }
-                None => {}
-            }
+        let Some(token) = authorization.and_then(|value| parse_bearer_token(value.as_bytes()))
+        else {
+            return ConnectionOwner::Unauthenticated;
+        };
+        match self.authenticator.identify_actor(token).await {
+            Some(Actor::Admin { .. }) => ConnectionOwner::Admin,
+            Some(Actor::Token { tenant_id, .. }) => ConnectionOwner::Tenant(tenant_id),
+            None => ConnectionOwner::Unauthenticated,
         }
     }
 }
@@ -221,13 +221,12 @@ async fn serve_connection(
         }
         let request = request.map(|body| Body::new(TimeoutBody::new(STALL_TIMEOUT, body)));
         async move {
-            if !slot.is_authenticated() {
-                Box::pin(server.identify_owner(slot, request.headers())).await;
-            }
+            slot.set_owner(server.identify_owner(request.headers()).await);
             let is_http_10 = request.version() == Version::HTTP_10;
             let mut response = match HranaService::serves_path(request.uri().path()) {
                 true => server.hrana.handle_request(request).await,
                 false => {
+                    let request = crate::rest::expand_slash_substitutes(request);
                     router.clone().oneshot(request).await.unwrap_or_else(|never| match never {})
                 }
             };

@@ -53,6 +53,7 @@ impl QueryNode {
         closing.cancel();
         let wait_until_idle = async {
             connections.wait().await;
+            self.postgres.wait_for_forwarded_sessions().await;
             sql_work.wait().await;
         };
         if time::timeout(REQUEST_TIMEOUT, wait_until_idle).await.is_err() {

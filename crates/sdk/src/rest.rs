@@ -233,6 +233,8 @@ pub(crate) fn format_tenant_path(tenant: &str, suffix: &str) -> String {
 
 pub(crate) fn format_branch_path(tenant: &str, branch: &str, suffix: &str) -> String {
     let (tenant, branch) = (encode_path_segment(tenant), encode_path_segment(branch));
+    // A proxy may decode `%2F`. The server refuses `%7E`, so an invalid name selects no other branch.
+    let branch = branch.to_string().replace('~', "%7E").replace("%2F", "~");
     format!("/v1/tenants/{tenant}/branches/{branch}{suffix}")
 }
 

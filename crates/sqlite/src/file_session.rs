@@ -146,6 +146,10 @@ impl FileSession {
         None
     }
 
+    pub fn has_transaction(&self) -> bool {
+        self.transaction.is_some()
+    }
+
     pub fn has_lock_request(&self) -> bool {
         self.lock_request.is_some()
     }

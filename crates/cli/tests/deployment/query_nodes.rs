@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Value};
+use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Method, Value};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 
 use crate::support::*;
@@ -76,4 +76,40 @@ async fn finish_an_open_transaction_before_stopping() {
         other_client.get_cluster_status().await.unwrap().nodes.iter().all(|it| it.id != node_id)
     };
     wait_until(is_removed, TEST_TIMEOUT).await;
+}
+
+#[tokio::test]
+async fn keep_a_drained_or_removed_node_of_a_small_cluster_out_of_service() {
+    let cluster = start_cluster(2).await;
+    let description = cluster.get_description();
+    let client = cluster.create_client(1, &description.admin_token);
+    client.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    let assert_out_of_service = async |reason| {
+        let has_reason = async || {
+            client.check_health().await.is_err_and(|error| error.to_string().contains(reason))
+        };
+        wait_until(has_reason, TEST_TIMEOUT).await;
+        let tenant = client.get_tenant("acme").await.unwrap();
+        assert_eq!(tenant.query_urls, description.query_urls[..1]);
+        assert_eq!(tenant.url, format!("{}/db/acme/main/", description.query_urls[0]));
+    };
+    let node_id = cluster.list_node_ids(NodeRole::Query)[1];
+    cluster.client.drain_node(node_id).await.unwrap();
+    assert_out_of_service("draining").await;
+    cluster.client.remove_node(node_id).await.unwrap();
+    assert_out_of_service("removed").await;
+}
+
+#[tokio::test]
+async fn select_a_nested_branch_without_an_encoded_slash() {
+    let cluster = start_cluster(1).await;
+    let client = &cluster.client;
+    client.create_tenant(&CreateTenantRequest::new("acme")).await.unwrap();
+    client.create_branch("acme", &CreateBranchRequest::new("feature/x", "main")).await.unwrap();
+    let error = client.delete_branch("acme", "feature~x", true).await.unwrap_err();
+    assert_eq!(error.get_status(), Some(400));
+    for suffix in ["feature~x", "feature%2Fx", "feature~x/history?limit=1"] {
+        let path = format!("/v1/tenants/acme/branches/{suffix}");
+        assert_eq!(client.send_raw(Method::GET, &path, &[], "").await.unwrap().status, 200);
+    }
 }

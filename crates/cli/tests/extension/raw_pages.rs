@@ -6,7 +6,7 @@ use pagefork_protocol::file::{FileOperation::*, *};
 use pagefork_sdk::{
     CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, TokenAccess, Value,
 };
-use pagefork_test_support::{TEST_TIMEOUT, assert_contains, wait_until};
+use pagefork_test_support::{NodeRole, TEST_TIMEOUT, assert_contains, wait_until};
 use pagefork_types::codec;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::net::TcpStream;
@@ -201,4 +201,19 @@ async fn confine_random_corruption_to_its_branch() {
     }
     assert!(corrupt_count > 60, "corrupt_count={corrupt_count}");
     assert_eq!(fixture.query_value("PRAGMA integrity_check").await, Value::from("ok"));
+}
+
+#[tokio::test]
+async fn finish_an_open_transaction_before_stopping() {
+    let fixture = Fixture::start().await;
+    let mut client = RawClient::connect(&fixture.url, &fixture.token).await.unwrap();
+    assert_contains(&client.send_request(&[], Begin).await, "Begun");
+    let node_id = fixture.cluster.list_node_ids(NodeRole::Query)[1];
+    let finish_transaction = async move {
+        // A node without work exits sooner.
+        tokio::time::sleep(std::time::Duration::from_secs(3)).await;
+        assert_eq!(client.send_request(&[], Lock).await, "Locked");
+        assert_contains(&client.send_request(&[], Commit).await, "Committed");
+    };
+    tokio::join!(fixture.cluster.stop_node(node_id), finish_transaction).0.unwrap();
 }

@@ -119,6 +119,31 @@ async fn displace_only_the_connections_of_a_flood() {
 }
 
 #[tokio::test]
+async fn assign_a_reused_connection_to_the_tenant_of_its_last_request() {
+    // The node admits 512 connections.
+    let fixture =
+        Fixture::start_with_config(|config| config.query.memory_budget_bytes = Some(32 << 20))
+            .await;
+    let tenant = post_json(&fixture.cluster.client, "/v1/tenants", json!({"name": "other"})).await;
+    let other_token = tenant["token"].as_str().unwrap();
+    let send_request = async |connection: &mut TcpStream, token: &str| {
+        let request = format!("HEAD /healthz HTTP/1.1\r\nAuthorization: Bearer {token}\r\n\r\n");
+        connection.write_all(request.as_bytes()).await.unwrap();
+        let mut response = Vec::new();
+        while !response.ends_with(b"\r\n\r\n") {
+            assert!(connection.read_buf(&mut response).await.unwrap() > 0, "the connection closed");
+        }
+    };
+    let address = fixture.clients[0].get_url().trim_start_matches("http://");
+    let mut connections = Vec::new();
+    for index in 0..600 {
+        connections.push(TcpStream::connect(address).await.unwrap());
+        send_request(&mut connections[index], other_token).await;
+        send_request(&mut connections[0], &fixture.token).await;
+    }
+}
+
+#[tokio::test]
 async fn charge_unfinished_websocket_messages_to_their_tenant() {
     const FRAME_BYTES: u64 = 15 << 20;
     let fixture = Fixture::start().await;

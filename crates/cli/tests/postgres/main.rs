@@ -22,6 +22,7 @@ mod regression;
 mod sandbox;
 mod sequences;
 mod sessions;
+mod shutdown;
 mod storage;
 mod storage_quota;
 mod unlogged;
@@ -57,6 +58,8 @@ macro_rules! list_trials {
 fn main() -> ExitCode {
     let trials = list_trials![
         regression::match_local_server: [15],
+        shutdown::finish_a_forwarded_session_before_stopping: [15],
+        shutdown::omit_a_draining_node_with_a_public_url: [15],
         access::refuse_tokens_without_access: [15],
         access::keep_read_token_from_writing: [15, 18],
         access::close_sessions_of_invalid_tokens: [15],

@@ -108,7 +108,9 @@ impl FileSocket {
     ) -> Result<()> {
         let session = service.engine.open_file_session(target.branch.clone(), target.position);
         let (mut session, mut retry_deadline) = (Box::new(session), Instant::now());
+        let mut work_token = None;
         while let Some(request) = self.read_request(&mut session, retry_deadline).await? {
+            work_token.get_or_insert_with(|| service.work_tracker.token());
             let operation = request.operation;
             match operation {
                 FileOperation::Begin => target.admit_request().await,
@@ -137,6 +139,7 @@ impl FileSocket {
                 wait_for_client(self.send_response(response), release_locks).await?;
             }
             *is_committing = false;
+            work_token.take_if(|_| !session.has_transaction());
             if matches!(operation, FileOperation::Lock) {
                 retry_deadline = Instant::now() + LOCK_RETRY_TIMEOUT;
             }

@@ -29,6 +29,7 @@ use std::sync::{Arc, LazyLock};
 
 use axum::{
     Router,
+    extract::Request,
     http::{Method, StatusCode, Uri, header},
     middleware,
     response::IntoResponse,
@@ -56,6 +57,7 @@ use utoipa_axum::{
 
 pub(crate) use self::audit_queue::AuditQueue;
 use self::error::RestError;
+pub(crate) use self::routing::get_published_url;
 use crate::{console, readiness::Readiness};
 
 pub(crate) struct RestState {
@@ -72,6 +74,8 @@ pub(crate) struct RestState {
     pub public_url: Option<String>,
     /// `http://` or `https://`, for a `url` whose host comes from the request.
     pub url_prefix: &'static str,
+    /// The URL that the node published at its start. After a removal, the cluster map lacks it.
+    pub initial_url: Option<String>,
     pub routes: routing::RouteCache,
     pub registry: Registry,
     pub readiness: Readiness,
@@ -128,6 +132,19 @@ pub(crate) fn create_router(state: Arc<RestState>) -> Router {
         .with_state(state)
 }
 
+/// A path can have `~` for the `/` of a branch name, because a proxy that removes a prefix decodes `%2F`.
+pub(crate) fn expand_slash_substitutes(mut request: Request) -> Request {
+    let (path, query) = (request.uri().path(), request.uri().query());
+    if path.starts_with("/v1/tenants/") && path.contains('~') {
+        let query = query.map(|query| format!("?{query}")).unwrap_or_default();
+        // A path that becomes too long keeps its `~`, which no valid name has.
+        if let Ok(uri) = (path.replace('~', "%2F") + &query).parse() {
+            *request.uri_mut() = uri;
+        }
+    }
+    request
+}
+
 /// Get this document
 #[utoipa::path(get, path = "/openapi.json", security(()),
     responses((status = 200, description = "The document", content_type = "application/json")))]
@@ -177,7 +194,7 @@ async fn reject_method(method: Method, uri: Uri) -> RestError {
 async fn reject_path(uri: Uri) -> RestError {
     let message = format!(
         "no route has the path {:.500}; /openapi.json lists the routes, and a '/' in a branch name \
-         must be written as %2F",
+         must be written as ~ or %2F",
         uri.path()
     );
     RestError::new(StatusCode::NOT_FOUND, "route_not_found", message)

@@ -130,6 +130,10 @@ fn add_precondition(record: Record, precondition: Precondition) -> Record {
         .fold(record, |record, precondition| Record::Conditional(Box::new((precondition, record))))
 }
 
+fn get_url_host(url: &str) -> Option<&str> {
+    url.split('/').nth(2)
+}
+
 pub(super) fn get_bearer_token(headers: &HeaderMap) -> Option<&str> {
     parse_bearer_token(headers.get(header::AUTHORIZATION)?.as_bytes())
 }
@@ -210,10 +214,13 @@ impl RequestContext {
             return preferred_url.unwrap_or(base_url)
                 + &format_branch_path(tenant, branch, has_nested_name);
         }
-        // A `public_url` may name an HTTP proxy, which does not carry PostgreSQL's protocol.
-        let host = (preferred_url.as_deref().filter(|_| self.state.public_url.is_none()))
-            .and_then(|url| url.strip_prefix(self.state.url_prefix))
-            .unwrap_or_else(|| self.get_host().expect("RestRequest validates the Host header"));
+        // A `public_url` may name an HTTP proxy, which does not carry PostgreSQL's protocol. So another
+        // node's replaces the `Host` only if that is the host of this node's.
+        let request_host = self.get_host().expect("RestRequest validates the Host header");
+        let host = (preferred_url.as_deref())
+            .filter(|_| get_url_host(&base_url) == Some(request_host))
+            .and_then(get_url_host)
+            .unwrap_or(request_host);
         let has_tls =
             [self.state.url_prefix, &base_url].iter().any(|url| url.starts_with("https://"));
         self.state.postgres.format_url(host, has_tls, tenant, branch)

@@ -28,22 +28,28 @@ impl RouteCache {
     }
 }
 
+pub(crate) fn get_published_url<'a>(map: &'a ClusterMap, address: &str) -> Option<&'a str> {
+    Some(map.find_node(address)?.descriptor.public_url.as_deref()?.trim_end_matches('/'))
+}
+
 impl RestState {
-    /// Returns the base URLs of the tenant's preferred query nodes, best first. Returns none in a small
-    /// cluster, and when `base_url`, at which the client reached this node, is not the one that this
-    /// node publishes: the client may then be unable to reach the others at theirs.
+    /// Returns the base URLs of the tenant's preferred query nodes, best first. Returns none while this node
+    /// is in service in a small cluster, and when `base_url`, at which the client reached this node, is not the
+    /// one that this node publishes: the client may then be unable to reach the others at theirs.
     pub(super) fn list_preferred_urls(&self, tenant_id: TenantId, base_url: &str) -> Vec<String> {
         let map = self.cluster.get_map();
-        let is_routed = map.list_nodes(NodeRole::Query).nth(MAX_UNROUTED_NODE_COUNT).is_some()
-            && (map.find_node(&self.address))
-                .and_then(|node| node.descriptor.public_url.as_deref())
-                .is_some_and(|url| url.trim_end_matches('/') == base_url);
+        let is_in_service = self.readiness.check_is_in_service().is_ok();
+        let is_routed = (!is_in_service
+            || map.list_nodes(NodeRole::Query).nth(MAX_UNROUTED_NODE_COUNT).is_some())
+            && get_published_url(&map, &self.address).or(self.initial_url.as_deref())
+                == Some(base_url);
         if !is_routed {
             return Vec::new();
         }
         let nodes = self.routes.list_nodes(&map, tenant_id).into_iter();
-        let urls =
-            nodes.filter_map(|node_id| map.get_node(node_id)?.descriptor.public_url.as_deref());
+        let urls = (nodes.filter_map(|node_id| map.get_node(node_id)))
+            .filter(|node| is_in_service || node.descriptor.address != self.address)
+            .filter_map(|node| node.descriptor.public_url.as_deref());
         urls.map(|url| url.trim_end_matches('/').to_owned()).collect()
     }
 
