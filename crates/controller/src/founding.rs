@@ -191,9 +191,9 @@ impl Controller {
         let response = self.cluster.query_partition(partition_id, &request);
         let command = match time::timeout(STATUS_TIMEOUT, response).await {
             Ok(Ok(_)) => Command::MarkFounded(vec![partition_id]),
-            _ if self.state_machine.read_state().plan_replacement(partition_id).is_some() => {
+            _ if self.state_machine.read_state().plan_replacement(partition_id, true).is_some() => {
                 tracing::warn!(%partition_id, "replacing a partition that cannot be founded");
-                Command::ReplacePartition(partition_id)
+                Command::ReplaceBlockedPartition(partition_id)
             }
             _ => return,
         };

@@ -1,6 +1,7 @@
 //! Joins the cluster, and keeps the node's copy of the cluster map current.
 
 use std::{
+    convert::Infallible,
     path::{Path, PathBuf},
     sync::{Arc, atomic::Ordering},
 };
@@ -146,6 +147,19 @@ impl Heartbeat {
         Ok(())
     }
 
+    /// A node whose disk is stalled sends no heartbeats, so that it is replaced. It still serves, and
+    /// needs the current map for that.
+    async fn follow_peer_maps(&self) -> Infallible {
+        loop {
+            let known_map = self.cluster.get_map();
+            if !known_map.founding_id.is_final() {
+                return std::future::pending().await;
+            }
+            let (rpc, address) = (self.cluster.get_rpc_client(), &self.descriptor.address);
+            self.map_sender.send_replace(wait_for_newer_map(rpc, &known_map, address).await.into());
+        }
+    }
+
     /// After a failure, the next heartbeat writes the map again.
     async fn store_map(&mut self) {
         let map = self.cluster.get_map();
@@ -155,7 +169,12 @@ impl Heartbeat {
         }
         let (file_system, path) = (self.environment.file_system.clone(), self.map_path.clone());
         let write_map = move || MAP_FORMAT.write_file(&*file_system, &path, &*map);
-        match self.environment.run_blocking(write_map).await {
+        let result = tokio::select! {
+            biased;
+            result = self.environment.run_blocking(write_map) => result,
+            never = self.follow_peer_maps() => match never {},
+        };
+        match result {
             Ok(()) => {
                 self.stored_map_version = map_version;
                 self.cluster.0.stored_keys_version.store(keys_version, Ordering::Relaxed);

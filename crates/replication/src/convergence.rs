@@ -196,7 +196,7 @@ impl Convergence<'_> {
             return self.transfer_to_any_voter(&view).await.map(drop);
         }
         let is_stopping = self.group.node.is_stopping.load(Ordering::Relaxed);
-        if (is_stopping || self.group.node.is_space_low())
+        if (is_stopping || self.group.node.is_space_low() || self.group.node.wal.is_stalled())
             && self.transfer_to_any_voter(&view).await?
         {
             return Ok(());

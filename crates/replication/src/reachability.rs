@@ -72,8 +72,8 @@ impl GroupState {
         }
     }
 
-    /// Returns the voters that cannot connect to this node, if they are a quorum without it. Otherwise
-    /// returns those that reach more required peers.
+    /// Returns the voters that cannot connect to this node, if they are a quorum without it, alone or with
+    /// the voters that only they reach. Otherwise returns those that reach more required peers.
     async fn find_better_connected_voters(&self, replica: &Replica) -> BTreeSet<ReplicaId> {
         let Some(membership) = replica.find_membership() else { return BTreeSet::new() };
         let probe_from_voters = async |addresses: Vec<String>| {
@@ -88,6 +88,20 @@ impl GroupState {
         let cut_ids = BTreeSet::from_iter(counts.iter().filter(|it| it.1 == 0).map(|it| it.0));
         if is_quorum(&membership, |id| cut_ids.contains(&id)) {
             return cut_ids;
+        }
+        let is_silent = |id: &ReplicaId| *id != replica.id && counts.iter().all(|it| it.0 != *id);
+        let silent_ids = Vec::from_iter(membership.voter_ids().filter(is_silent));
+        for &cut_id in &cut_ids {
+            let probe_link = async |silent_id| {
+                let addresses = [get_address(&membership, silent_id)?.to_owned()];
+                let count = self.probe_from_voter(get_address(&membership, cut_id)?, &addresses);
+                (count.await? > 0).then_some(silent_id)
+            };
+            let reached_ids = join_all(silent_ids.clone().into_iter().map(probe_link)).await;
+            if is_quorum(&membership, |id| cut_ids.contains(&id) || reached_ids.contains(&Some(id)))
+            {
+                return BTreeSet::from([cut_id]);
+            }
         }
         let RequiredPeers { addresses, has_failure } = self.required_peers.lock().clone();
         if !has_failure {

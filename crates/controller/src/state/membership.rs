@@ -249,13 +249,20 @@ impl Membership {
         }
     }
 
-    /// Returns other replicas for an unfounded partition with a failed member, because founding takes
-    /// every member.
-    pub(super) fn plan_replacement(&self, partition_id: PartitionId) -> Option<Vec<NodeId>> {
+    /// Returns other replicas for an unfounded partition with a failed member, or with `includes_draining`
+    /// a draining one, because founding takes every member.
+    pub(super) fn plan_replacement(
+        &self,
+        partition_id: PartitionId,
+        includes_draining: bool,
+    ) -> Option<Vec<NodeId>> {
         let replica_ids = &self.map.get_partition(partition_id)?.replicas;
         let mut replicas = replica_ids.iter().filter_map(|&node_id| self.map.get_node(node_id));
         let is_blocked = self.map.unfounded_partition_ids.contains(&partition_id)
-            && replicas.any(|node| node.state != NodeState::Healthy);
+            && replicas.any(|node| {
+                node.state != NodeState::Healthy
+                    || (includes_draining && node.assignment.is_draining)
+            });
         is_blocked.then(|| {
             let mut map = ClusterMap::clone(&self.map);
             map.partitions.retain(|partition| partition.id != partition_id);

@@ -120,6 +120,8 @@ pub(crate) enum Command {
     },
     /// Returns the leader's refusal, which makes it the result of an enclosing `ApplyWithKey`.
     RefuseRequest(Error),
+    /// Like `ReplacePartition`, which only old logs hold, and also applies if a member is draining.
+    ReplaceBlockedPartition(PartitionId),
 }
 
 /// A measurement that has changed enough to be published in the map.
@@ -191,8 +193,12 @@ impl ControllerState {
     }
 
     /// Returns the replicas of the partition that `ReplacePartition` would create.
-    pub fn plan_replacement(&self, partition_id: PartitionId) -> Option<Vec<NodeId>> {
-        let replicas = self.membership.plan_replacement(partition_id);
+    pub fn plan_replacement(
+        &self,
+        partition_id: PartitionId,
+        includes_draining: bool,
+    ) -> Option<Vec<NodeId>> {
+        let replicas = self.membership.plan_replacement(partition_id, includes_draining);
         replicas.filter(|_| !self.directory.has_used_partition(partition_id))
     }
 
@@ -324,8 +330,10 @@ impl ControllerState {
                 self.tenant_refusals.add_refusal(&request, &self.directory, self.time)?
             }
             Command::MarkFounded(partition_ids) => self.membership.mark_founded(&partition_ids),
-            Command::ReplacePartition(partition_id) => {
-                if let Some(replicas) = self.plan_replacement(partition_id) {
+            Command::ReplacePartition(partition_id)
+            | Command::ReplaceBlockedPartition(partition_id) => {
+                let includes_draining = matches!(command, Command::ReplaceBlockedPartition(_));
+                if let Some(replicas) = self.plan_replacement(partition_id, includes_draining) {
                     self.membership.replace_partition(partition_id, replicas);
                 }
             }

@@ -348,7 +348,7 @@ fn place_a_tenant_on_an_unfounded_partition_only_in_an_old_log() {
 
     // The partition may have created the tenant, so it is neither replaced nor known to be founded.
     fixture.lose_nodes(&[1]);
-    assert_eq!(fixture.state.plan_replacement(PartitionId(1)), None);
+    assert_eq!(fixture.state.plan_replacement(PartitionId(1), true), None);
     assert!(!fixture.state.directory.has_created_tenant(PartitionId(1)));
     fixture.finish_changes(Ok(None));
     assert!(fixture.state.directory.has_created_tenant(PartitionId(1)));

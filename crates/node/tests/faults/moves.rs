@@ -245,3 +245,36 @@ fn replace_a_storage_node_that_is_cut_off_only_from_the_log() {
         assert_eq!(assess_node(&cluster, old_node).await.replica_count, 1);
     });
 }
+
+#[test]
+fn replace_a_log_node_whose_disk_is_too_full_to_found_a_partition() {
+    run_simulation(0, async |simulation| {
+        let (cluster, mut tenant) = start_with_tenant(&simulation).await;
+        // The first log node of the map gets a replica of the next partition.
+        let map = cluster.cluster.get_map();
+        let descriptor = &map.list_nodes(NodeRole::Log).next().unwrap().descriptor;
+        let old_node =
+            cluster.log_nodes.iter().find(|it| it.config.descriptor == *descriptor).unwrap();
+        old_node.host.get_disk().set_capacity(old_node.host.get_disk().get_used_bytes());
+        join_cluster(&cluster, &TestNode::new(&simulation, NodeRole::Log, 3)).await;
+        time::sleep(Duration::from_secs(10)).await;
+        assert!(!cluster.cluster.get_map().unfounded_partition_ids.is_empty());
+        drain_node(&cluster, old_node).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(assess_node(&cluster, old_node).await.removal_blocker, None);
+        tenant.write_pages(0..1, 2).await.unwrap();
+    });
+}
+
+#[test]
+fn follow_the_cluster_map_while_the_disk_is_stalled() {
+    run_simulation(0, async |simulation| {
+        let (cluster, _) = start_with_tenant(&simulation).await;
+        let stall_duration = Duration::from_secs(3600);
+        cluster.query_host.set_job_delay(stall_duration..=stall_duration);
+        for index in 3..6 {
+            let node = TestNode::new(&simulation, NodeRole::Storage, index);
+            time::timeout(RECOVERY_TIMEOUT, join_cluster(&cluster, &node)).await.unwrap();
+        }
+    });
+}

@@ -70,3 +70,21 @@ fn keep_a_leader_that_accepts_no_connections_if_the_others_are_no_quorum() {
         }
     });
 }
+
+#[test]
+fn replace_an_unusable_leader_whose_link_to_one_follower_is_cut() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        cluster.start_with_commits(3).await;
+        let hosts = Vec::from_iter(cluster.nodes.iter().map(|node| node.host.clone()));
+        cluster.simulation.partition_network(&hosts[..1], &hosts[2..]);
+        if seed % 2 == 0 {
+            refuse_inbound_connections(cluster);
+        } else {
+            let stall_duration = Duration::from_secs(1000);
+            hosts[0].set_job_delay(stall_duration..=stall_duration);
+            drop(cluster.nodes[0].get_group().propose((1 << 32, Default::default())));
+        }
+        wait_for_successor(cluster).await;
+        cluster.commit_numbers(3).await;
+    });
+}
