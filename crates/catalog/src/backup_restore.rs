@@ -3,7 +3,7 @@
 //! Invariant: until the last step, the tenant admits no lookup and no record but those of the restore.
 //! Each timeline has a placeholder branch meanwhile, which makes it writable and retains it.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use arcstr::ArcStr;
 use pagefork_protocol::{
@@ -12,7 +12,7 @@ use pagefork_protocol::{
     tenant::{Engine, TenantSettings},
 };
 use pagefork_types::{
-    BranchId, Lsn, Result, TimelineId, ensure, error, mix_bits, validate_branch_name,
+    BranchId, Lsn, Result, TimelineId, Timestamp, ensure, error, mix_bits, validate_branch_name,
 };
 
 use crate::{
@@ -231,6 +231,19 @@ impl Tenant {
         Ok(RecordOutcome::Done)
     }
 
+    fn restart_ttls(&mut self, now: Timestamp) {
+        for &timeline_id in self.live_branches.clone().values() {
+            if let BranchState::Expiring { ttl_seconds, .. } =
+                self.get_named_timeline(timeline_id).1.state
+            {
+                let expires_at = now + Duration::from_secs(ttl_seconds.into());
+                let state = BranchState::Expiring { ttl_seconds, expires_at };
+                let branch = Branch { state, ..self.detach_branch(timeline_id) };
+                self.attach_branch(timeline_id, branch);
+            }
+        }
+    }
+
     fn finish_restore(
         &mut self,
         settings: TenantSettings,
@@ -244,6 +257,9 @@ impl Tenant {
             "a timeline of the restore is incomplete"
         );
         self.settings = TenantSettings { is_restoring: false, ..settings };
+        if context.rules_version >= RulesVersion::V4 {
+            self.restart_ttls(context.now);
+        }
         // A cluster with the lost one's join secret can give a tenant its old ID. The old tokens, revoked
         // ones too, must not become valid, so a restored tenant accepts only its own generation.
         self.token_generation = (1 << 14) + (mix_bits(context.now.0) >> 49) as u16;

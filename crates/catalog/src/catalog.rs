@@ -105,8 +105,8 @@ impl Catalog {
             }
             Command::UpdateUsage(updates) => {
                 for (tenant_id, update) in updates {
-                    self.modify_tenant(tenant_id, effects, |tenant, _| {
-                        tenant.apply_usage_update(update)
+                    self.modify_tenant(tenant_id, effects, |tenant, context| {
+                        tenant.apply_usage_update(update, context.rules_version)
                     });
                 }
             }

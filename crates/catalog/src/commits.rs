@@ -92,9 +92,9 @@ impl Tenant {
         if attributes != base_attributes && context.rules_version >= RulesVersion::V4 {
             self.check_head_index_size(may_use_storage_reserve)?;
         }
-        let written_bytes = pages.as_bytes().len() as u64;
         let staged_bytes = stage.map_or(0, |stage| stage.written_bytes);
-        self.charge_storage(written_bytes, may_use_storage_reserve, context.rules_version)?;
+        let written_bytes =
+            self.charge_storage(&pages, may_use_storage_reserve, context.rules_version)?;
 
         // Pages past the base's page_count are zeros already, and need no tombstone.
         discards.push(attributes.page_count..base_attributes.page_count);
@@ -134,7 +134,11 @@ impl Tenant {
             page_numbers = SmallVec::new();
         }
         self.add_written_pages(timeline_id, &page_numbers, &ranges, context.rules_version);
+        let collected_bytes = self.storage.collected_bytes;
         let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
+        if commits.written_bytes == 0 {
+            commits.initial_collected_bytes = collected_bytes;
+        }
         if has_transaction {
             commits.transaction_lsn = Some(lsn);
         }

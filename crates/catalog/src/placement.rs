@@ -175,7 +175,15 @@ impl PartitionSettings {
                 .min_by_key(|node| node.count_domain_conflicts(&staying_nodes))?;
             Some(PlacementChange::AddReplica(new_node.id))
         };
-        let change = plan_removal(&usable_nodes)
+        // A removal waits for every kept replica, and a full one may never become complete.
+        let must_leave = |node_id: &NodeId| {
+            self.find_node(*node_id)
+                .is_some_and(|node| !is_target(node) && node.assignment.is_disk_full)
+        };
+        let removal = plan_removal(&usable_nodes);
+        let needs_another_target = matches!(&removal, Some(PlacementChange::KeepReplicas { replicas, .. }) if replicas.iter().any(must_leave));
+        let change = (needs_another_target.then(plan_addition).flatten())
+            .or(removal)
             .or_else(plan_addition)
             .or_else(|| plan_removal(&live_nodes))?;
         Some(PlannedChange { change, is_repair })

@@ -3,16 +3,17 @@
 //! A tenant's storage is the lower of two estimates, each of which counts branches and history, and
 //! counts shared data once:
 //! - the bytes ever written to the timelines and stages that still exist, which drop at once when a
-//!   branch is purged;
-//! - the last measurement on storage nodes plus the bytes written since, which drop when history is
-//!   collected.
+//!   branch is purged, and rise by what a measurement finds beyond the charged bytes;
+//! - the last measurement on storage nodes plus the bytes written since, less what purges have released
+//!   and storage nodes still hold. They also drop when history is collected.
 
 use pagefork_protocol::{
     quota::{Quota, StorageState, UsageCounters},
     record::Record,
+    storage::{SegmentChange, SegmentRecord},
     tenant::{Engine, Principal, TenantUsage, TimelineAttributes},
 };
-use pagefork_types::{Result, ensure};
+use pagefork_types::{PageBatch, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{RulesVersion, Tenant, access::Permission, timelines::BranchState};
@@ -22,6 +23,8 @@ const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
 const MAX_REVOKED_TOKEN_COUNT: usize = 1_000_000;
 /// Beyond its storage quota, a tenant can write this much plus twice its storage to delete data.
 const MIN_STORAGE_RESERVE_BYTES: u64 = 64 << 20;
+/// A storage node stores about one in this many deltas of a page as an image, or more.
+const DELTAS_PER_IMAGE: u64 = 128;
 /// A tenant's `HeadIndex` may have this size, or its share of `max_storage_bytes` if that is more.
 const MIN_HEAD_INDEX_LIMIT_BYTES: u64 = 64 << 20;
 const STORAGE_BYTES_PER_HEAD_INDEX_BYTE: u64 = 1 << 16;
@@ -32,12 +35,47 @@ pub(crate) struct StorageAccount {
     measured_bytes: u64,
     /// The writes since the last one that was within the quota.
     used_reserve_bytes: u64,
+    /// The part of `measured_bytes` that belongs to removed timelines and aborted stages.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    released_bytes: u64,
+    /// The sum of all decreases of `measured_bytes` that `released_bytes` did not explain.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub collected_bytes: u64,
 }
 
 impl StorageAccount {
-    /// Accounts for a removed timeline or an aborted stage.
-    pub fn release_bytes(&mut self, written_bytes: u64) {
+    /// Accounts for a removed timeline or an aborted stage. Any growth of `collected_bytes` since
+    /// `initial_collected_bytes` may have been its history, which must not be subtracted twice.
+    pub fn release_bytes(
+        &mut self,
+        written_bytes: u64,
+        initial_collected_bytes: u64,
+        rules_version: RulesVersion,
+    ) {
         self.existing_bytes -= written_bytes;
+        if rules_version >= RulesVersion::V4 {
+            let stored_bytes =
+                written_bytes.saturating_sub(self.collected_bytes - initial_collected_bytes);
+            self.released_bytes = (self.released_bytes + stored_bytes).min(self.measured_bytes);
+        }
+    }
+
+    /// Accounts for the history that was collected under the rules before V4.
+    pub fn initialize_collected_bytes(&mut self) {
+        self.collected_bytes = self.existing_bytes.saturating_sub(self.measured_bytes);
+    }
+
+    fn apply_measurement(&mut self, measured_bytes: u64, rules_version: RulesVersion) {
+        let expected_bytes = std::mem::replace(&mut self.measured_bytes, measured_bytes);
+        if rules_version >= RulesVersion::V4 {
+            let freed_bytes = expected_bytes.saturating_sub(measured_bytes);
+            self.existing_bytes =
+                self.existing_bytes.saturating_add(measured_bytes.saturating_sub(expected_bytes));
+            self.collected_bytes = self
+                .collected_bytes
+                .saturating_add(freed_bytes.saturating_sub(self.released_bytes));
+            self.released_bytes = self.released_bytes.saturating_sub(freed_bytes);
+        }
     }
 }
 
@@ -61,7 +99,33 @@ impl Tenant {
 
     /// Returns what counts against `max_storage_bytes`.
     pub fn get_storage_bytes(&self) -> u64 {
-        self.storage.existing_bytes.min(self.storage.measured_bytes)
+        self.storage
+            .existing_bytes
+            .min(self.storage.measured_bytes.saturating_sub(self.storage.released_bytes))
+    }
+
+    /// Returns the last measurement plus the charges since.
+    pub fn get_measured_bytes(&self) -> u64 {
+        self.storage.measured_bytes
+    }
+
+    /// Returns what the current rules charge for the pages of `record`.
+    pub fn compute_record_charge(&self, record: &SegmentRecord) -> u64 {
+        match &record.change {
+            SegmentChange::Commit { pages, .. } | SegmentChange::StageChunk { pages, .. } => {
+                self.compute_charge(pages, RulesVersion::CURRENT)
+            }
+            SegmentChange::AbortStage { .. } => 0,
+        }
+    }
+
+    fn compute_charge(&self, pages: &PageBatch, rules_version: RulesVersion) -> u64 {
+        let encoded_bytes = pages.as_bytes().len() as u64;
+        if rules_version < RulesVersion::V4 {
+            return encoded_bytes;
+        }
+        let delta_count = pages.iter().filter(|write| !write.is_image()).count() as u64;
+        encoded_bytes + delta_count * (u64::from(self.layout.page_size) / DELTAS_PER_IMAGE)
     }
 
     pub fn get_storage_state(&self) -> StorageState {
@@ -128,14 +192,15 @@ impl Tenant {
             .is_some_and(|branch| matches!(branch.state, BranchState::Protected))
     }
 
-    pub(crate) fn apply_usage_update(&mut self, update: UsageUpdate) {
+    pub(crate) fn apply_usage_update(&mut self, update: UsageUpdate, rules_version: RulesVersion) {
         match update {
             UsageUpdate::Counters(counters) => {
                 self.usage.counters = self.usage.counters.combine_with(&counters, u64::max);
             }
             UsageUpdate::Storage { physical_bytes, written_bytes } => {
                 let later_bytes = self.usage.written_bytes.saturating_sub(written_bytes);
-                self.storage.measured_bytes = physical_bytes.saturating_add(later_bytes);
+                self.storage
+                    .apply_measurement(physical_bytes.saturating_add(later_bytes), rules_version);
             }
         }
     }
@@ -210,13 +275,14 @@ impl Tenant {
         Ok(())
     }
 
-    /// Charges a write, or fails and changes nothing. No later step of its record may fail.
+    /// Returns the charged bytes, or fails and changes nothing. No later step of its record may fail.
     pub(crate) fn charge_storage(
         &mut self,
-        bytes: u64,
+        pages: &PageBatch,
         may_use_reserve: bool,
         rules_version: RulesVersion,
-    ) -> Result<()> {
+    ) -> Result<u64> {
+        let bytes = self.compute_charge(pages, rules_version);
         // PostgreSQL cannot start, read or drop a table while one of its commits is refused. Its query
         // node refuses statements instead, by `get_storage_state`.
         let is_admitted = self.engine != Engine::Sqlite && rules_version >= RulesVersion::V3;
@@ -238,7 +304,7 @@ impl Tenant {
         }
         account.existing_bytes += bytes;
         account.measured_bytes += bytes;
-        self.usage.written_bytes += bytes;
-        Ok(())
+        self.usage.written_bytes += pages.as_bytes().len() as u64;
+        Ok(bytes)
     }
 }

@@ -38,6 +38,10 @@ impl Tenant {
 
     /// Purges a restorable timeline, or a branch whose TTL has ended with the timelines that its resets replaced.
     pub(crate) fn expire_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
+        if self.settings.is_restoring && context.rules_version >= RulesVersion::V4 {
+            // The restore's last step starts the TTL again.
+            return;
+        }
         let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
         self.purge_branch(timeline_id, context);
         let includes_replaced_timelines = match context.rules_version {

@@ -100,8 +100,8 @@ impl Tenant {
             .ok_or_else(|| error!(InvalidArgument, "a staged chunk must not be empty"))?;
         let range = first_write.page_number..last_write.page_number + 1;
         stage.check_no_overlap(range.clone())?;
-        let written_bytes = pages.as_bytes().len() as u64;
-        self.charge_storage(written_bytes, stage.may_use_storage_reserve, context.rules_version)?;
+        let written_bytes =
+            self.charge_storage(&pages, stage.may_use_storage_reserve, context.rules_version)?;
 
         self.allocate_lsn();
         let mut stage = self.remove_stage(stage_id).expect("the stage was found");
@@ -134,7 +134,12 @@ impl Tenant {
     pub(crate) fn abort_stage(&mut self, stage_id: StageId, context: &mut ApplyContext) {
         if let Some(stage) = self.remove_stage(stage_id) {
             self.allocate_lsn();
-            self.storage.release_bytes(stage.written_bytes);
+            // Storage nodes collect no staged page.
+            self.storage.release_bytes(
+                stage.written_bytes,
+                self.storage.collected_bytes,
+                context.rules_version,
+            );
             for index in stage.segment_indexes {
                 self.append_segment_record(index, SegmentChange::AbortStage { stage_id }, context);
             }

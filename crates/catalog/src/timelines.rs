@@ -59,6 +59,9 @@ pub(crate) struct CommitState {
     /// The last commit with [`PostgresTag::TRANSACTION_BIT`].
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     pub transaction_lsn: Option<Lsn>,
+    /// The tenant's `collected_bytes` at the first commit with pages.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub initial_collected_bytes: u64,
 }
 
 impl Timeline {
@@ -107,6 +110,7 @@ impl Timeline {
                 undelete_lsn: None,
                 ambiguous_ranges: Vec::new(),
                 transaction_lsn: None,
+                initial_collected_bytes: 0,
             })
         })
     }
@@ -381,7 +385,13 @@ impl Tenant {
                 return;
             };
             let parent_id = link.parent_id;
-            self.storage.release_bytes(commits.as_ref().map_or(0, |commits| commits.written_bytes));
+            if let Some(commits) = commits {
+                self.storage.release_bytes(
+                    commits.written_bytes,
+                    commits.initial_collected_bytes,
+                    context.rules_version,
+                );
+            }
             let page_count = commits.as_deref().map_or(0, CommitState::count_charged_pages);
             self.charged_page_count = self.charged_page_count.saturating_sub(page_count);
             self.timelines.remove(&timeline_id);

@@ -45,6 +45,8 @@ pub enum RulesVersion {
     /// - A log outage or a shorter retention period postpones the cutoff and the expiry of leases and pins.
     /// - A restorable tenant's leases can be renewed.
     /// - A forced recovery drops an unconfirmed staged commit that it cannot replay.
+    /// - A delta is charged its share of an image, a larger measurement counts, and a purge lowers a measurement.
+    /// - The TTLs of a restored tenant start when its restore ends.
     V4,
 }
 
@@ -96,6 +98,11 @@ impl Catalog {
             self.modify_all_tenants(effects, |tenant, _| tenant.retention.rebuild_head_index());
             let time = self.get_time();
             self.modify_all_tenants(effects, |tenant, _| tenant.enable_outage_detection(time));
+        }
+        if self.rules_version < RulesVersion::V4 && version >= RulesVersion::V4 {
+            self.modify_all_tenants(effects, |tenant, _| {
+                tenant.storage.initialize_collected_bytes()
+            });
         }
         self.rules_version = self.rules_version.max(version);
     }

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use pagefork_protocol::{
     backup::{BranchDescription, PIN_DURATION, PinAction, RestoreStep},
     record::{Record, RecordOutcome},
@@ -94,4 +96,48 @@ fn fence_earlier_restore_and_hide_incomplete_tenant() {
     fixture.write_branch("main", 1).unwrap();
     assert_eq!(apply_step(&mut fixture, begin(2)), Ok(RecordOutcome::Done));
     assert_eq!(get_error_code(apply_step(&mut fixture, begin(1))), ErrorCode::AlreadyExists);
+}
+
+#[test]
+fn start_ttls_at_the_end_of_a_restore() {
+    let mut fixture = Fixture::new();
+    let (engine, page_size) = (Engine::Sqlite, LAYOUT.page_size);
+    let apply_step =
+        |fixture: &mut Fixture, step| fixture.append_record(Record::RestoreBackup(step)).unwrap();
+    fixture.tenant_id = TenantId(2);
+    let settings = TenantSettings { is_restoring: true, ..Default::default() };
+    let record = Record::CreateTenant { engine, layout: LAYOUT, settings, creation_nonce: 1 };
+    fixture.append_record(record).unwrap();
+    let step = RestoreStep::Begin { source: 1, engine, page_size };
+    let RecordOutcome::RestoreBegun { attempt, .. } = apply_step(&mut fixture, step) else {
+        panic!("the restore has not begun")
+    };
+    let step = RestoreStep::CreateTimelines { attempt, parent_id: None, count: 2 };
+    let RecordOutcome::TimelinesCreated(ids) = apply_step(&mut fixture, step) else {
+        panic!("no timeline was created")
+    };
+    let branches = ["parent", "job"].map(|name| {
+        Some(BranchDescription {
+            name: name.into(),
+            parent_name: None,
+            created_at: Timestamp(5),
+            is_protected: false,
+            ttl_seconds: Some(60),
+        })
+    });
+    let timelines = ids.iter().copied().zip(branches).collect();
+    apply_step(&mut fixture, RestoreStep::CompleteTimelines { attempt, timelines });
+    fixture.advance_time(Duration::from_secs(100));
+    apply_step(
+        &mut fixture,
+        RestoreStep::SetParents { attempt, branch_parents: vec![(ids[1], ids[0])] },
+    );
+    apply_step(
+        &mut fixture,
+        RestoreStep::FinishWithKnownParents { attempt, settings: Default::default() },
+    );
+    for expected_count in [2, 0] {
+        fixture.advance_time(Duration::from_secs(59));
+        assert_eq!(fixture.get_tenant().get_usage().branch_count, expected_count);
+    }
 }

@@ -118,7 +118,8 @@ fn move_a_segment_to_another_cell_and_away_from_draining_nodes() {
     for &id in &old_ids {
         settings.storage_nodes[id as usize].assignment.is_draining = true;
     }
-    assert_eq!(fixture.finish_moves(&settings), 6);
+    // Full nodes are dropped together, after three additions.
+    assert_eq!(fixture.finish_moves(&settings), 4);
     assert!(fixture.list_replicas().iter().all(|id| *id >= 12 && !old_ids.contains(id)));
 }
 

@@ -6,7 +6,7 @@ use pagefork_protocol::{
     record::{Commit, Fork, Record, RecordOutcome},
     tenant::{Engine, Position, Principal, TenantSettingsUpdate, TokenScope},
 };
-use pagefork_types::{ErrorCode, Lsn, TenantId, TenantLayout, TokenId};
+use pagefork_types::{ErrorCode, Lsn, PageBatchBuilder, TenantId, TenantLayout, TokenId};
 
 use crate::fixture::{Fixture, create_fork, create_pages, get_error_code};
 
@@ -171,6 +171,58 @@ fn count_branches_and_history_as_storage_but_not_forks() {
     assert_eq!(fixture.get_tenant().get_storage_bytes(), 1 + commit_bytes);
     assert!(fixture.catalog.list_tenants_to_measure().is_empty());
     assert_eq!(get_error_code(fixture.write_branch("main", 999)), ErrorCode::StorageQuotaExceeded);
+}
+
+/// Returns the tenant's storage after the measurement.
+fn apply_measurement(fixture: &mut Fixture, physical_bytes: u64) -> u64 {
+    let written_bytes = fixture.get_tenant().get_usage().written_bytes;
+    let update = UsageUpdate::Storage { physical_bytes, written_bytes };
+    let command = Command::UpdateUsage(vec![(fixture.tenant_id, update)]);
+    fixture.catalog.apply_command(command, &mut fixture.effects).unwrap();
+    fixture.get_tenant().get_storage_bytes()
+}
+
+#[test]
+fn release_a_purged_branch_once_after_history_was_collected() {
+    for is_fork_collected in [false, true] {
+        let mut fixture = Fixture::new();
+        let commit_bytes = create_pages([0]).as_bytes().len() as u64;
+        (0..20).for_each(|_| assert!(fixture.write_branch("main", 1).is_ok()));
+        apply_measurement(&mut fixture, 10 * commit_bytes);
+        fixture.fork_branch("job", "main").unwrap();
+        (0..5).for_each(|_| assert!(fixture.write_branch("job", 1).is_ok()));
+        let physical_bytes = if is_fork_collected { 11 } else { 15 } * commit_bytes;
+        apply_measurement(&mut fixture, physical_bytes);
+        fixture.delete_branch("job", true).unwrap();
+        assert_eq!(fixture.get_tenant().get_storage_bytes(), 10 * commit_bytes);
+        // Before and after storage nodes have collected the branch.
+        assert_eq!(apply_measurement(&mut fixture, physical_bytes), 10 * commit_bytes);
+        assert_eq!(apply_measurement(&mut fixture, 10 * commit_bytes), 10 * commit_bytes);
+    }
+}
+
+#[test]
+fn count_the_stored_size_of_deltas() {
+    for rules_version in [RulesVersion::V3, RulesVersion::CURRENT] {
+        let mut fixture = Fixture::with_rules(rules_version);
+        fixture.tenant_id = TenantId(2);
+        let (layout, settings) =
+            (TenantLayout { page_size: 4096, pages_per_segment: 16 }, Default::default());
+        apply_record(
+            &mut fixture,
+            Record::CreateTenant { engine: Engine::Sqlite, layout, settings, creation_nonce: 1 },
+        );
+        let base_page = Vec::from_iter((0..4096u32).map(|index| (index * index / 7) as u8));
+        let (page, mut builder) = ([&[9], &base_page[1..]].concat(), PageBatchBuilder::default());
+        builder.add_page(fixture.tenant_id, 0, &page, Some(&base_page));
+        let commit = Commit { pages: builder.take_batch(), ..fixture.create_commit("main", 1) };
+        let encoded_bytes = commit.pages.as_bytes().len() as u64;
+        fixture.apply_commit(commit).unwrap();
+        let sizes =
+            [fixture.get_tenant().get_storage_bytes(), apply_measurement(&mut fixture, 4096)];
+        let is_current = rules_version == RulesVersion::CURRENT;
+        assert_eq!(sizes, if is_current { [encoded_bytes + 32, 4096] } else { [encoded_bytes; 2] });
+    }
 }
 
 #[test]

@@ -1,27 +1,35 @@
-//! Measures the tenants that are near their storage quota, so that collected history stops counting.
+//! Measures the tenants that may be near their storage quota, so that the catalog counts what they store.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures_util::{StreamExt, stream};
 use pagefork_catalog::{Tenant, UsageUpdate};
-use pagefork_membership::{Cluster, fetch_segment_statuses};
-use pagefork_types::{Lsn, TenantId};
+use pagefork_membership::Cluster;
 use tokio::time;
 
 use super::propose_updates;
-use crate::partition::Partition;
+use crate::{partition::Partition, replica_status::fetch_statuses};
 
 const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
+/// An active tenant below half of its quota is measured once in this many rounds.
+const ACTIVE_TENANT_ROUND_COUNT: u64 = 6;
+/// Bounds the ratio of stored to charged bytes, since a storage node can store a delta as an image.
+const MAX_EXPANSION_FACTOR: u64 = 128;
 const MAX_CONCURRENT_MEASUREMENTS: usize = 16;
 
 pub(super) async fn run_measurements(partition: &Partition, cluster: &Cluster) {
-    loop {
+    let mut active_ids = BTreeSet::new();
+    for round_number in 1u64.. {
         time::sleep(MEASUREMENT_INTERVAL).await;
-        let tenant_ids = partition.machine.0.read().catalog.list_tenants_to_measure();
+        active_ids.extend(partition.accounts.list_tenant_ids());
+        let mut tenant_ids = partition.machine.0.read().catalog.list_tenants_to_measure();
+        if round_number.is_multiple_of(ACTIVE_TENANT_ROUND_COUNT) {
+            tenant_ids.extend(std::mem::take(&mut active_ids));
+        }
         let measure_tenant = async |tenant_id| {
             let tenant = partition.machine.0.read().catalog.get_tenant(tenant_id).cloned();
             if let Some(tenant) = tenant
-                && let Some(update) = measure_storage(cluster, tenant_id, &tenant).await
+                && let Some(update) = measure_storage(cluster, &tenant).await
             {
                 propose_updates(partition, vec![(tenant_id, update)]).await;
             }
@@ -32,25 +40,28 @@ pub(super) async fn run_measurements(partition: &Partition, cluster: &Cluster) {
     }
 }
 
-/// Returns `None` unless the tenant certainly stores less than the catalog counts.
-async fn measure_storage(
-    cluster: &Cluster,
-    tenant_id: TenantId,
-    tenant: &Tenant,
-) -> Option<UsageUpdate> {
-    let segments = tenant.list_segments_changed_after(Lsn::ZERO);
-    let statuses = fetch_segment_statuses(cluster, tenant_id, &segments).await.ok()?;
+/// Returns `None` if a segment has no complete replica, or if the result cannot affect the tenant's quota.
+async fn measure_storage(cluster: &Cluster, tenant: &Tenant) -> Option<UsageUpdate> {
+    let max_bytes = tenant.get_quota().max_storage_bytes;
+    if tenant.get_storage_bytes() < max_bytes / MAX_EXPANSION_FACTOR {
+        return None;
+    }
+    let statuses = fetch_statuses(cluster, tenant.list_segments().collect()).await;
     let mut physical_bytes = 0;
     for (key, segment) in tenant.list_segments() {
-        let status = statuses.get(&key.index)?;
-        if status.applied_lsn < segment.trimmed_lsn {
-            return None;
-        }
-        let undelivered_records = segment.list_records_after(status.applied_lsn);
-        physical_bytes += status.physical_bytes
-            + undelivered_records.map(|record| record.get_size_bytes() as u64).sum::<u64>();
+        // The smallest replica has collected the most garbage.
+        physical_bytes += (segment.replicas.iter())
+            .filter_map(|&node_id| statuses.get(&(node_id, key)))
+            .filter(|status| status.durable_lsn >= segment.trimmed_lsn)
+            .map(|status| {
+                let unflushed_records = segment.list_records_after(status.durable_lsn);
+                let sizes = unflushed_records.map(|record| tenant.compute_record_charge(record));
+                status.file_bytes + sizes.sum::<u64>()
+            })
+            .min()?;
     }
     let written_bytes = tenant.get_usage().written_bytes;
-    (physical_bytes < tenant.get_storage_bytes())
+    let is_near_quota = tenant.needs_storage_measurement() || physical_bytes > max_bytes / 2;
+    (is_near_quota && physical_bytes != tenant.get_measured_bytes())
         .then_some(UsageUpdate::Storage { physical_bytes, written_bytes })
 }

@@ -6,6 +6,7 @@ use futures_util::future::join_all;
 use pagefork_client::CommitBuilder;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
+    cluster::{DrainNode, NodeRole},
     quota::StorageState,
     record::MAX_RECORD_PAGE_BYTES,
     tenant::{Engine, Position, Principal, TimelineAttributes},
@@ -418,6 +419,41 @@ fn read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log() {
         time::sleep(RECOVERY_TIMEOUT).await;
         tenant.verify_pages().await;
     });
+}
+
+#[test]
+fn drain_full_storage_nodes_that_have_never_flushed_a_segment() {
+    for node_count in [2, 3] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
+            let full_nodes = &cluster.storage_nodes[..node_count];
+            full_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(0));
+            for (index, node) in full_nodes.iter().enumerate() {
+                TestNode::new(&simulation, NodeRole::Storage, 3 + index)
+                    .start_process()
+                    .await
+                    .unwrap();
+                let node_id = cluster
+                    .cluster
+                    .get_map()
+                    .find_node(&node.config.descriptor.address)
+                    .unwrap()
+                    .id;
+                cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+            }
+            time::sleep(RECOVERY_TIMEOUT).await;
+            let health = ClusterHealth::collect(&cluster.cluster).await;
+            for node in full_nodes {
+                let info = health.map.find_node(&node.config.descriptor.address).unwrap();
+                assert_eq!(health.assess_node(info).replica_count, 0);
+                node.host.crash_process();
+            }
+            tenant.verify_pages().await;
+            tenant.write_pages(0..1, 2).await.unwrap();
+        });
+    }
 }
 
 /// Commits `pages` as the SQLite engine does for a transaction that adds no data.

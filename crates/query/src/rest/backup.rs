@@ -32,9 +32,12 @@ use pagefork_types::{
     ErrorCode, Result, SegmentKey, TenantId, codec, ensure, error, mix_bits, validate_tenant_name,
 };
 
+use self::replica_selector::ReplicaSelector;
 use super::{
     RestState, error::RestResult, idempotency::generate_random_key, request::RequestContext,
 };
+
+mod replica_selector;
 
 const MAX_BODY_BYTES: usize = 64 << 20;
 const MAX_SUMMARIES_PER_RESPONSE: u32 = 1000;
@@ -44,6 +47,8 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
     // Has its own connections, so that other requests never wait behind a backup's frames.
     let rpc = state.cluster.get_rpc_client().create_separate_client();
     let cluster = Cluster::new(rpc, Vec::new(), state.cluster.subscribe_to_map());
+    // A node that is slow to read pages may still list versions from its cached indexes.
+    let [version_selector, page_selector]: [Arc<ReplicaSelector>; 2] = Default::default();
     Router::new()
         .merge(create_route(&cluster, summarize_tenants))
         .merge(create_route(
@@ -57,12 +62,12 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
         .merge(create_route(&cluster, async |_, cluster: Cluster, request: DescribePin| {
             cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
         }))
-        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ListVersions| {
-            send_to_replica(&cluster, request.segment, 0, &request).await
+        .merge(create_route(&cluster, move |_, cluster: Cluster, request: ListVersions| {
+            send_to_replica(cluster, version_selector.clone(), request.segment, 0, request)
         }))
-        .merge(create_route(&cluster, async |_, cluster: Cluster, request: ReadPages| {
+        .merge(create_route(&cluster, move |_, cluster: Cluster, request: ReadPages| {
             let stripe = request.page_numbers.first().copied().unwrap_or_default();
-            send_to_replica(&cluster, request.segment, stripe, &request).await
+            send_to_replica(cluster, page_selector.clone(), request.segment, stripe, request)
         }))
 }
 
@@ -181,12 +186,13 @@ async fn submit_record(
     context.state.client.append_record(tenant_id, Principal::Admin, record, None).await
 }
 
-/// Tries each replica once, healthy ones first, in an order that `stripe` selects.
+/// Tries each replica at most once, healthy ones first, in an order that `stripe` selects.
 async fn send_to_replica<M: Message>(
-    cluster: &Cluster,
+    cluster: Cluster,
+    selector: Arc<ReplicaSelector>,
     segment: SegmentKey,
     stripe: u32,
-    request: &M,
+    request: M,
 ) -> Result<M::Response> {
     let partition_id = segment.tenant_id.get_partition_id();
     let mut replicas = cluster.query_partition(partition_id, &ListReplicas { segment }).await?;
@@ -196,18 +202,6 @@ async fn send_to_replica<M: Message>(
         let state = map.get_node(node_id).map(|node| node.state);
         (state != Some(NodeState::Healthy), mix_bits(seed ^ u64::from(node_id.0)))
     });
-    let mut last_error = error!(Unavailable, "the log knows no replica of segment {segment}");
-    for node_id in replicas {
-        match cluster.send_to_node(node_id, request).await {
-            Err(error) if error.code != ErrorCode::TooLarge => {
-                let context = format!("cannot read segment {segment} on node_id={node_id}");
-                last_error = error.add_context(context);
-                if last_error.code == ErrorCode::OutcomeUnknown {
-                    last_error.code = ErrorCode::Unavailable;
-                }
-            }
-            result => return result,
-        }
-    }
-    Err(last_error)
+    let result = selector.send_to_any(replicas, |node_id| cluster.send_to_node(node_id, &request));
+    result.await.map_err(|error| error.add_context(format_args!("cannot read segment {segment}")))
 }

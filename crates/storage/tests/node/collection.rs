@@ -262,7 +262,7 @@ fn collect_the_expired_discards_of_a_live_timeline() {
         cluster.deliver_records(0, 1).await;
         cluster.wait_until_durable(0, 1).await;
         for _ in 0..200 {
-            let commit = ModelCommit { discards: vec![17..18, 19..20], ..ModelCommit::default() };
+            let commit = ModelCommit { discards: vec![20..25, 30..35], ..ModelCommit::default() };
             let (_, lsn) = cluster.get_tenant(1).apply_commit(ROOT_ID, commit);
             cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(lsn));
         }

@@ -1,0 +1,15 @@
+# Two full storage nodes could not be drained
+
+**Found by** a model tester of the operator's tools.
+
+**Symptom.** Two disks filled before a new segment's first flush. Their drain to two empty nodes never ended.
+
+**Cause.** A move added one target, and then waited until every kept replica was complete. The other full node was among them.
+
+**Fix.** While a removal would keep a full node that must leave too, the plan adds another target first. The old replicas are then dropped together.
+
+**Rejected.** Doing so for every draining node would run the copies of ordinary drains at once.
+
+**Test.** `drain_full_storage_nodes_that_have_never_flushed_a_segment` in `crates/node/tests/faults/disks.rs`.
+
+**Not covered.** Two draining nodes whose flushes fail despite free space still wait for each other. Stopping one of them makes it count as lost.
