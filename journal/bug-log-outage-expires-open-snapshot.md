@@ -14,6 +14,7 @@ The grace period and the lease elapsed while no leader could accept a lease. The
 
 A leader appends an entry at each deadline, so the catalog takes a deadline that is over 1 s late for an outage. The cutoff, the leases and a backup's pins
 then get a new grace period. Empty deadlines every 2 s in the last 10 s before an expiry also reveal an outage that ends just before it.
+A review showed that a log that is always late would never collect, so only 64 consecutive outages count.
 The client repeats a failed renewal after 250 ms instead of 5 s. A restorable tenant accepts renewals, so that a snapshot survives an undelete.
 
 ## Rejected options

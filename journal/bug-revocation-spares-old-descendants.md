@@ -20,7 +20,7 @@ A revocation is one record, and succeeds only if it is certain to end every desc
 | Older, and its audit event shows `read`, `write` or `fork`. What a `fork` token creates shares its ID | Applies. It gets 503 without the controller |
 | Any other: it has tenant scope, or its event is lost | 400 |
 
-The catalog cannot tell 0.1.0 from 35b8736, so this covers both. Reading the code showed two more cases. A tenant that 0.1.0 restored from a backup has a
+The catalog cannot tell 0.1.0 from 35b8736, so this covers both. There were two more cases, of which a model tester of the upgrade reproduced the first. A tenant that 0.1.0 restored from a backup has a
 random generation, and was taken for a rotated one. Repeating a revocation of 0.1.0 returned 204, although its descendants were valid.
 
 ## Rejected options

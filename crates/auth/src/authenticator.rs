@@ -302,7 +302,10 @@ impl Authenticator {
         }
         let answer =
             Box::pin(tokio::time::timeout(ADMISSION_TIMEOUT, status.wait_for_answer(RENEWAL_AGE)));
-        answer.await.unwrap_or_else(|_| status.get_refusal().map_or(Ok(()), Err))
+        // An undelete or a restore may have outdated any other refusal.
+        let get_revocation =
+            || status.get_refusal().filter(|error| error.code == ErrorCode::Unauthenticated);
+        answer.await.unwrap_or_else(|_| get_revocation().map_or(Ok(()), Err))
     }
 
     fn verify_token(&self, token: Option<&str>) -> Result<Arc<VerifiedToken>> {

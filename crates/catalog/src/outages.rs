@@ -3,7 +3,8 @@
 //! A leader appends an entry at each deadline, so a late deadline shows an outage. Probes, which are deadlines
 //! without another effect, cover the `RETENTION_GRACE_PERIOD` before each expiry.
 //!
-//! Invariant: the cutoff advances, and a lease or pin expires, only after a grace period without a late probe.
+//! Invariant: the cutoff advances, and a lease or pin expires, only after a grace period without a late probe,
+//! or after [`MAX_OUTAGE_COUNT`] outages without such a period.
 
 use std::time::Duration;
 
@@ -15,6 +16,8 @@ use crate::{Tenant, deadlines::Deadline};
 /// Probes are at multiples of this interval, so one entry serves those of all tenants.
 const PROBE_INTERVAL_MICROS: u64 = 2_000_000;
 const MAX_DEADLINE_DELAY: Duration = Duration::from_secs(1);
+/// Further consecutive outages postpone nothing, so that a log that is always late still frees storage.
+const MAX_OUTAGE_COUNT: u32 = 64;
 
 impl Tenant {
     /// Adds a deadline that ends the retention of a position.
@@ -35,7 +38,14 @@ impl Tenant {
     }
 
     pub(crate) fn detect_outage(&mut self, deadline_time: Timestamp, now: Timestamp) {
-        if now > deadline_time + MAX_DEADLINE_DELAY {
+        let Some(min_expiry_time) = self.retention.min_expiry_time else { return };
+        let is_new_outage = deadline_time + RETENTION_GRACE_PERIOD > min_expiry_time;
+        if now <= deadline_time + MAX_DEADLINE_DELAY {
+            if now >= min_expiry_time {
+                self.retention.outage_count = 0;
+            }
+        } else if is_new_outage && self.retention.outage_count < MAX_OUTAGE_COUNT {
+            self.retention.outage_count += 1;
             self.postpone_expiries(now);
         }
     }

@@ -128,7 +128,8 @@ impl Tenant {
 
     pub(crate) fn expire_pin(&mut self, pin_id: PinId, now: Timestamp) {
         let Some(time) = self.get_postponed_time(now) else { return self.release_pin(pin_id) };
-        self.pins[&pin_id].expires_at = time;
+        let Some(pin) = self.pins.get_mut(&pin_id) else { return };
+        pin.expires_at = time;
         self.schedule_expiry(time, Deadline::ReleasePin(pin_id), now);
     }
 

@@ -56,6 +56,9 @@ pub(crate) struct RetentionState {
     /// No epoch, lease or pin expires before it. `None` before `RulesVersion::V4`. See `outages.rs`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub min_expiry_time: Option<Timestamp>,
+    /// The consecutive outages that have raised `min_expiry_time`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
+    pub outage_count: u32,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -350,7 +353,8 @@ impl Tenant {
         let Some(time) = self.get_postponed_time(now) else {
             return self.release_lease(lease_id, now);
         };
-        self.retention.leases[&lease_id].expires_at = time;
+        let Some(lease) = self.retention.leases.get_mut(&lease_id) else { return };
+        lease.expires_at = time;
         self.schedule_expiry(time, Deadline::ReleaseLease(lease_id), now);
     }
 

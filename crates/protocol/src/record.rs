@@ -15,7 +15,7 @@ use crate::{
     retention::LeaseId,
     tenant::{
         BranchInfo, Engine, Position, Principal, TenantInfo, TenantSettings, TenantSettingsUpdate,
-        TimelineAttributes,
+        TimelineAttributes, TokenScope,
     },
 };
 
@@ -378,4 +378,11 @@ pub enum RecordOutcome {
         layout: TenantLayout,
     },
     TimelinesCreated(Vec<TimelineId>),
+    /// What a query node signs again for a repeated request. Only [`Record::StoreOutcome`] has it.
+    TokenCreated {
+        tenant_id: TenantId,
+        token_id: TokenId,
+        scope: TokenScope,
+        expires_at: Option<Timestamp>,
+    },
 }

@@ -263,3 +263,17 @@ fn keep_a_purged_timeline_until_its_export_ends() {
         assert_eq!(fixture.get_tenant().get_storage_bytes(), 0);
     }
 }
+
+#[test]
+fn advance_the_cutoff_although_every_deadline_is_late() {
+    let mut fixture = Fixture::new();
+    let lsn = write_superseded_position(&mut fixture);
+    fixture.append_record(create_lease(lsn)).unwrap();
+    (0..100).for_each(|_| simulate_outage(&mut fixture, 4));
+    fixture.open_snapshot("main", Position::Lsn(lsn)).unwrap_err();
+    assert_eq!(fixture.get_tenant().create_retention_snapshot().leases, []);
+
+    let lsn = write_superseded_position(&mut fixture);
+    simulate_outage(&mut fixture, 1000);
+    fixture.open_snapshot("main", Position::Lsn(lsn)).unwrap();
+}

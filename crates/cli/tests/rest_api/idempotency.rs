@@ -1,6 +1,8 @@
 //! A request with an `Idempotency-Key` has one outcome, whatever happens before its repetition.
 
-use pagefork_sdk::{ApiClient, CreateBranchRequest, CreateTenantRequest, Method};
+use pagefork_sdk::{
+    ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, Method, TokenAccess,
+};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
 use serde_json::Value;
 
@@ -176,4 +178,78 @@ async fn return_no_final_outcome_beyond_the_refusal_limit() {
     let result =
         owner.with_idempotency_key("key").unwrap().delete_branch(TENANT, "work", true).await;
     assert_eq!(result.unwrap_err().get_status(), Some(429));
+}
+
+#[tokio::test]
+async fn keep_the_outcomes_of_requests_with_a_tenant_precondition() {
+    let fixture = Fixture::start().await;
+    let (admin, tenant_id) = (&fixture.admins[0], fixture.tenant.tenant.id);
+    let (token, _) = fixture.create_token(TokenAccess::Read, None).await;
+    let send_deletion = async |suffix: &str| {
+        let precondition = format!("tenant_id={tenant_id}");
+        let headers = [("idempotency-key", suffix), ("pagefork-if", &precondition)];
+        let path = format!("{TENANT_PATH}/{suffix}");
+        admin.send_raw(Method::DELETE, &path, &headers, "").await.unwrap().status
+    };
+    for name in ["applied", "refused"] {
+        fixture.fork_branch(name, "main").await;
+    }
+    let suffixes = ["branches/applied", &format!("tokens/{}", token.id)];
+    for suffix in suffixes {
+        assert_eq!(send_deletion(suffix).await, 204);
+    }
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    create_tenant(admin, TENANT).await;
+    admin.create_branch(TENANT, &CreateBranchRequest::new("applied", "main")).await.unwrap();
+    for suffix in suffixes {
+        assert_eq!(send_deletion(suffix).await, 204);
+    }
+    admin.get_branch(TENANT, "applied").await.unwrap();
+
+    assert_eq!(send_deletion("branches/refused").await, 412);
+    admin.delete_tenant(TENANT, true).await.unwrap();
+    assert_eq!(send_request(admin, "POST", &format!("{TENANT_PATH}/undelete"), "{}").await.0, 200);
+    admin.get_branch(TENANT, "refused").await.unwrap();
+    assert_eq!(send_deletion("branches/refused").await, 412);
+}
+
+#[tokio::test]
+async fn create_one_token_for_a_key() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    let create_token = async |key| {
+        let (access, branch) = (TokenAccess::Write, Some("job".to_owned()));
+        let request = CreateTokenRequest { access, branch, ttl_seconds: Some(3600) };
+        admin.with_idempotency_key(key).unwrap().create_token(TENANT, &request).await
+    };
+    assert_rejected(create_token("refused").await, 404, "branch_not_found");
+    fixture.fork_branch("job", "main").await;
+    assert_rejected(create_token("refused").await, 404, "branch_not_found");
+    let token = create_token("applied").await.unwrap().token;
+    admin.delete_branch(TENANT, "job", true).await.unwrap();
+    fixture.fork_branch("job", "main").await;
+    assert_eq!(create_token("applied").await.unwrap().token, token);
+    assert_eq!(
+        send_request(admin, "POST", &format!("{TENANT_PATH}/tokens/rotate"), "").await.0,
+        201
+    );
+    assert_eq!(create_token("applied").await.unwrap().token, token);
+    admin.delete_tenant(TENANT, true).await.unwrap();
+    create_tenant(admin, TENANT).await;
+    assert_eq!(create_token("applied").await.unwrap().token, token);
+}
+
+#[tokio::test]
+async fn wait_for_the_log_instead_of_reporting_an_undeleted_tenant_missing() {
+    let fixture = Fixture::start().await;
+    let (admin, cluster) = (&fixture.admins[0], &fixture.cluster);
+    let (_, client) = fixture.create_token(TokenAccess::Read, None).await;
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    assert_rejected(client.get_branch(TENANT, "main").await, 404, "tenant_not_found");
+    assert_eq!(send_request(admin, "POST", &format!("{TENANT_PATH}/undelete"), "{}").await.0, 200);
+    let node_ids = cluster.list_node_ids(NodeRole::Log);
+    node_ids.iter().for_each(|&id| cluster.pause_node(id).unwrap());
+    let result = client.get_branch(TENANT, "main").await;
+    node_ids.iter().for_each(|&id| cluster.resume_node(id).unwrap());
+    assert_rejected(result, 503, "unavailable");
 }

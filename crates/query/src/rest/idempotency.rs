@@ -10,7 +10,7 @@ use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::Principal,
 };
-use pagefork_types::{ErrorCode, Result, TenantId, codec, ensure};
+use pagefork_types::{Error, ErrorCode, Result, TenantId, codec, ensure};
 use serde::Serialize;
 
 use super::{RestState, request::RequestContext};
@@ -78,6 +78,37 @@ pub(super) async fn find_outcome(
         outcome = query_tenants(tenant_ids).await?.outcome.or(outcome);
     }
     Ok(outcome)
+}
+
+/// For a request whose precondition names `former_id` instead of the tenant of `access`. Returns the access
+/// to that tenant if `key` has an outcome there to replay. Otherwise it fails with `refusal`, which `key` keeps.
+pub(super) async fn select_former_tenant(
+    state: &RestState,
+    access: Access,
+    former_id: TenantId,
+    key: Option<IdempotencyKey>,
+    refusal: Error,
+) -> Result<Access> {
+    // Every copy with a tenant's token reaches the same tenant.
+    let Some(key) = key.filter(|_| access.principal == Principal::Admin) else {
+        return Err(refusal);
+    };
+    let former_access = Access { tenant_id: former_id, ..access };
+    match find_outcome(state, access, key.key_hash).await? {
+        None => {
+            let record = Record::StoreOutcome(Err(refusal.clone()).into());
+            state
+                .client
+                .append_record(access.tenant_id, access.principal, record, Some(key))
+                .await?;
+        }
+        Some(outcome) if outcome.result.is_err() => {}
+        outcome if outcome == find_outcome(state, former_access, key.key_hash).await? => {
+            return Ok(former_access);
+        }
+        Some(_) => {}
+    }
+    Err(refusal)
 }
 
 /// Appends `record`, unless `key` has an outcome.

@@ -270,13 +270,31 @@ impl RequestContext {
         tenant: &str,
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
+        self.run_in_expected_tenant(tenant, None, operation).await
+    }
+
+    async fn run_in_expected_tenant<T, F: Future<Output = Result<T>>>(
+        &self,
+        tenant: &str,
+        key: Option<IdempotencyKey>,
+        operation: impl Fn(Access) -> F,
+    ) -> Result<T> {
         let (expected_id, operation) =
             (self.get_precondition()?.tenant_id.map(TenantId), &operation);
-        let run_checked_operation = |access: Access| async move {
+        let run_checked_operation = |mut access: Access| async move {
             if let Some(expected_id) = expected_id.filter(|&id| id != access.tenant_id) {
                 // The node's copy of the directory may be stale. This lookup then refreshes it.
                 Box::pin(self.state.authenticator.confirm_tenant_exists(access.tenant_id)).await?;
-                check_tenant_id(tenant, access.tenant_id, expected_id)?;
+                if let Err(refusal) = check_tenant_id(tenant, access.tenant_id, expected_id) {
+                    let selection = idempotency::select_former_tenant(
+                        &self.state,
+                        access,
+                        expected_id,
+                        key,
+                        refusal,
+                    );
+                    access = Box::pin(selection).await?;
+                }
             }
             operation(access).await
         };
@@ -294,7 +312,7 @@ impl RequestContext {
         key: Option<IdempotencyKey>,
         operation: impl Fn(Access) -> F,
     ) -> Result<T> {
-        let (error, key) = match (self.run_with_access(tenant, operation).await, key) {
+        let (error, key) = match (self.run_in_expected_tenant(tenant, key, operation).await, key) {
             (Err(error), Some(key)) if error.code == ErrorCode::TenantNotFound => (error, key),
             (result, _) => return result,
         };

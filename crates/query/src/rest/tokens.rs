@@ -10,8 +10,10 @@ use pagefork_api::{CreateTokenRequest, Token, TokenAccess, TokenDescription};
 use pagefork_auth::{Access, TenantGrant};
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{
-    record::{Record, RecordOutcome, check_branch_id, check_has_ttl},
-    tenant::{Position, TokenCreators, TokenScope},
+    record::{
+        IdempotencyKey, Record, RecordOutcome, StoredOutcome, check_branch_id, check_has_ttl,
+    },
+    tenant::{Position, Principal, TokenCreators, TokenScope},
 };
 use pagefork_types::{
     BranchId, ErrorCode, MAIN_BRANCH, Result, TenantId, TokenId, ensure, error,
@@ -21,7 +23,9 @@ use serde_json::json;
 
 use super::{
     error::{RestError, RestResult, create_outcome_error},
-    idempotency::{compute_hash, create_record_key, create_request_key},
+    idempotency::{
+        append_record_once, compute_hash, create_record_key, create_request_key, find_outcome,
+    },
     legacy_tokens::may_have_unrecorded_descendants,
     request::{RequestContext, RestRequest, get_bearer_token},
     time::convert_to_api_time,
@@ -63,17 +67,21 @@ pub(super) async fn create_token(
     RestRequest { context, path: tenant, body, .. }: RestRequest<String, CreateTokenRequest>,
 ) -> RestResult<(StatusCode, Json<Token>)> {
     validate_request(&body)?;
-    let (access, scope, token_id, creators) =
-        context.run_with_access(&tenant, |access| resolve_grant(&context, access, &body)).await?;
-    check_precondition(&context, access, &body, scope).await?;
-    let Access { tenant_id, expires_at: creator_expires_at, .. } = access;
+    // Each body has its own key space, so a key can also be used for a fork or another token.
+    let key = create_record_key(&context.headers, &"token")?.map(|key| {
+        let request = ("token", key.key_hash, body.access, &body.branch, body.ttl_seconds);
+        IdempotencyKey { key_hash: compute_hash(&request), ..key }
+    });
+    let resolve_outcome = |access| resolve_outcome_once(&context, access, &body, key);
+    let (outcome, principal) = context.run_with_key(&tenant, key, resolve_outcome).await?;
+    let RecordOutcome::TokenCreated { tenant_id, token_id, scope, expires_at } = outcome else {
+        return Err(create_outcome_error(&outcome).into());
+    };
+    let creators = list_creators(principal)?;
     let id = format_token_id(tenant_id, token_id);
     let creator_count = creators.list_ids().count();
     context.set_audit_detail(&json!({ "id": id, "request": body, "creator_count": creator_count }));
 
-    let now = context.state.environment.clock.get_time();
-    let expires_at = body.ttl_seconds.map(|ttl_seconds| now + Duration::from_secs(ttl_seconds));
-    let expires_at = expires_at.into_iter().chain(creator_expires_at).min();
     let grant = TenantGrant { tenant_id, tenant_name: tenant, token_id, scope, creators };
     let (token, expires_at) =
         context.state.authenticator.get_signer().create_tenant_token(grant, expires_at);
@@ -85,6 +93,34 @@ pub(super) async fn create_token(
         expires_at: expires_at.map(convert_to_api_time),
     };
     Ok((StatusCode::CREATED, Json(token)))
+}
+
+/// Returns the first outcome of `key`, and the principal of `access`.
+async fn resolve_outcome_once(
+    context: &RequestContext,
+    access: Access,
+    request: &CreateTokenRequest,
+    key: Option<IdempotencyKey>,
+) -> Result<(RecordOutcome, Principal)> {
+    let resolve_outcome = async {
+        let (scope, token_id) = resolve_grant(context, access, request).await?;
+        check_precondition(context, access, request, scope).await?;
+        let now = context.state.environment.clock.get_time();
+        let expires_at = request.ttl_seconds.map(|seconds| now + Duration::from_secs(seconds));
+        let expires_at = expires_at.into_iter().chain(access.expires_at).min();
+        Ok(RecordOutcome::TokenCreated { tenant_id: access.tenant_id, token_id, scope, expires_at })
+    };
+    let mut result: Result<_> = resolve_outcome.await;
+    let is_final = result.as_ref().err().is_none_or(|error| error.code.is_final_refusal());
+    let is_always_refused = matches!(
+        access.principal.get_token(),
+        Some((_, TokenScope::Read(_) | TokenScope::Write(_)))
+    );
+    if key.is_some() && is_final && !is_always_refused {
+        let record = Record::StoreOutcome(result.into());
+        result = append_record_once(&context.state, access, &record, key).await;
+    }
+    Ok((result?, access.principal))
 }
 
 fn validate_request(request: &CreateTokenRequest) -> Result<()> {
@@ -129,12 +165,12 @@ async fn check_precondition(
     Ok(())
 }
 
-/// Returns the new token's scope, ID and creators. Fails unless `access` may create it.
+/// Returns the new token's scope and ID. Fails unless `access` may create it.
 async fn resolve_grant(
     context: &RequestContext,
     access: Access,
     request: &CreateTokenRequest,
-) -> Result<(Access, TokenScope, TokenId, TokenCreators)> {
+) -> Result<(TokenScope, TokenId)> {
     let Access { tenant_id, principal, .. } = access;
     let create_scope = |branch_id| match request.access {
         TokenAccess::Read => TokenScope::Read(branch_id),
@@ -152,7 +188,7 @@ async fn resolve_grant(
         let branch = BranchAddress { tenant_id, principal, name: name.clone() };
         let snapshot = context.state.client.open_snapshot(&branch, Position::Head).await?;
         let scope = create_scope(Some(snapshot.get_info().branch_id));
-        return Ok((access, scope, id, principal.get_creators()));
+        return Ok((scope, id));
     }
 
     let (info, _) = context.fetch_tenant(access).await?;
@@ -162,8 +198,13 @@ async fn resolve_grant(
     });
     let request_key =
         create_request_key(context, &(tenant_id, principal, scope, request.ttl_seconds))?;
-    let creators = match principal.get_token() {
-        None => TokenCreators::default(),
+    Ok((scope, TokenId::new(info.token_generation, request_key as u64)))
+}
+
+/// Returns the creators of a token that `principal` creates.
+fn list_creators(principal: Principal) -> Result<TokenCreators> {
+    Ok(match principal.get_token() {
+        None | Some((_, TokenScope::Fork(_))) => principal.get_creators(),
         Some((id, _)) => principal.get_creators().append_id(id).ok_or_else(|| {
             error!(
                 PermissionDenied,
@@ -172,8 +213,7 @@ async fn resolve_grant(
                 TokenCreators::MAX_COUNT + 1
             )
         })?,
-    };
-    Ok((access, scope, TokenId::new(info.token_generation, request_key as u64), creators))
+    })
 }
 
 /// Revoke every token of a tenant, and create a new tenant token (admin)
@@ -221,8 +261,18 @@ pub(super) async fn revoke_token(
 ) -> RestResult<StatusCode> {
     // Without its tenant, the record is unknown. A later copy is then refused as a different request.
     let key = create_record_key(&context.headers, &("revoke", &public_id))?;
-    let (info, _) =
-        context.run_with_key(&tenant, key, |access| context.fetch_tenant(access)).await?;
+    let fetch_tenant = async |access: Access| {
+        if let Some(key) = key.filter(|_| access.principal == Principal::Admin)
+            && let Some(outcome) = find_outcome(&context.state, access, key.key_hash).await?
+            && is_applied_revocation(&outcome, &public_id)
+        {
+            return Ok(None);
+        }
+        context.fetch_tenant(access).await.map(Some)
+    };
+    let Some((info, _)) = context.run_with_key(&tenant, key, fetch_tenant).await? else {
+        return Ok(StatusCode::NO_CONTENT);
+    };
     let token_id = parse_token_id(info.id, &public_id).ok_or_else(|| {
         // The message omits the ID, in case the caller passed the token itself.
         let message = format!("tenant {tenant:?} has no token with this id");
@@ -239,11 +289,23 @@ pub(super) async fn revoke_token(
     Ok(StatusCode::NO_CONTENT)
 }
 
+/// `outcome` may be that of a former tenant, so the checksum of `public_id` cannot be verified.
+fn is_applied_revocation(outcome: &StoredOutcome, public_id: &str) -> bool {
+    let Some(token_id) = parse_unverified_id(public_id) else { return false };
+    let records = [Record::RevokeToken { token_id }, Record::RevokeInitialToken { token_id }];
+    outcome.result.is_ok()
+        && records.iter().any(|record| compute_hash(record) as u64 == outcome.request_hash)
+}
+
+fn parse_unverified_id(public_id: &str) -> Option<TokenId> {
+    u64::from_str_radix(public_id.get(..16)?, 16).ok().map(TokenId)
+}
+
 pub(super) fn format_token_id(tenant_id: TenantId, token_id: TokenId) -> String {
     format!("{:016x}{:08x}", token_id.0, compute_hash(&(tenant_id, token_id)) as u32)
 }
 
 pub(super) fn parse_token_id(tenant_id: TenantId, public_id: &str) -> Option<TokenId> {
-    let token_id = TokenId(u64::from_str_radix(public_id.get(..16)?, 16).ok()?);
+    let token_id = parse_unverified_id(public_id)?;
     format_token_id(tenant_id, token_id).eq_ignore_ascii_case(public_id).then_some(token_id)
 }
