@@ -9,11 +9,13 @@ A sandbox's private `/tmp` hides the installation, and the tenant is created bef
 ## Fix
 
 The creation is refused beforehand if a directory of the installation is below `/tmp`.
+For other faults of an installation, a node runs `initdb` on a temporary directory before it creates its first tenant of a version.
+Deleting the tenant after a failure lost: a paused node could do that after a client had written to it through another.
 
-## Test
+## Tests
 
-`sandbox::refuse_installation_below_tmp` in `crates/cli/tests/postgres`.
+`refuse_installation_below_tmp` and `create_no_tenant_if_initdb_fails` in `crates/cli/tests/postgres/sandbox.rs`.
 
 ## Cost and limits
 
-Any other failure of `initdb` still leaves the tenant, whose next connection repeats it.
+That first creation runs `initdb` twice. A transient failure of the second run, such as a log outage, gives `outcome_unknown`. It leaves an empty tenant, whose next connection repeats it.

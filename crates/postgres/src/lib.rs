@@ -15,6 +15,7 @@ mod collations;
 mod fork_preparation;
 mod forwarding;
 mod handshake;
+mod initdb_check;
 mod installation;
 mod instance;
 mod metrics;
@@ -209,6 +210,7 @@ impl PostgresService {
                 path.display()
             ));
         }
+        runtime.initdb_check.check_installation(runtime, installation).await?;
         Ok(Engine::Postgres { major_version: installation.major_version })
     }
 

@@ -9,6 +9,7 @@ use tokio::{sync::Mutex, task};
 
 use crate::{
     Service,
+    initdb_check::InitdbCheck,
     installation::{Installation, find_installations, list_sandbox_paths},
     sandbox::{Cgroup, Sandbox, SandboxPool, SpawnerConfig},
 };
@@ -16,6 +17,7 @@ use crate::{
 pub struct Runtime {
     pub installations: Vec<Installation>,
     pub mount: Mount,
+    pub initdb_check: InitdbCheck,
     /// Absent if the node is not permitted to create cgroups.
     pub cgroup: Option<Cgroup>,
     spawner_config: SpawnerConfig,
@@ -55,7 +57,14 @@ impl Runtime {
             memory_limit_bytes: service.options.memory_limit_bytes,
             cgroup_directories: cgroup.iter().flat_map(Cgroup::list_directories).collect(),
         };
-        Ok(Self { installations, mount, cgroup, spawner_config, sandboxes: Mutex::default() })
+        Ok(Self {
+            initdb_check: InitdbCheck::default(),
+            installations,
+            mount,
+            cgroup,
+            spawner_config,
+            sandboxes: Mutex::default(),
+        })
     }
 
     /// Starts the spawner unless it is running.

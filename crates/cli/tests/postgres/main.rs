@@ -120,6 +120,7 @@ fn main() -> ExitCode {
         imports::leave_nothing_after_failure: [15, 18],
         sandbox::limit_role_privileges: [15, 18],
         sandbox::limit_memory_and_cpu_without_cgroups: [15],
+        sandbox::create_no_tenant_if_initdb_fails: [15],
         sandbox::refuse_installation_below_tmp: [15],
         sandbox::separate_instances: [15],
         sandbox::limit_memory_and_cpu: [15],

@@ -181,17 +181,34 @@ pub async fn refuse_installation_below_tmp(major_version: u8) -> TestResult {
     drop(Fixture::start(major_version).await?);
     let directory = tempfile::TempDir::new_in("/tmp").unwrap();
     let path = directory.path().to_str().unwrap();
-    let script = format!(
-        "#!/bin/sh\nprintf '%s\\n' 'PostgreSQL {major_version}.0' {path} {path} {path} {path}"
-    );
-    for name in ["pg_config", "postgres"] {
-        let program_path = directory.path().join(name);
-        std::fs::write(&program_path, &script).unwrap();
-        rustix::fs::chmod(program_path, rustix::fs::Mode::RWXU).unwrap();
-    }
+    write_installation_without_initdb(path, major_version);
     let cluster = start_cluster(&["--postgres-bin-dir", path], 1).await;
     let result = cluster.client.create_tenant(&create_tenant_request(TENANT, major_version)).await;
     assert_contains(&result.unwrap_err().to_string(), "outside /tmp");
     assert!(cluster.client.get_tenant(TENANT).await.is_err());
     Ok(())
+}
+
+pub async fn create_no_tenant_if_initdb_fails(major_version: u8) -> TestResult {
+    // Skips the test on a machine without sandboxes.
+    drop(Fixture::start(major_version).await?);
+    let directory = tempfile::TempDir::new_in("/var/tmp").unwrap();
+    let path = directory.path().to_str().unwrap();
+    write_installation_without_initdb(path, major_version);
+    let cluster = start_cluster(&["--postgres-bin-dir", path], 1).await;
+    let result = cluster.client.create_tenant(&create_tenant_request(TENANT, major_version)).await;
+    assert_contains(&result.unwrap_err().to_string(), "initdb");
+    assert_eq!(cluster.client.get_tenant(TENANT).await.unwrap_err().get_status(), Some(404));
+    Ok(())
+}
+
+fn write_installation_without_initdb(path: &str, major_version: u8) {
+    let script = format!(
+        "#!/bin/sh\nprintf '%s\\n' 'PostgreSQL {major_version}.0' {path} {path} {path} {path}"
+    );
+    for name in ["pg_config", "postgres"] {
+        let program_path = format!("{path}/{name}");
+        std::fs::write(&program_path, &script).unwrap();
+        rustix::fs::chmod(program_path, rustix::fs::Mode::RWXU).unwrap();
+    }
 }
