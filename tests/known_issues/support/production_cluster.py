@@ -22,7 +22,6 @@ from harness import BINARY, EXTENSION, Cluster, Node, create_temporary_directory
 USER_ID = 61740
 FIRST_HTTP_PORT = 7700
 FIRST_NODE_PORT = 7810
-PROXY_URL = "https://localhost:8443"
 # Runs one statement for each line of standard input. Debian's Python can load extensions.
 EXTENSION_CLIENT = """
 import json, sqlite3, sys
@@ -129,8 +128,8 @@ class ProductionCluster(Cluster):
 
 
 @contextmanager
-def start_production_cluster(*query_flags: str, query_count: int = 3, proxy_url: str = "") -> Iterator[ProductionCluster]:
-    """Each query node has TLS and its own --public-url. With proxy_url, all serve plaintext and publish that URL."""
+def start_production_cluster(*query_flags: str, query_count: int = 3) -> Iterator[ProductionCluster]:
+    """Each query node has TLS and its own --public-url."""
     assert "PAGEFORK_IN_NAMESPACES" in os.environ, "call enter_namespaces() first"
     with create_temporary_directory() as directory:
         subprocess.run([BINARY, "cluster", "init", "--output-dir", directory / "credentials"], check=True, capture_output=True)
@@ -145,11 +144,9 @@ def start_production_cluster(*query_flags: str, query_count: int = 3, proxy_url:
             command += ["--data-dir", data_directory, "--secret-file", directory / "credentials/join-secret", "--worker-threads", "3"]
             if role == "query":
                 port = FIRST_HTTP_PORT + len(query_urls)
-                query_urls.append(f"{'http' if proxy_url else 'https'}://localhost:{port}")
-                command += ["--http-listen", f"127.0.0.1:{port}", "--public-url", proxy_url or query_urls[-1], *query_flags]
-                command += (
-                    ["--allow-plaintext"] if proxy_url else ["--tls-cert", directory / "fullchain.pem", "--tls-key", directory / "key.pem"]
-                )
+                query_urls.append(f"https://localhost:{port}")
+                command += ["--http-listen", f"127.0.0.1:{port}", "--public-url", query_urls[-1], *query_flags]
+                command += ["--tls-cert", directory / "fullchain.pem", "--tls-key", directory / "key.pem"]
             node = {"id": index, "role": role, "address": address, "data_dir": data_directory, "log_file": f"{data_directory}.log"}
             nodes.append(node | {"command": command, "group_id": USER_ID + index})
         admin_token = (directory / "credentials/admin-token").read_text().strip()
@@ -168,33 +165,3 @@ def start_production_cluster(*query_flags: str, query_count: int = 3, proxy_url:
             for node in started_nodes:
                 signal_node(node, signal.SIGKILL)
             wait_until(lambda: not any(is_process_running(node["pid"]) for node in started_nodes), 30, "exit of the nodes")
-
-
-@contextmanager
-def start_nginx(cluster: ProductionCluster, location: str, upstream_options: str = "") -> Iterator[None]:
-    """Terminates TLS at PROXY_URL for the upstream `pagefork`, which lists the query nodes. Needs nginx on PATH or in NGINX_BINARY."""
-    directory = cluster.directory
-    servers = "".join(f"server 127.0.0.1:{urlsplit(url).port};" for url in cluster.query_urls)
-    temporary_paths = "".join(
-        f"{name}_temp_path {directory}/nginx-{name};" for name in ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
-    )
-    (directory / "nginx.conf").write_text(f"""
-        daemon off; master_process off; pid {directory}/nginx.pid; worker_rlimit_nofile 20000; events {{ worker_connections 20000; }}
-        http {{
-            access_log {directory}/nginx-access.log; {temporary_paths}
-            map $http_upgrade $connection_upgrade {{ default upgrade; '' ''; }}
-            upstream pagefork {{ {servers} {upstream_options} }}
-            server {{
-                listen 127.0.0.1:{urlsplit(PROXY_URL).port} ssl; ssl_certificate {directory}/fullchain.pem; ssl_certificate_key {directory}/key.pem;
-                client_max_body_size 0; proxy_http_version 1.1; proxy_set_header Host $http_host;
-                proxy_set_header Upgrade $http_upgrade; proxy_set_header Connection $connection_upgrade;
-                {location}
-            }}
-        }}""")
-    command = [os.environ.get("NGINX_BINARY", "nginx"), "-e", directory / "nginx-error.log", "-c", directory / "nginx.conf"]
-    with subprocess.Popen(command) as process:
-        try:
-            wait_until((directory / "nginx.pid").exists, 10, "start of nginx")
-            yield
-        finally:
-            process.kill()
