@@ -3,7 +3,10 @@
 //!
 //! Invariant: a batch is sent after its last lookup was requested, so each lookup is linearizable.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
@@ -45,12 +48,13 @@ pub(crate) struct HeadLookups {
     /// A partition has an entry exactly while a task sends its batches.
     queues: Mutex<FxHashMap<PartitionId, Vec<(OpenSnapshot, Waiter)>>>,
     pending_batches: PendingBatches,
+    feed_reader_id: OnceLock<u64>,
 }
 
 impl HeadLookups {
     pub fn new(cluster: &Cluster) -> Self {
-        let pending_batches = PendingBatches::default();
-        Self { witnesses: Witnesses::new(cluster), queues: Mutex::default(), pending_batches }
+        let (queues, pending_batches, feed_reader_id) = Default::default();
+        Self { witnesses: Witnesses::new(cluster), queues, pending_batches, feed_reader_id }
     }
 }
 
@@ -115,8 +119,17 @@ impl Client {
                 queue.drain(..queue.len().min(MAX_BATCH_LENGTH)).unzip()
             };
             let (start, is_full) = (Instant::now(), requests.len() == MAX_BATCH_LENGTH);
-            let request = OpenHeads { partition_id, requests, witness_ids: Vec::new() };
             let max_delay = self.0.head_lookups.pending_batches.begin_batch(partition_id);
+            let has_earlier_batches = max_delay > 2 * DELAY_PER_PENDING_BATCH;
+            let feed_reader_id = has_earlier_batches.then(|| {
+                *self
+                    .0
+                    .head_lookups
+                    .feed_reader_id
+                    .get_or_init(|| self.0.environment.random.generate_u64())
+            });
+            let request =
+                OpenHeads { partition_id, requests, witness_ids: Vec::new(), feed_reader_id };
             let mut batch = Box::pin(self.clone().send_batch(request, waiters));
             if is_full || time::timeout(max_delay, &mut batch).await.is_err() {
                 tokio::spawn(batch);

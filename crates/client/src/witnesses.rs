@@ -58,7 +58,12 @@ impl Witnesses {
         let ask_leader = async {
             time::sleep(HEDGE_DELAY).await;
             // This request may be abandoned, so it has no lookup that could take a lock after its release.
-            let request = OpenHeads { partition_id, requests: Vec::new(), witness_ids: Vec::new() };
+            let request = OpenHeads {
+                partition_id,
+                requests: Vec::new(),
+                witness_ids: Vec::new(),
+                feed_reader_id: None,
+            };
             let result = Box::pin(self.query_leader(&request)).await;
             let state = WitnessState::SuspendedUntil(Instant::now() + SUSPENSION_DURATION);
             self.states.lock().insert(partition_id, state);

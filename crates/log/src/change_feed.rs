@@ -4,12 +4,24 @@ use std::{collections::VecDeque, ops::RangeInclusive};
 
 use pagefork_protocol::lookup::TimelineEvent;
 use pagefork_types::{Lsn, TenantId};
+use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
 const MAX_FEED_BYTES: usize = 16 * 1024 * 1024;
 /// A tenant keeps this many events however old they are, so that busy tenants cannot displace them.
 const MIN_TENANT_EVENT_COUNT: usize = 16;
 const MAX_RESPONSE_EVENT_COUNT: usize = 4096;
+/// All cursors are dropped at this count, which only repeats events.
+const MAX_CURSOR_COUNT: usize = 50_000;
+
+/// The events that a response contains.
+#[derive(Clone, Copy)]
+pub(crate) enum EventFilter {
+    All,
+    Commit(Lsn),
+    /// See `OpenHeads::feed_reader_id`.
+    UnsentToReader(u64),
+}
 
 #[derive(Default)]
 pub(crate) struct ChangeFeed {
@@ -17,6 +29,8 @@ pub(crate) struct ChangeFeed {
     /// The tenant and size of each recent event, oldest first.
     arrivals: VecDeque<(TenantId, usize)>,
     arrival_bytes: usize,
+    /// By reader ID and tenant: the `last_lsn` of the last two responses, oldest first.
+    cursors: Mutex<FxHashMap<(u64, TenantId), [Lsn; 2]>>,
 }
 
 impl ChangeFeed {
@@ -52,6 +66,17 @@ impl ChangeFeed {
 
     pub fn remove_tenant(&mut self, tenant_id: TenantId) {
         self.tenant_events.remove(&tenant_id);
+    }
+
+    /// Records a response with the events up to `last_lsn`, and returns the LSN up to which it may omit them.
+    /// It repeats those of the previous response, because the reader may apply the two in either order.
+    pub fn advance_cursor(&self, reader_id: u64, tenant_id: TenantId, last_lsn: Lsn) -> Lsn {
+        let mut cursors = self.cursors.lock();
+        if cursors.len() >= MAX_CURSOR_COUNT {
+            cursors.clear();
+        }
+        let [older_lsn, newer_lsn] = cursors.entry((reader_id, tenant_id)).or_default();
+        std::mem::replace(older_lsn, std::mem::replace(newer_lsn, last_lsn))
     }
 
     /// Returns the last events in `lsns`, oldest first.

@@ -20,7 +20,10 @@ use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey, TenantId, codec, ensure, error};
 use tokio::time::{self, Instant};
 
-use crate::{GetPartitionStatistics, PartitionStatistics, node::LogNode, partition::Partition};
+use crate::{
+    GetPartitionStatistics, PartitionStatistics, change_feed::EventFilter, node::LogNode,
+    partition::Partition,
+};
 
 /// A write waits this long for its tenant's backlog to drain before the catalog refuses it.
 const BACKLOG_WAIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -190,11 +193,11 @@ pub(crate) async fn append_record(
     let state = partition.machine.0.read();
     // A tenant that was purged meanwhile has no update. An error here would be retried until the timeout.
     let update = known_lsn.and_then(|known_lsn| {
-        let commit_lsn = match outcome {
-            RecordOutcome::Committed(lsn) => Some(lsn),
-            _ => None,
+        let event_filter = match outcome {
+            RecordOutcome::Committed(lsn) => EventFilter::Commit(lsn),
+            _ => EventFilter::All,
         };
-        state.create_update(tenant_id, known_lsn, commit_lsn)
+        state.create_update(tenant_id, known_lsn, event_filter)
     });
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }

@@ -12,8 +12,12 @@ use pagefork_types::{Error, ErrorCode, Lsn, Result, TenantId, Timestamp};
 use parking_lot::RwLock;
 
 use crate::{
-    admission::Admission, change_feed::ChangeFeed, confirmations::Confirmations,
-    delivery::Delivery, locks::LockTable, quotas::Accounts,
+    admission::Admission,
+    change_feed::{ChangeFeed, EventFilter},
+    confirmations::Confirmations,
+    delivery::Delivery,
+    locks::LockTable,
+    quotas::Accounts,
 };
 
 pub(crate) struct Partition {
@@ -64,7 +68,7 @@ impl PartitionState {
         &self,
         tenant_id: TenantId,
         known_lsn: Lsn,
-        commit_lsn: Option<Lsn>,
+        event_filter: EventFilter,
     ) -> Option<TenantUpdate> {
         let tenant = self.catalog.get_tenant(tenant_id)?;
         let mut update = TenantUpdate {
@@ -76,9 +80,15 @@ impl PartitionState {
             update.segments = tenant.list_segments_changed_after(known_lsn);
         }
         if let Some(LeaderState { change_feed, .. }) = &self.leader {
-            let event_lsns = match commit_lsn {
-                Some(lsn) => lsn..=lsn,
-                None => Lsn(known_lsn.0.saturating_add(1))..=update.last_lsn,
+            let get_lsns_after = |lsn: Lsn| Lsn(lsn.0.saturating_add(1))..=update.last_lsn;
+            let event_lsns = match event_filter {
+                EventFilter::All => get_lsns_after(known_lsn),
+                EventFilter::Commit(lsn) => lsn..=lsn,
+                EventFilter::UnsentToReader(reader_id) => {
+                    let sent_lsn =
+                        change_feed.advance_cursor(reader_id, tenant_id, update.last_lsn);
+                    get_lsns_after(known_lsn.max(sent_lsn))
+                }
             };
             update.events = change_feed.list_events(tenant_id, event_lsns);
         }

@@ -11,7 +11,7 @@ use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp};
 use tokio::time::Instant;
 
-use crate::{node::LogNode, partition::PartitionState};
+use crate::{change_feed::EventFilter, node::LogNode, partition::PartitionState};
 
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(600);
 
@@ -30,8 +30,10 @@ impl PartitionState {
         &self,
         request: &OpenSnapshot,
         snapshot: Result<SnapshotInfo>,
+        event_filter: EventFilter,
     ) -> SnapshotResponse {
-        let create_update = |known_lsn| self.create_update(request.tenant_id, known_lsn, None);
+        let create_update =
+            |known_lsn| self.create_update(request.tenant_id, known_lsn, event_filter);
         SnapshotResponse { snapshot, update: request.known_lsn.and_then(create_update) }
     }
 }
@@ -59,7 +61,7 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
                     if let (Err(_), Some(lock)) = (&snapshot, lock) {
                         partition.locks.release_lock(lock.owner);
                     }
-                    let mut response = state.create_response(&request, snapshot);
+                    let mut response = state.create_response(&request, snapshot, EventFilter::All);
                     // The client's other lookups have brought it the events of the wait. Repeating them
                     // all would slow the leader the more, the longer its writers wait.
                     if let Some(update) = response.update.as_mut().filter(|_| lock.is_some()) {
@@ -83,7 +85,7 @@ async fn open_snapshot(node: Arc<LogNode>, request: OpenSnapshot) -> Result<Snap
 
 async fn open_heads(
     node: Arc<LogNode>,
-    OpenHeads { partition_id, requests, witness_ids }: OpenHeads,
+    OpenHeads { partition_id, requests, witness_ids, feed_reader_id }: OpenHeads,
 ) -> Result<(Vec<SnapshotResponse>, Confirmation)> {
     let partition = node.find_partition_for_batch(partition_id, requests.len())?;
     let confirmation = partition.group.confirm_with_witnesses(&witness_ids).await?;
@@ -96,6 +98,8 @@ async fn open_heads(
         }
         Ok(info)
     };
-    let create_response = |request| state.create_response(request, find_head(request));
+    let event_filter = feed_reader_id.map_or(EventFilter::All, EventFilter::UnsentToReader);
+    let create_response =
+        |request| state.create_response(request, find_head(request), event_filter);
     Ok((requests.iter().map(create_response).collect(), confirmation))
 }

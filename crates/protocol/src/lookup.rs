@@ -50,6 +50,9 @@ pub struct OpenHeads {
     pub requests: Vec<OpenSnapshot>,
     /// The replicas that the client asks for their terms meanwhile.
     pub witness_ids: Vec<u64>,
+    /// Identifies the client while it has several unanswered batches. The leader then omits the events
+    /// that it has sent in response to those.
+    pub feed_reader_id: Option<u64>,
 }
 define_request!(209, OpenHeads => (Vec<SnapshotResponse>, Confirmation));
 

@@ -69,6 +69,10 @@ struct Endpoint {
     incoming_segments: VecDeque<(Duration, Segment)>,
     /// Added to the delay of each segment that is sent to this endpoint.
     added_delay: Duration,
+    /// Limits the data that is sent to this endpoint.
+    bytes_per_second: Option<u32>,
+    /// When the last segment has passed that limit.
+    transmission_end_time: Duration,
     received_data: VecDeque<Bytes>,
     waker: Option<Waker>,
     is_established: bool,
@@ -84,6 +88,8 @@ impl Endpoint {
             process,
             incoming_segments: VecDeque::new(),
             added_delay: Duration::ZERO,
+            bytes_per_second: None,
+            transmission_end_time: Duration::ZERO,
             received_data: VecDeque::new(),
             waker: None,
             is_established: false,
@@ -124,7 +130,12 @@ impl NetworkState {
 
     fn send_segment(&mut self, destination_id: u64, segment: Segment) {
         if let Some(endpoint) = self.endpoints.get_mut(&destination_id) {
-            let arrival_time = self.time + self.random.random_range(self.delay_range.clone());
+            endpoint.transmission_end_time = endpoint.transmission_end_time.max(self.time);
+            if let (Segment::Data(bytes), Some(rate)) = (&segment, endpoint.bytes_per_second) {
+                endpoint.transmission_end_time += Duration::from_secs(bytes.len() as u64) / rate;
+            }
+            let arrival_time =
+                endpoint.transmission_end_time + self.random.random_range(self.delay_range.clone());
             endpoint.incoming_segments.push_back((arrival_time + endpoint.added_delay, segment));
             self.endpoints_with_segments.insert(destination_id);
         }
@@ -174,6 +185,20 @@ impl NetworkState {
                 0 if names == (client_name, server_name) => endpoint.added_delay = response_delay,
                 1 if names == (server_name, client_name) => endpoint.added_delay = request_delay,
                 _ => {}
+            }
+        }
+    }
+
+    /// Applies to the open connections from `client_name` to `server_name`.
+    pub fn set_response_rate(
+        &mut self,
+        (client_name, server_name): (&Arc<str>, &Arc<str>),
+        bytes_per_second: u32,
+    ) {
+        for (endpoint_id, endpoint) in &mut self.endpoints {
+            let names = (&endpoint.host_name, &endpoint.peer_host_name);
+            if endpoint_id % 2 == 0 && names == (client_name, server_name) {
+                endpoint.bytes_per_second = Some(bytes_per_second);
             }
         }
     }

@@ -201,6 +201,11 @@ impl Simulation {
         self.network.lock().set_added_delays((&client.name, &server.name), Duration::ZERO, delay);
     }
 
+    /// Limits what `server` sends over each open connection of `client` to `bytes_per_second`.
+    pub fn limit_response_rate(&self, client: &Host, server: &Host, bytes_per_second: u32) {
+        self.network.lock().set_response_rate((&client.name, &server.name), bytes_per_second);
+    }
+
     /// Makes new connections to `dns_name` reach `host`.
     pub fn set_dns_record(&self, dns_name: &str, host: &Host) {
         self.network.lock().dns_records.insert(dns_name.to_owned(), host.name.clone());

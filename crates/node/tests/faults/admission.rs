@@ -4,16 +4,20 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use pagefork_protocol::{
+    cluster::NodeRole,
     quota::Quota,
     record::Record,
-    tenant::{Principal, TenantSettingsUpdate},
+    tenant::{Position, Principal, TenantSettingsUpdate},
 };
 use pagefork_scheduler::Isolation;
 use pagefork_simulated_platform::run_simulation;
 use pagefork_types::ErrorCode;
 use tokio::time::{self, Instant};
 
-use crate::{cluster::TestCluster, tenant::TestTenant};
+use crate::{
+    cluster::{TestCluster, TestNode},
+    tenant::{TestTenant, create_client},
+};
 
 /// Returns a tenant that no quota slows, in the partition of `neighbor`.
 async fn create_heavy_tenant(
@@ -102,6 +106,52 @@ fn refuse_overload_without_retries_and_apply_nothing_that_was_refused() {
             assert!(*delay < Duration::from_millis(100), "{delay:?}: {error}");
             let code = forker.delete_branch(name).await.unwrap_err().code;
             assert_eq!(code, ErrorCode::BranchNotFound);
+        }
+    });
+}
+
+#[test]
+fn recover_lookups_after_a_stall_on_a_link_with_limited_bandwidth() {
+    const FORK_INTERVAL: Duration = Duration::from_millis(1);
+    const LOOKUP_INTERVAL: Duration = Duration::from_millis(20);
+    const LOOKUP_COUNT: u32 = 400;
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let node = TestNode::new(&simulation, NodeRole::Query, 1);
+        let client = create_client(&node.host, node.start_process().await.unwrap());
+        let branch = tenant.get_main_address();
+        client.open_snapshot(&branch, Position::Head).await.unwrap();
+        let log_hosts = || cluster.log_nodes.iter().map(|node| &node.host);
+        log_hosts().for_each(|host| simulation.limit_response_rate(&node.host, host, 40_000));
+
+        let start_time = Instant::now();
+        let forks = join_all((0..32).map(async |connection_index| {
+            let mut interval = time::interval(FORK_INTERVAL * 32);
+            for index in 0.. {
+                interval.tick().await;
+                tenant.fork_branch(&format!("fork-{connection_index}-{index}")).await.unwrap();
+            }
+        }));
+        let lookups = join_all((0..LOOKUP_COUNT).map(async |index| {
+            let arrival_time = start_time + LOOKUP_INTERVAL * index;
+            time::sleep_until(arrival_time).await;
+            let delay = Duration::from_secs((index == LOOKUP_COUNT / 4).into());
+            log_hosts().for_each(|host| simulation.delay_responses(&node.host, host, delay));
+            let result = client.open_snapshot(&branch, Position::Head).await;
+            result.map(|_| arrival_time.elapsed())
+        }));
+        let latencies = tokio::select! {
+            biased;
+            latencies = lookups => latencies,
+            _ = forks => unreachable!("the forks do not end"),
+        };
+        let quarters = Vec::from_iter(latencies.chunks(LOOKUP_COUNT as usize / 4));
+        for quarter_index in [0, 3] {
+            for latency in quarters[quarter_index] {
+                let is_short = latency.as_ref().is_ok_and(|latency| latency.as_millis() < 100);
+                assert!(is_short, "quarter_index={quarter_index}: {latency:?}");
+            }
         }
     });
 }
