@@ -83,6 +83,10 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
             config.descriptor.public_url = options.public_url.clone().or(Some(direct_url));
             let page_cache_bytes = options.get_page_cache_bytes();
             let sql_thread_count = options.get_worker_thread_count().get();
+            // The runtime serves until the process exits.
+            let bulk_runtime = std::mem::ManuallyDrop::new(process::create_runtime(Some(
+                options.get_runtime_thread_count(),
+            ))?);
             let public_url = options.public_url;
             let query_config = QueryConfig {
                 http_listener,
@@ -91,6 +95,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
                 join_secret,
                 page_cache_bytes,
                 sql_thread_count,
+                bulk_runtime: bulk_runtime.handle().clone(),
                 postgres: options.postgres,
             };
             let query_node = start_node(environment, listener, config, async |context, router| {

@@ -52,6 +52,7 @@ pub(crate) struct ClientState {
     /// Has its own connections, so that small requests never wait behind large records.
     bulk_cluster: Cluster,
     pub runtime: tokio::runtime::Handle,
+    pub bulk_runtime: Option<tokio::runtime::Handle>,
     pub cache: PageCache,
     pub views: TenantViews,
     pub storage_reader: StorageReader,
@@ -71,20 +72,37 @@ impl Client {
         cache_bytes: u64,
         registry: &mut Registry,
     ) -> Self {
+        Self::create_with_bulk_runtime(environment, cluster, cache_bytes, registry, None)
+    }
+
+    /// Like [`Self::new`]. Bulk reads, staged chunks and their connections run on `bulk_runtime` if it is `Some`.
+    pub fn create_with_bulk_runtime(
+        environment: Environment,
+        cluster: Cluster,
+        cache_bytes: u64,
+        registry: &mut Registry,
+        bulk_runtime: Option<tokio::runtime::Handle>,
+    ) -> Self {
         let renewals = Arc::<Renewals>::default();
         tokio::spawn(Renewals::run_sweeps(Arc::downgrade(&renewals)));
         let index_bytes = cache_bytes / CHANGE_INDEX_BUDGET_DIVISOR;
-        let bulk_rpc = cluster.get_rpc_client().create_separate_client();
+        let bulk_rpc = cluster.get_rpc_client().create_client_on_runtime(bulk_runtime.clone());
+        let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
         let paced_rpc = cluster.get_rpc_client().create_paced_client();
         let cluster = cluster.with_rpc_client(paced_rpc);
         Self(Arc::new(ClientState {
             head_lookups: HeadLookups::new(&cluster),
-            bulk_cluster: cluster.with_rpc_client(bulk_rpc),
+            bulk_cluster: bulk_cluster.clone(),
             quotas: Quotas::new(environment.clone(), cluster.clone(), registry),
             environment,
-            storage_reader: StorageReader::new(cluster.clone(), ClientMetrics::register(registry)),
+            storage_reader: StorageReader::new(
+                cluster.clone(),
+                bulk_cluster,
+                ClientMetrics::register(registry),
+            ),
             cluster,
             runtime: tokio::runtime::Handle::current(),
+            bulk_runtime,
             cache: create_page_cache(cache_bytes),
             views: TenantViews::new(index_bytes as usize),
             recent_heads: RecentHeads::new(),

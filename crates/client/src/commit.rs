@@ -253,7 +253,7 @@ impl CommitBuilder {
         let (quota, priority) = (self.base.get_quota(), self.base.get_priority());
         let permit = quota.acquire_staging_permit(pages.as_bytes().len() as u64, priority).await?;
         let record = Record::AddStageChunk { stage_id, pages };
-        self.chunks_in_flight.spawn(async move {
+        self.base.0.client.spawn_bulk_task(&mut self.chunks_in_flight, async move {
             let _permit = permit;
             append_stage_record(client, tenant_id, principal, record).await
         });

@@ -4,6 +4,7 @@
 //! missed change notification costs a cache miss but never a stale page.
 
 mod branch_identity;
+mod bulk_tasks;
 mod change_index;
 mod client;
 mod commit;

@@ -15,7 +15,9 @@ use smallvec::SmallVec;
 use tokio::time::Instant;
 
 use crate::{
-    Client, TenantQuota, change_index::Resolution, storage_reader::get_zero_page,
+    Client, TenantQuota,
+    change_index::{PagePosition, Resolution},
+    storage_reader::get_zero_page,
     tenant_view::SharedTenantView,
 };
 
@@ -158,7 +160,6 @@ impl Snapshot {
         &self,
         page_numbers: impl IntoIterator<Item = PageNumber>,
     ) -> Result<Vec<Bytes>> {
-        let layout = self.0.info.layout;
         let (mut pages, mut missing_indexes, mut missing_keys) =
             (Vec::new(), Vec::new(), Vec::new());
         let mut has_fetched = false;
@@ -192,6 +193,21 @@ impl Snapshot {
                 .admit_work_within(Rate::ReadPages, page_count, self.get_priority(), max_delay)
                 .await?;
         }
+        let snapshot = self.clone();
+        let read = Box::pin(async move { snapshot.read_into_cache(missing_keys).await });
+        let read_pages = self.0.client.run_read(missing_indexes.len(), read).await?;
+        for (index, page) in missing_indexes.into_iter().zip(read_pages) {
+            pages[index] = page;
+        }
+        Ok(pages)
+    }
+
+    /// Returns the pages in the order of `missing_keys`.
+    async fn read_into_cache(
+        &self,
+        missing_keys: Vec<(TenantId, PagePosition)>,
+    ) -> Result<Vec<Bytes>> {
+        let layout = self.0.info.layout;
         let mut reads: SmallVec<[_; 1]> = missing_keys
             .chunk_by(|(_, left), (_, right)| {
                 left.page_number < right.page_number
@@ -210,11 +226,10 @@ impl Snapshot {
             1 => read(reads.remove(0)).await?,
             _ => try_join_all(reads.into_iter().map(read)).await?.into_iter().flatten().collect(),
         };
-        for ((index, key), page) in missing_indexes.into_iter().zip(missing_keys).zip(read_pages) {
+        for (key, page) in missing_keys.into_iter().zip(&read_pages) {
             self.0.client.0.cache.insert(key, page.clone());
-            pages[index] = page;
         }
-        Ok(pages)
+        Ok(read_pages)
     }
 
     /// Reads the page from a storage node, bypassing the cache. Only a page in a segment that has
@@ -227,6 +242,10 @@ impl Snapshot {
     /// Reads the pages from storage nodes, bypassing the cache. The read quota only slows it.
     pub async fn read_range_uncached(&self, range: PageRange) -> Result<Vec<Bytes>> {
         self.get_quota().throttle_work(Rate::ReadPages, range.len() as u64, Priority::Low).await;
+        self.0.client.run_read(range.len(), self.clone().read_range_from_storage(range)).await
+    }
+
+    async fn read_range_from_storage(self, range: PageRange) -> Result<Vec<Bytes>> {
         let (SnapshotInfo { layout, lsn, .. }, page_numbers) = (self.0.info, Vec::from_iter(range));
         let reads = page_numbers
             .chunk_by(|&left, &right| {

@@ -45,10 +45,8 @@ pub(crate) struct StorageReader {
 }
 
 impl StorageReader {
-    pub fn new(cluster: Cluster, metrics: ClientMetrics) -> Self {
+    pub fn new(cluster: Cluster, bulk_cluster: Cluster, metrics: ClientMetrics) -> Self {
         let metrics = Arc::new(metrics);
-        let bulk_rpc = cluster.get_rpc_client().create_separate_client();
-        let bulk_cluster = cluster.with_rpc_client(bulk_rpc);
         let [small_reads, bulk_reads] = [cluster, bulk_cluster].map(|cluster| {
             let (hedge_deadlines, receiver) = mpsc::unbounded_channel();
             tokio::spawn(signal_deadlines(receiver));

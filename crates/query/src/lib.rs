@@ -49,6 +49,8 @@ pub struct QueryConfig {
     /// Replaces the page cache's share of the memory budget.
     pub page_cache_bytes: Option<u64>,
     pub sql_thread_count: usize,
+    /// Transfers the pages of scans and large commits.
+    pub bulk_runtime: tokio::runtime::Handle,
     pub postgres: PostgresOptions,
 }
 
@@ -73,6 +75,7 @@ pub async fn start_query_node(
         join_secret,
         page_cache_bytes,
         sql_thread_count,
+        bulk_runtime,
         postgres,
     } = config;
     let public_url = public_url.as_deref().map(normalize_public_url).transpose()?;
@@ -81,7 +84,13 @@ pub async fn start_query_node(
     let http_metrics = HttpMetrics::register(&mut registry);
     let get_share_bytes = |share| memory_budget_bytes / 32 * share;
     let cache_bytes = page_cache_bytes.unwrap_or(get_share_bytes(PAGE_CACHE_SHARE));
-    let client = Client::new(environment.clone(), cluster.clone(), cache_bytes, &mut registry);
+    let client = Client::create_with_bulk_runtime(
+        environment.clone(),
+        cluster.clone(),
+        cache_bytes,
+        &mut registry,
+        Some(bulk_runtime),
+    );
     let engine_config = EngineConfig {
         isolation,
         thread_count: sql_thread_count,

@@ -12,7 +12,7 @@ use pagefork_protocol::Request;
 use pagefork_types::{Error, ErrorCode, Result, codec, ensure, error};
 use parking_lot::{Mutex, RwLock};
 use rustc_hash::FxHashMap;
-use tokio::{sync::oneshot, time};
+use tokio::{runtime::Handle, sync::oneshot, time};
 
 use crate::{
     frame::{FrameQueue, FrameReader, PING_METHOD, split_stream},
@@ -43,6 +43,8 @@ pub struct RpcClient {
     refused_peers: Arc<Mutex<FxHashMap<String, Handshake>>>,
     is_paced: bool,
     idle_timeout: Duration,
+    /// Runs the connections. `None` selects the runtime of each connection's first request.
+    runtime: Option<Handle>,
 }
 
 #[derive(Default)]
@@ -82,6 +84,7 @@ impl RpcClient {
             refused_peers: Arc::default(),
             is_paced: false,
             idle_timeout: IDLE_TIMEOUT,
+            runtime: None,
         }
     }
 
@@ -100,6 +103,11 @@ impl RpcClient {
     /// `idle_timeout`.
     pub fn create_client_with_idle_timeout(&self, idle_timeout: Duration) -> Self {
         Self { idle_timeout, ..self.create_separate_client() }
+    }
+
+    /// Like [`Self::create_separate_client`], with connections that run on `runtime` if it is `Some`.
+    pub fn create_client_on_runtime(&self, runtime: Option<Handle>) -> Self {
+        Self { runtime, ..self.create_separate_client() }
     }
 
     /// Returns a client of the same connections whose requests end a paced wait, and leave at once.
@@ -187,7 +195,8 @@ impl RpcClient {
         let mut connections = self.connections.write();
         let connection = connections.entry(address.to_owned()).or_insert_with(|| {
             let connection = Arc::<Connection>::default();
-            tokio::spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
+            let runtime = self.runtime.clone().unwrap_or_else(Handle::current);
+            runtime.spawn(self.clone().run_connection(address.to_owned(), connection.clone()));
             connection
         });
         connection.clone()

@@ -74,14 +74,19 @@ impl<T> TenantQueue<T> {
         self.items[0].len() + self.items[1].len()
     }
 
-    fn pop_item(&mut self) -> (u64, T) {
-        let [high_items, low_items] = &mut self.items;
+    fn get_next_priority(&self) -> Priority {
+        let [high_items, low_items] = &self.items;
         let is_low_next = !low_items.is_empty()
             && (high_items.is_empty() || self.high_priority_run >= MAX_HIGH_PRIORITY_RUN);
-        let has_skipped_low = !is_low_next && !low_items.is_empty();
+        if is_low_next { Priority::Low } else { Priority::High }
+    }
+
+    fn pop_item(&mut self) -> (u64, T) {
+        let priority = self.get_next_priority();
+        let has_skipped_low =
+            priority == Priority::High && !self.items[Priority::Low as usize].is_empty();
         self.high_priority_run = if has_skipped_low { self.high_priority_run + 1 } else { 0 };
-        let items = if is_low_next { low_items } else { high_items };
-        items.pop_front().expect("an ordered tenant has an item")
+        self.items[priority as usize].pop_front().expect("an ordered tenant has an item")
     }
 }
 
@@ -153,6 +158,12 @@ impl<T> FairQueue<T> {
         self.item_count += 1;
         self.queued_cost += cost;
         Ok(())
+    }
+
+    /// Returns the item that [`Self::pop_item`] would remove.
+    pub fn peek_item(&self) -> Option<&T> {
+        let tenant = &self.tenants[self.tenant_order.first_key_value()?.1];
+        tenant.items[tenant.get_next_priority() as usize].front().map(|(_, item)| item)
     }
 
     /// Removes the next item, and charges its cost.

@@ -3,7 +3,10 @@
 //! A request is admitted while any permit is free, even if it takes more than are free. A large
 //! request therefore never blocks the queue while the resource is idle.
 //!
-//! Invariant: the queue is empty while a permit is free.
+//! Invariants:
+//! - The queue is empty while a shared permit is free. Reserved permits are counted separately, so their holders
+//!   never stop the queue.
+//! - The first waiter is not a light tenant's while a reserved permit is free.
 
 use std::sync::Arc;
 
@@ -48,37 +51,60 @@ impl PermitRequest {
     }
 }
 
+#[derive(Clone, Copy)]
+enum PermitPool {
+    Shared,
+    Reserved,
+}
+
+struct QueuedRequest {
+    permit_count: u64,
+    /// Whether the tenant was light when the request arrived.
+    is_light: bool,
+    sender: oneshot::Sender<PermitPool>,
+}
+
 struct State {
     config: SemaphoreConfig,
-    used_permit_count: u64,
-    /// The permit count and the notification of each waiter.
-    waiters: FairQueue<(u64, oneshot::Sender<()>)>,
+    /// Indexed by `PermitPool`.
+    used_permit_counts: [u64; 2],
+    waiters: FairQueue<QueuedRequest>,
 }
 
 impl State {
-    fn try_admit(&mut self, request: PermitRequest) -> bool {
-        let SemaphoreConfig { permit_count, reserved_permit_count, max_light_cost, .. } =
-            self.config;
-        if self.used_permit_count < permit_count {
-            self.waiters.charge_uncontended(request.tenant_id, request.cost);
-        } else if self.used_permit_count < permit_count + reserved_permit_count
-            && self.waiters.is_light_tenant(request.tenant_id, request.cost, max_light_cost)
-        {
-            self.waiters.charge_tenant(request.tenant_id, request.cost.max(1));
-        } else {
-            return false;
-        }
-        self.used_permit_count += request.permit_count;
-        true
+    fn is_light_request(&self, request: PermitRequest) -> bool {
+        self.waiters.is_light_tenant(request.tenant_id, request.cost, self.config.max_light_cost)
     }
 
-    fn release_permits(&mut self, permit_count: u64) {
-        self.used_permit_count -= permit_count;
-        while self.used_permit_count < self.config.permit_count
-            && let Some((permit_count, sender)) = self.waiters.pop_item()
+    fn find_free_pool(&self, is_light: impl FnOnce() -> bool) -> Option<PermitPool> {
+        let [shared_count, reserved_count] = self.used_permit_counts;
+        if shared_count < self.config.permit_count {
+            return Some(PermitPool::Shared);
+        }
+        (reserved_count < self.config.reserved_permit_count && is_light())
+            .then_some(PermitPool::Reserved)
+    }
+
+    fn try_admit(&mut self, request: PermitRequest) -> Option<PermitPool> {
+        let pool = self.find_free_pool(|| self.is_light_request(request))?;
+        match pool {
+            PermitPool::Shared => self.waiters.charge_uncontended(request.tenant_id, request.cost),
+            PermitPool::Reserved => {
+                self.waiters.charge_tenant(request.tenant_id, request.cost.max(1))
+            }
+        }
+        self.used_permit_counts[pool as usize] += request.permit_count;
+        Some(pool)
+    }
+
+    fn release_permits(&mut self, pool: PermitPool, permit_count: u64) {
+        self.used_permit_counts[pool as usize] -= permit_count;
+        while let Some(request) = self.waiters.peek_item()
+            && let Some(pool) = self.find_free_pool(|| request.is_light)
         {
-            if sender.send(()).is_ok() {
-                self.used_permit_count += permit_count;
+            let request = self.waiters.pop_item().expect("peek_item returned a request");
+            if request.sender.send(pool).is_ok() {
+                self.used_permit_counts[pool as usize] += request.permit_count;
             }
         }
     }
@@ -92,7 +118,7 @@ impl FairSemaphore {
     pub fn new(config: SemaphoreConfig) -> Self {
         assert!(config.permit_count > 0, "permit_count must not be 0");
         let waiters = FairQueue::new(config.isolation, config.queue_limits);
-        Self(Arc::new(Mutex::new(State { config, used_permit_count: 0, waiters })))
+        Self(Arc::new(Mutex::new(State { config, used_permit_counts: [0; 2], waiters })))
     }
 
     /// Waits for the tenant's turn. Dropping the future loses no permit.
@@ -100,21 +126,23 @@ impl FairSemaphore {
         let PermitRequest { tenant_id, priority, cost, permit_count } = request;
         let receiver = {
             let mut state = self.0.lock();
-            if state.try_admit(request) {
-                return Ok(self.create_permit(request));
+            if let Some(pool) = state.try_admit(request) {
+                return Ok(self.create_permit(request, pool));
             }
             let (sender, receiver) = oneshot::channel();
-            state.waiters.push_item(tenant_id, priority, cost, (permit_count, sender))?;
+            let is_light = state.is_light_request(request);
+            let queued_request = QueuedRequest { permit_count, is_light, sender };
+            state.waiters.push_item(tenant_id, priority, cost, queued_request)?;
             receiver
         };
         let mut waiter = Waiter { semaphore: self, receiver, permit_count };
-        (&mut waiter.receiver).await.expect("the semaphore outlives its waiters");
-        Ok(self.create_permit(request))
+        let pool = (&mut waiter.receiver).await.expect("the semaphore outlives its waiters");
+        Ok(self.create_permit(request, pool))
     }
 
     /// Returns `None` if the request would have to wait.
     pub fn try_acquire_permit(&self, request: PermitRequest) -> Option<Permit> {
-        self.0.lock().try_admit(request).then(|| self.create_permit(request))
+        self.0.lock().try_admit(request).map(|pool| self.create_permit(request, pool))
     }
 
     /// Charges work that was done without a permit.
@@ -126,24 +154,24 @@ impl FairSemaphore {
         self.0.lock().waiters.get_item_count()
     }
 
-    fn create_permit(&self, request: PermitRequest) -> Permit {
+    fn create_permit(&self, request: PermitRequest, pool: PermitPool) -> Permit {
         let PermitRequest { tenant_id, permit_count, .. } = request;
-        Permit { semaphore: self.clone(), tenant_id, permit_count, added_cost: 0 }
+        Permit { semaphore: self.clone(), tenant_id, pool, permit_count, added_cost: 0 }
     }
 }
 
 /// Releases permits that were granted to a future that is dropped before it has seen them.
 struct Waiter<'a> {
     semaphore: &'a FairSemaphore,
-    receiver: oneshot::Receiver<()>,
+    receiver: oneshot::Receiver<PermitPool>,
     permit_count: u64,
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
         self.receiver.close();
-        if self.receiver.try_recv().is_ok() {
-            self.semaphore.0.lock().release_permits(self.permit_count);
+        if let Ok(pool) = self.receiver.try_recv() {
+            self.semaphore.0.lock().release_permits(pool, self.permit_count);
         }
     }
 }
@@ -152,6 +180,7 @@ impl Drop for Waiter<'_> {
 pub struct Permit {
     semaphore: FairSemaphore,
     tenant_id: TenantId,
+    pool: PermitPool,
     permit_count: u64,
     added_cost: u64,
 }
@@ -166,7 +195,7 @@ impl Permit {
     pub fn release_excess(&mut self, max_permit_count: u64) {
         let excess_count = self.permit_count.saturating_sub(max_permit_count);
         self.permit_count -= excess_count;
-        self.semaphore.0.lock().release_permits(excess_count);
+        self.semaphore.0.lock().release_permits(self.pool, excess_count);
     }
 }
 
@@ -176,7 +205,7 @@ impl Drop for Permit {
         if self.added_cost > 0 {
             state.waiters.charge_tenant(self.tenant_id, self.added_cost);
         }
-        state.release_permits(self.permit_count);
+        state.release_permits(self.pool, self.permit_count);
     }
 }
 
@@ -220,13 +249,43 @@ mod tests {
         assert!(semaphore.try_acquire_permit(create_request(5, 1)).is_none());
     }
 
-    #[test]
-    fn give_reserved_permits_to_light_tenants_only() {
-        let semaphore = FairSemaphore::new(SemaphoreConfig {
+    fn create_semaphore_with_reserve() -> FairSemaphore {
+        FairSemaphore::new(SemaphoreConfig {
             reserved_permit_count: 2,
             max_light_cost: 10,
             ..SemaphoreConfig::new(Isolation::Enabled, 1, 100)
-        });
+        })
+    }
+
+    #[test]
+    fn pass_a_reserved_permit_to_a_light_waiter_before_a_later_arrival() {
+        let semaphore = create_semaphore_with_reserve();
+        let [_shared_permit, _reserved_permit, released_permit] = [1, 2, 3]
+            .map(|tenant| semaphore.try_acquire_permit(create_request(tenant, 10)).unwrap());
+        let mut heavy_waiter = Box::pin(semaphore.acquire_permit(create_request(1, 10)));
+        let mut light_waiter = Box::pin(semaphore.acquire_permit(create_request(4, 1)));
+        assert!(heavy_waiter.as_mut().now_or_never().is_none());
+        assert!(light_waiter.as_mut().now_or_never().is_none());
+        drop(released_permit);
+        assert!(semaphore.try_acquire_permit(create_request(5, 1)).is_none());
+        drop(light_waiter.now_or_never().unwrap().unwrap());
+        assert!(heavy_waiter.now_or_never().is_none());
+    }
+
+    #[test]
+    fn serve_the_queue_while_reserved_permits_are_in_use() {
+        let semaphore = create_semaphore_with_reserve();
+        let [shared_permit, _reserved_permit] =
+            [1, 2].map(|tenant| semaphore.try_acquire_permit(create_request(tenant, 1)).unwrap());
+        let mut waiter = Box::pin(semaphore.acquire_permit(create_request(3, 11)));
+        assert!(waiter.as_mut().now_or_never().is_none());
+        drop(shared_permit);
+        assert!(waiter.now_or_never().is_some());
+    }
+
+    #[test]
+    fn give_reserved_permits_to_light_tenants_only() {
+        let semaphore = create_semaphore_with_reserve();
         let requests = [(1, 100), (1, 1), (2, 11), (2, 6), (2, 6), (3, 1), (4, 1)];
         let permits = requests
             .map(|(tenant, cost)| semaphore.try_acquire_permit(create_request(tenant, cost)));

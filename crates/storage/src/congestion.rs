@@ -35,7 +35,7 @@ const RECOVERY_DURATION: Duration = Duration::from_secs(4);
 /// After this long without congestion, the rate has no limit.
 const LIMIT_DURATION: Duration = Duration::from_secs(20);
 /// A standing queue at the disk is shortened by this factor.
-const QUEUE_REDUCTION_FACTOR: u32 = 8;
+pub(crate) const QUEUE_REDUCTION_FACTOR: u32 = 8;
 
 struct RateLimit {
     congestion_time: Instant,

@@ -16,6 +16,10 @@ use crate::node::Node;
 const SLICE_BYTES: usize = 256 << 10;
 /// While flushes fail, a tenant may hold this multiple of the free memory.
 const OVERFLOW_SHARE_FACTOR: u64 = 4;
+/// This fraction of `max_unflushed_bytes` is reserved for light tenants.
+const LIGHT_RESERVE_DIVISOR: u64 = 16;
+/// A tenant is light while its unflushed bytes, with the new record, are at most this fraction of the reserve.
+const LIGHT_TENANT_DIVISOR: u64 = 64;
 
 impl Node {
     pub async fn ingest_records(&self, request: IngestRecords) -> IngestResponse {
@@ -67,7 +71,7 @@ impl Node {
             None => self.store.get_or_create_segment(key, record.layout)?,
         };
         let summary = segment.get_summary();
-        if record.lsn > summary.applied_lsn && self.is_memory_exhausted(&summary) {
+        if record.lsn > summary.applied_lsn && self.is_memory_exhausted(&summary, record) {
             self.counters.throttled_record_count.fetch_add(1, Ordering::Relaxed);
             self.request_flush(key);
             return Ok(false);
@@ -101,19 +105,25 @@ impl Node {
     }
 
     /// A tenant is rejected once it holds as much memory as is still free, so that the largest tenants
-    /// stop first, over however many segments they write.
+    /// stop first, over however many segments they write. Each of them halves the free memory, so a few would use all of it
+    /// without the reserve.
     ///
     /// While flushes fail, a rejected record stays unreadable although the log has acknowledged it, so
     /// records may also displace the block cache.
-    fn is_memory_exhausted(&self, summary: &SegmentSummary) -> bool {
-        let unflushed_bytes = self.store.get_unflushed_bytes();
+    fn is_memory_exhausted(&self, summary: &SegmentSummary, record: &SegmentRecord) -> bool {
+        let is_isolating = self.config.store.isolation.is_enabled();
+        let reserve_bytes = self.max_unflushed_bytes / LIGHT_RESERVE_DIVISOR;
+        let record_bytes = record.get_size_bytes() as u64;
+        let is_heavy =
+            summary.tenant_memory_bytes + record_bytes > reserve_bytes / LIGHT_TENANT_DIVISOR;
+        let unflushed_bytes = self.store.get_unflushed_bytes()
+            + if is_isolating && is_heavy { reserve_bytes } else { 0 };
         let free_bytes = if self.disk_space.has_failed_flushes() {
             let max_bytes = self.max_unflushed_bytes + self.store.get_reclaimable_cache_bytes();
             OVERFLOW_SHARE_FACTOR * max_bytes.saturating_sub(unflushed_bytes)
         } else {
             self.max_unflushed_bytes.saturating_sub(unflushed_bytes)
         };
-        let is_isolating = self.config.store.isolation.is_enabled();
         free_bytes <= if is_isolating { summary.tenant_memory_bytes } else { 0 }
     }
 

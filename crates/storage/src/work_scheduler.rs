@@ -14,7 +14,10 @@ use pagefork_types::{Result, TenantId};
 use parking_lot::Mutex;
 use tokio::time::{self, Instant};
 
-use crate::{StorageConfig, congestion::CongestionControl};
+use crate::{
+    StorageConfig,
+    congestion::{CongestionControl, QUEUE_REDUCTION_FACTOR},
+};
 
 /// Is charged for a batch of small segments of many tenants.
 pub(crate) const SHARED_TENANT_ID: TenantId = TenantId(u64::MAX);
@@ -55,7 +58,8 @@ impl WorkScheduler {
         Self {
             isolation,
             disk_permits: FairSemaphore::new(SemaphoreConfig {
-                reserved_permit_count: 4 * queue_depth,
+                // Light tenants keep the full queue_depth at the highest read weight.
+                reserved_permit_count: u64::from(QUEUE_REDUCTION_FACTOR) * queue_depth,
                 max_light_cost: MAX_LIGHT_READ_COUNT,
                 ..SemaphoreConfig::new(isolation, queue_depth, MAX_WAITING_SMALL_READS)
             }),

@@ -1,6 +1,7 @@
 //! Tests of the engine on an in-memory store. crates/cli/tests/sql_equivalence.rs compares it with
 //! local SQLite on a real cluster.
 
+mod bulk_runtime;
 mod execution;
 mod functions;
 mod memory_limits;

@@ -15,7 +15,10 @@ use pagefork_rpc::{Router, RpcClient};
 use pagefork_sqlite::{EngineConfig, Session, SqliteEngine};
 use pagefork_types::*;
 use parking_lot::{Mutex, MutexGuard};
-use tokio::sync::{OwnedMutexGuard, watch};
+use tokio::{
+    runtime::Handle,
+    sync::{OwnedMutexGuard, watch},
+};
 
 const LAYOUT: TenantLayout = TenantLayout { page_size: 4096, pages_per_segment: u32::MAX };
 const NODE_ID: NodeId = NodeId(1);
@@ -276,6 +279,10 @@ impl TestStore {
         create_engine(&self.map, config)
     }
 
+    pub fn create_client(&self, bulk_runtime: Handle) -> Client {
+        create_client(&self.map, Some(bulk_runtime))
+    }
+
     pub fn get_state(&self) -> MutexGuard<'_, StoreState> {
         self.state.lock()
     }
@@ -306,14 +313,13 @@ pub fn create_address(branch: &str) -> BranchAddress {
 }
 
 fn create_engine(map: &watch::Sender<Arc<ClusterMap>>, config: EngineConfig) -> SqliteEngine {
+    SqliteEngine::new(create_client(map, None), config).unwrap()
+}
+
+fn create_client(map: &watch::Sender<Arc<ClusterMap>>, bulk_runtime: Option<Handle>) -> Client {
     let environment = Environment::from_os();
     let cluster =
         Cluster::new(RpcClient::new(environment.network.clone()), Vec::new(), map.subscribe());
-    let client = Client::new(
-        environment,
-        cluster,
-        256 << 20,
-        &mut prometheus_client::registry::Registry::default(),
-    );
-    SqliteEngine::new(client, config).unwrap()
+    let registry = &mut prometheus_client::registry::Registry::default();
+    Client::create_with_bulk_runtime(environment, cluster, 256 << 20, registry, bulk_runtime)
 }

@@ -229,6 +229,24 @@ fn leave_memory_to_others_when_a_tenant_writes_many_segments() {
 }
 
 #[test]
+fn accept_a_light_tenants_record_when_many_tenants_have_filled_the_memory() {
+    run_simulation(1, async |simulation| {
+        let configure = |config: &mut StorageConfig| config.max_unflushed_bytes = Some(16 << 20);
+        let cluster = TestCluster::start(&simulation, configure).await;
+        cluster.hosts[0].set_job_delay(Duration::from_secs(60)..=Duration::from_secs(60));
+        for tenant in 1..=20 {
+            while {
+                cluster.overwrite_pages(tenant, 0..32);
+                cluster.send_records(0, tenant).await
+            } {}
+        }
+        cluster.overwrite_pages(QUIET_TENANTS.start, 0..1);
+        assert!(cluster.send_records(0, QUIET_TENANTS.start).await);
+        read_pages(&cluster, QUIET_TENANTS.start, 0..1).await.unwrap();
+    });
+}
+
+#[test]
 fn keep_the_indexes_of_others_cached_during_a_scan() {
     let [isolated_count, control_count] =
         [Isolation::Enabled, Isolation::Disabled].map(|isolation| {
