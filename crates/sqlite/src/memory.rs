@@ -70,6 +70,7 @@ impl MemoryBudget {
         MemoryAccount {
             permit: RefCell::new(self.create_permit(tenant_id)),
             allocated_bytes: Cell::new(0),
+            may_exceed_limit: Cell::new(false),
             max_bytes: self.max_account_bytes,
             headroom_bytes: self.headroom_bytes,
         }
@@ -85,6 +86,8 @@ pub(crate) fn charge_buffer(permit: &mut Permit, size_bytes: usize) -> SqlResult
 pub(crate) struct MemoryAccount {
     permit: RefCell<Permit>,
     allocated_bytes: Cell<usize>,
+    /// Set during a rollback, which needs a few allocations and must not fail.
+    pub may_exceed_limit: Cell<bool>,
     max_bytes: usize,
     headroom_bytes: usize,
 }
@@ -97,7 +100,7 @@ impl MemoryAccount {
     /// Has no effect if it fails.
     pub fn charge_bytes(&self, added_bytes: usize) -> SqlResult<()> {
         let allocated_bytes = self.allocated_bytes.get() + added_bytes;
-        if allocated_bytes > self.permit.borrow().get_amount() {
+        if allocated_bytes > self.permit.borrow().get_amount() && !self.may_exceed_limit.get() {
             self.grow_reservation(allocated_bytes.next_multiple_of(RESERVATION_STEP_BYTES))?;
         }
         self.allocated_bytes.set(allocated_bytes);
@@ -108,9 +111,14 @@ impl MemoryAccount {
         let allocated_bytes = self.allocated_bytes.get() - removed_bytes;
         self.allocated_bytes.set(allocated_bytes);
         let mut permit = self.permit.borrow_mut();
-        if permit.get_amount() - allocated_bytes > 2 * RESERVATION_STEP_BYTES {
+        if permit.get_amount() > allocated_bytes + 2 * RESERVATION_STEP_BYTES {
             permit.shrink_to(allocated_bytes.next_multiple_of(RESERVATION_STEP_BYTES));
         }
+    }
+
+    /// Stops charging the tenant until the next [`Self::charge_bytes`].
+    pub fn release_reservation(&self) {
+        self.permit.borrow_mut().shrink_to(0);
     }
 
     #[cold]

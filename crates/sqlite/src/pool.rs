@@ -2,6 +2,9 @@
 //!
 //! Most schemas belong to one throwaway branch, and their connections are used a few times. These are
 //! closed first, then those of the tenants above an equal share, then the least recently used.
+//!
+//! Idle connections count towards the node's SQL memory but not their tenant's, because a refused
+//! statement closes none.
 
 use std::cmp::Reverse;
 
@@ -9,8 +12,10 @@ use pagefork_types::TenantId;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 
-use crate::{connection::Connection, pragma::PragmaSettings};
+use crate::{Permit, connection::Connection, memory::MemoryBudget, pragma::PragmaSettings};
 
+/// No tenant has this ID.
+const POOL_TENANT_ID: TenantId = TenantId(u64::MAX);
 /// Connections that are not established keep at most this fraction of the budget.
 const PROBATION_BUDGET_DIVISOR: usize = 4;
 /// One search chooses this fraction of the connections as the next ones to close.
@@ -46,7 +51,7 @@ struct PoolState {
 struct PoolEntry {
     connection: Box<Connection>,
     sequence_number: u64,
-    size_bytes: usize,
+    permit: Permit,
     statement_count: usize,
     is_established: bool,
 }
@@ -59,8 +64,9 @@ impl PoolState {
     ) -> Option<Box<Connection>> {
         let entries = self.entries.get_mut(key)?;
         let entry = entries.remove(entries.iter().rposition(is_match)?);
-        self.size_bytes -= entry.size_bytes;
-        self.probation_bytes -= if entry.is_established { 0 } else { entry.size_bytes };
+        let size_bytes = entry.permit.get_amount();
+        self.size_bytes -= size_bytes;
+        self.probation_bytes -= if entry.is_established { 0 } else { size_bytes };
         Some(entry.connection)
     }
 
@@ -72,7 +78,7 @@ impl PoolState {
         let mut entries: Vec<_> = entries.collect();
         let mut tenant_bytes = FxHashMap::<_, usize>::default();
         for (key, entry) in &entries {
-            *tenant_bytes.entry(key.tenant_id).or_default() += entry.size_bytes;
+            *tenant_bytes.entry(key.tenant_id).or_default() += entry.permit.get_amount();
         }
         let evicts_probation = self.probation_bytes > max_bytes / PROBATION_BUDGET_DIVISOR;
         let equal_share_bytes = max_bytes / tenant_bytes.len();
@@ -100,17 +106,20 @@ impl ConnectionPool {
     }
 
     pub fn take_connection(&self, key: &PoolKey, changes_schema: bool) -> Option<Box<Connection>> {
-        self.state.lock().remove_entry(key, |entry| {
+        let connection = self.state.lock().remove_entry(key, |entry| {
             !changes_schema || entry.statement_count <= MAX_DISCARDED_STATEMENT_COUNT
-        })
+        });
+        connection.filter(|connection| connection.get_context().memory.charge_bytes(0).is_ok())
     }
 
-    pub fn add_connection(&self, key: PoolKey, connection: Box<Connection>) {
+    pub fn add_connection(&self, key: PoolKey, connection: Box<Connection>, budget: &MemoryBudget) {
         let size_bytes = connection.get_size_bytes();
         // One large connection must not displace all others.
         if size_bytes > self.max_bytes / PROBATION_BUDGET_DIVISOR {
             return;
         }
+        connection.get_context().memory.release_reservation();
+        let Some(permit) = budget.acquire_spare_bytes(POOL_TENANT_ID, size_bytes) else { return };
         let (statement_count, is_established) =
             (connection.statements.get_count(), connection.is_established());
         // Declared before the guard, so that they are closed after it is released.
@@ -121,7 +130,7 @@ impl ConnectionPool {
         state.size_bytes += size_bytes;
         state.probation_bytes += if is_established { 0 } else { size_bytes };
         let entry =
-            PoolEntry { connection, sequence_number, size_bytes, statement_count, is_established };
+            PoolEntry { connection, sequence_number, permit, statement_count, is_established };
         if state.entries.len() == state.entries.capacity() {
             state.entries.retain(|_, entries| !entries.is_empty());
             state.entries.reserve(state.entries.len());

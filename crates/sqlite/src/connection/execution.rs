@@ -102,6 +102,7 @@ impl Connection {
         statement: &mut Statement,
         visitor: &mut impl RowVisitor,
     ) -> SqlResult<()> {
+        let was_writing = self.has_write_transaction();
         let mut code = self.step_statement(runner, statement.handle).await;
         self.has_called_visitor = matches!(code, ffi::SQLITE_ROW | ffi::SQLITE_DONE);
         if self.has_called_visitor {
@@ -136,14 +137,32 @@ impl Connection {
             code = self.step_statement(runner, statement.handle).await;
         }
         let is_done = code == ffi::SQLITE_DONE;
-        let result = self.check_result(if is_done { ffi::SQLITE_OK } else { code });
-        if is_done && result.is_err() && !statement.is_read_only() && !self.is_autocommit() {
+        let must_roll_back = if is_done {
             // SQLite ignored the error of a callback, and kept the statement's changes.
+            !statement.is_read_only()
+        } else {
+            // SQLite keeps the transaction open although earlier changes can be lost: FTS5's pending terms
+            // after a failed allocation, and all of them after the failed commit of a `RELEASE`.
+            let error = self.get_context().error.borrow();
+            was_writing && (error.as_ref().is_some_and(is_fault) || !self.has_write_transaction())
+        };
+        let result = self.check_result(if is_done { ffi::SQLITE_OK } else { code });
+        if must_roll_back && result.is_err() && !self.is_autocommit() {
             let database = self.database;
+            self.get_context().memory.may_exceed_limit.set(true);
             // SAFETY: the connection is open.
             unsafe { runner.run_call(self.context, move || roll_back(database)) }.await;
+            self.get_context().memory.may_exceed_limit.set(false);
         }
         result
+    }
+
+    /// Includes the database `temp`.
+    fn has_write_transaction(&self) -> bool {
+        // SAFETY: the connection is open.
+        unsafe {
+            ffi::sqlite3_txn_state(self.database.as_ptr(), ptr::null()) == ffi::SQLITE_TXN_WRITE
+        }
     }
 
     async fn abandon_statement(&mut self, runner: &mut Runner<'_>, statement: &mut Statement) {
@@ -194,16 +213,18 @@ impl Connection {
 
     fn take_callback_error(&mut self) -> Option<SqlError> {
         let error = self.get_context().error.take()?;
-        if !matches!(
-            error,
-            SqlError::Sql { code: "SQLITE_BUSY" | "SQLITE_READONLY" | "SQLITE_AUTH", .. }
-        ) {
+        if is_fault(&error) {
             // A failed read or allocation may have left either cache incomplete.
             self.engine_tag = None;
             self.get_context().file.borrow_mut().pager_position = None;
         }
         Some(error)
     }
+}
+
+/// Returns whether a callback's `error` is more than the refusal of a lock or an action.
+fn is_fault(error: &SqlError) -> bool {
+    !matches!(error, SqlError::Sql { code: "SQLITE_BUSY" | "SQLITE_READONLY" | "SQLITE_AUTH", .. })
 }
 
 /// Performs the allocations that reading a row needs, as for a `zeroblob` or UTF-16 text. Inside a call

@@ -193,10 +193,8 @@ impl Session {
         } else if let Some(engine_tag) = connection.get_pool_tag() {
             connection.release_pager_memory();
             let (tenant_id, settings) = (self.branch.tenant_id, connection.settings.clone());
-            self.engine
-                .0
-                .connections
-                .add_connection(PoolKey { tenant_id, engine_tag, settings }, connection);
+            let (engine, key) = (&*self.engine.0, PoolKey { tenant_id, engine_tag, settings });
+            engine.connections.add_connection(key, connection, &engine.scratch_space.memory_budget);
         }
     }
 }

@@ -185,6 +185,23 @@ async fn bound_the_pool() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn leave_the_memory_of_a_tenant_to_its_statements() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| {
+        (config.memory_budget_bytes, config.pool_bytes) = (16 << 20, 4 << 20)
+    });
+    run_script(&mut store.open_session("main"), "CREATE TABLE t(a)").await;
+    for index in 0..300 {
+        store.fork_branch("child", "main");
+        let mut session = engine.open_session(create_address("child"), Position::Head);
+        run_script(&mut session, &format!("CREATE TABLE t{index}(a); SELECT * FROM t")).await;
+    }
+    assert!(engine.get_pool_bytes() > 3 << 20);
+    let session = &mut engine.open_session(create_address("main"), Position::Head);
+    assert_eq!(query(session, "SELECT length(randomblob(6000000))").await, "6000000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn discard_statements_that_were_compiled_with_deferred_keys() {
     for setup in ["SELECT 1", "CREATE TEMP TABLE pin(a)"] {
         let store = TestStore::start().await;

@@ -228,3 +228,30 @@ async fn prefetch_scans_in_both_directions() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn end_a_savepoint_transaction_whose_commit_fails() {
+    let store = TestStore::start().await;
+    let session = &mut store.open_session("main");
+    run_script(session, "CREATE TABLE t(a)").await;
+    for code in [ErrorCode::HeadMoved, ErrorCode::StorageQuotaExceeded] {
+        run_script(session, "SAVEPOINT work; INSERT INTO t VALUES (1)").await;
+        store.get_state().next_commit_error = Some(code);
+        get_error_code(session, "RELEASE work").await;
+        assert_eq!(get_error_code(session, "RELEASE work").await, "SQLITE_ERROR");
+        assert!(session.is_autocommit());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn roll_back_a_write_transaction_after_a_failed_allocation() {
+    let store = TestStore::start().await;
+    let engine = store.create_engine(|config| config.max_connection_bytes = 4 << 20);
+    let session = &mut engine.open_session(create_address("main"), Position::Head);
+    run_script(session, "CREATE TABLE t(a UNIQUE); CREATE VIRTUAL TABLE f USING fts5(a)").await;
+    run_script(session, "BEGIN; INSERT INTO f VALUES ('word')").await;
+    let sql = "INSERT INTO t VALUES (random()), (randomblob(5000000))";
+    assert_eq!(get_error_code(session, sql).await, "SQLITE_NOMEM");
+    assert!(session.is_autocommit());
+    assert_eq!(query(session, "SELECT count(*) FROM f").await, "0");
+}
