@@ -17,9 +17,10 @@
 ## Log nodes with more memory than storage nodes
 
 Each storage node now reports those five eighths. A leader limits its backlog to the smallest report, times the storage nodes, divided by the replica count and
-the partitions. With equal budgets and node counts, that changes nothing. `read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log` shows it.
+the partitions. With equal budgets and node counts, that changes nothing. A new leader keeps the installed limit until a node reports.
+`read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log` shows it.
 
 **Cost.** With less storage memory, the backlog is smaller, and so is the memory for the outcomes of idempotency keys, which is derived from it.
 
-**Not covered.** The limit assumes an even spread. With more storage nodes than replicas, several partitions can fill their backlogs for the same nodes. A new leader uses
-its own budget until one storage node has reported. A limit for the worst case would divide one node's memory among all partitions.
+**Not covered.** The limit assumes an even spread. With more storage nodes than replicas, several partitions can fill their backlogs for the same nodes. A limit for the
+worst case would divide one node's memory among all partitions. `expect_failure_uneven_backlog_blocks_reads_on_full_disks` shows it.

@@ -13,3 +13,4 @@
 **Test.** `drain_full_storage_nodes_that_have_never_flushed_a_segment` in `crates/node/tests/faults/disks.rs`.
 
 **Not covered.** Two draining nodes whose flushes fail despite free space still wait for each other. Stopping one of them makes it count as lost.
+`expect_failure_io_errors_on_two_nodes_block_their_drain` shows it.

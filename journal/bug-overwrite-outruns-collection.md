@@ -21,5 +21,5 @@ Either the garbage is below the debt, or the rate falls until the size stops gro
 `finish_a_repair_while_writes_reach_two_fifths_of_the_copy_rate` covers the path to the query node.
 
 **Cost.** The tenant's commits wait, and get `quota_exceeded` if earlier ones need over 30 s. Its slowest responding replica sets the rate. A restore uses no quota, and is not slowed.
-In one run of 300 s, with a development build on a machine at two to three times its cores in load, a tenant that offered 60 MB/s wrote 8 to 46 MB/s, 26 on average,
+In one run of 300 s, with a development build on an overloaded machine, a tenant that offered 60 MB/s wrote 8 to 46 MB/s, 26 on average,
 without an error. Its size peaked at 2,033 MiB. Other tenants get no limit.

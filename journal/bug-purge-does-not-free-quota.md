@@ -16,3 +16,4 @@ branch's first commit may have been its own history, and is not subtracted again
 **Cost.** Rules and snapshot V4, and 8 bytes for each branch with a commit.
 
 **Not covered.** If other history was collected during the branch's life, that many of its bytes are freed only by their collection. An exact count needs sizes by timeline from storage nodes.
+`expect_failure_collection_during_a_branch_delays_its_release` shows it.

@@ -107,7 +107,14 @@ async fn install_settings(
     loop {
         let map = context.cluster.get_map();
         let needs_other_cells = partition.machine.0.read().catalog.needs_other_cells();
-        let capacity_bytes = delivery.compute_backlog_capacity(&map).unwrap_or(u64::MAX);
+        let capacity_bytes = delivery.compute_backlog_capacity(&map).unwrap_or_else(|| {
+            // The previous leader's limit stays until a storage node has reported.
+            let catalog = &partition.machine.0.read().catalog;
+            catalog
+                .list_segments()
+                .next()
+                .map_or(u64::MAX, |_| catalog.get_settings().max_backlog_bytes)
+        });
         let inputs = Some((map.version, needs_other_cells, capacity_bytes));
         if installed_inputs != inputs {
             let mut settings = PartitionSettings::from_map(&map, partition_id);

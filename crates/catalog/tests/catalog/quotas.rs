@@ -201,6 +201,24 @@ fn release_a_purged_branch_once_after_history_was_collected() {
     }
 }
 
+/// A known issue: a measurement does not tell whose history was collected.
+#[test]
+#[should_panic(expected = "the purged branch still counts")]
+fn expect_failure_collection_during_a_branch_delays_its_release() {
+    let mut fixture = Fixture::new();
+    let commit_bytes = create_pages([0]).as_bytes().len() as u64;
+    (0..20).for_each(|_| assert!(fixture.write_branch("main", 1).is_ok()));
+    fixture.fork_branch("job", "main").unwrap();
+    (0..5).for_each(|_| assert!(fixture.write_branch("job", 1).is_ok()));
+    apply_measurement(&mut fixture, 15 * commit_bytes);
+    fixture.delete_branch("job", true).unwrap();
+    assert_eq!(
+        fixture.get_tenant().get_storage_bytes(),
+        10 * commit_bytes,
+        "the purged branch still counts"
+    );
+}
+
 #[test]
 fn count_the_stored_size_of_deltas() {
     for rules_version in [RulesVersion::V3, RulesVersion::CURRENT] {

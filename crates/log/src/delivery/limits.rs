@@ -2,7 +2,7 @@
 
 use std::sync::atomic::Ordering;
 
-use pagefork_protocol::cluster::{ClusterMap, NodeRole};
+use pagefork_protocol::cluster::{ClusterMap, NodeRole, NodeState};
 use pagefork_types::TenantId;
 
 use super::Delivery;
@@ -22,8 +22,10 @@ impl Delivery {
         let node_capacity_bytes = (self.queues.read().values())
             .filter_map(|queue| Some(queue.limits.lock().as_ref()?.backlog_capacity_bytes))
             .min()?;
-        let node_count = map.list_nodes(NodeRole::Storage).count() as u64;
-        let replica_count = u64::from(map.storage_replica_count).min(node_count);
+        let nodes = (map.list_nodes(NodeRole::Storage))
+            .filter(|node| node.state != NodeState::Lost && !node.assignment.is_draining);
+        let replica_count = u64::from(map.storage_replica_count);
+        let node_count = replica_count.max(nodes.count() as u64);
         let share_bytes = (node_capacity_bytes.saturating_mul(node_count))
             .checked_div(replica_count * map.partitions.len() as u64)?;
         Some(share_bytes.min(node_capacity_bytes))

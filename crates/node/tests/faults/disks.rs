@@ -411,6 +411,9 @@ fn read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log() {
         tenant.write_pages(0..1, 0).await.unwrap();
         time::sleep(Duration::from_secs(1)).await;
         cluster.storage_nodes.iter().for_each(|node| node.host.pause_process());
+        // The next leader gets no report.
+        join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
+        cluster.wait_until_serving().await;
         write_until_refused(&mut tenant, Duration::ZERO, ErrorCode::QuotaExceeded).await;
         for node in &cluster.storage_nodes {
             node.host.get_disk().set_capacity(0);
@@ -424,36 +427,80 @@ fn read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log() {
 #[test]
 fn drain_full_storage_nodes_that_have_never_flushed_a_segment() {
     for node_count in [2, 3] {
-        run_simulation(1, async |simulation| {
-            let cluster = TestCluster::start(&simulation).await;
-            let mut tenant = TestTenant::create(&cluster, 1).await;
-            tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
-            let full_nodes = &cluster.storage_nodes[..node_count];
-            full_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(0));
-            for (index, node) in full_nodes.iter().enumerate() {
-                TestNode::new(&simulation, NodeRole::Storage, 3 + index)
-                    .start_process()
-                    .await
-                    .unwrap();
-                let node_id = cluster
-                    .cluster
-                    .get_map()
-                    .find_node(&node.config.descriptor.address)
-                    .unwrap()
-                    .id;
-                cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
-            }
-            time::sleep(RECOVERY_TIMEOUT).await;
-            let health = ClusterHealth::collect(&cluster.cluster).await;
-            for node in full_nodes {
-                let info = health.map.find_node(&node.config.descriptor.address).unwrap();
-                assert_eq!(health.assess_node(info).replica_count, 0);
-                node.host.crash_process();
-            }
-            tenant.verify_pages().await;
-            tenant.write_pages(0..1, 2).await.unwrap();
-        });
+        check_drain(node_count, |node| node.host.get_disk().set_capacity(0));
     }
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn expect_failure_io_errors_on_two_nodes_block_their_drain() {
+    check_drain(2, |node| node.host.get_disk().set_error_probability(DiskOperation::Write, 1.0));
+}
+
+/// A known issue: the limit on each partition's backlog assumes that segments are spread evenly.
+#[test]
+#[should_panic(expected = "cannot read segment")]
+fn expect_failure_uneven_backlog_blocks_reads_on_full_disks() {
+    run_simulation(1, async |simulation| {
+        let mut cluster = TestCluster::start(&simulation).await;
+        // The first two nodes have a failure domain each, and so hold every segment.
+        for index in 3..9 {
+            let mut node = TestNode::new(&simulation, NodeRole::Storage, index);
+            node.config.descriptor.failure_domain =
+                cluster.storage_nodes[2].config.descriptor.failure_domain.clone();
+            cluster.storage_nodes.push(node);
+        }
+        for node in &mut cluster.storage_nodes {
+            node.config.memory_budget_bytes = 8 * MIB;
+            node.start_process().await.unwrap();
+        }
+        let mut tenants =
+            join_all((0..TENANT_COUNT).map(|index| TestTenant::create(&cluster, index))).await;
+        for tenant in &mut tenants {
+            tenant.write_pages(0..1, 0).await.unwrap();
+        }
+        time::sleep(Duration::from_secs(1)).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.pause_process());
+        join_all(
+            tenants.iter_mut().map(|tenant| {
+                write_until_refused(tenant, Duration::ZERO, ErrorCode::QuotaExceeded)
+            }),
+        )
+        .await;
+        for node in &cluster.storage_nodes[..2] {
+            node.host.get_disk().set_capacity(0);
+            node.host.resume_process();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+    });
+}
+
+/// Applies `inject_fault` to `node_count` storage nodes before a segment's first flush, and drains them.
+fn check_drain(node_count: usize, inject_fault: fn(&TestNode)) {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
+        let full_nodes = &cluster.storage_nodes[..node_count];
+        full_nodes.iter().for_each(inject_fault);
+        for (index, node) in full_nodes.iter().enumerate() {
+            TestNode::new(&simulation, NodeRole::Storage, 3 + index).start_process().await.unwrap();
+            let node_id =
+                cluster.cluster.get_map().find_node(&node.config.descriptor.address).unwrap().id;
+            cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let health = ClusterHealth::collect(&cluster.cluster).await;
+        for node in full_nodes {
+            let info = health.map.find_node(&node.config.descriptor.address).unwrap();
+            assert_eq!(health.assess_node(info).replica_count, 0, "the drain has not ended");
+            node.host.crash_process();
+        }
+        tenant.verify_pages().await;
+        tenant.write_pages(0..1, 2).await.unwrap();
+    });
 }
 
 /// Commits `pages` as the SQLite engine does for a transaction that adds no data.
