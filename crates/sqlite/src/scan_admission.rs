@@ -15,7 +15,7 @@ use std::{
 };
 
 use futures_util::FutureExt;
-use pagefork_types::TenantId;
+use pagefork_types::{Result, TenantId, ensure};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::{
@@ -36,6 +36,8 @@ const MAX_LIGHT_TENANT_BYTES: usize = 2 * RESERVED_BYTES;
 const BUDGET_BYTES_PER_NODE_SLOT: usize = 16 * RESERVED_BYTES;
 /// A tenant with this many waiting statements is overloaded.
 const MIN_OVERLOAD_WAITER_COUNT: usize = 4;
+/// It starts no transaction above this many sixteenths of the node's memory limit, or of its own.
+const MAX_TRANSACTION_START_SIXTEENTHS: usize = 9;
 
 pub(crate) struct ScanAdmission {
     tenant_slots: Mutex<FxHashMap<TenantId, Arc<TenantSlot>>>,
@@ -114,6 +116,29 @@ impl ScanAdmission {
         self.waiter_count.load(Relaxed) >= MIN_OVERLOAD_WAITER_COUNT
             && (self.tenant_slots.lock().get(&tenant_id))
                 .is_some_and(|slot| slot.waiter_count.load(Relaxed) >= MIN_OVERLOAD_WAITER_COUNT)
+    }
+
+    /// Delays a new transaction of an overloaded tenant while waiting statements hold so much memory that
+    /// more of them could make the running ones fail. Fails with `Unavailable` after `WAIT_TIMEOUT`.
+    pub async fn admit_transaction(
+        &self,
+        budget: &MemoryBudget,
+        tenant_id: TenantId,
+    ) -> Result<()> {
+        let (permit, start_time) = (budget.create_permit(tenant_id), Instant::now());
+        let max_node_bytes = budget.get_max_bytes() / 16 * MAX_TRANSACTION_START_SIXTEENTHS;
+        while self.is_tenant_overloaded(tenant_id)
+            && (permit.get_node_usage() > max_node_bytes
+                || permit.get_tenant_usage() > max_node_bytes / 2)
+        {
+            ensure!(
+                start_time.elapsed() < WAIT_TIMEOUT,
+                Unavailable,
+                "this query node is overloaded, and the transaction waited {WAIT_TIMEOUT:?} for SQL memory"
+            );
+            time::sleep(MEMORY_POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     pub async fn admit_scan(&self, budget: &MemoryBudget, tenant_id: TenantId) -> ScanPermit {
@@ -219,5 +244,22 @@ mod tests {
         assert!(admit_scan(3).now_or_never().unwrap().has_slot());
         drop(slot_permit);
         assert!(waiter.now_or_never().unwrap().has_slot());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refuse_new_transactions_only_of_an_overloaded_tenant() {
+        let budget = MemoryBudget::new(BUDGET_BYTES_PER_NODE_SLOT, usize::MAX);
+        let admission = ScanAdmission::new(&budget);
+        let admit_transaction = |id| admission.admit_transaction(&budget, TenantId(id));
+        let memory_permit = budget.acquire_spare_bytes(TenantId(1), 5 * RESERVED_BYTES).unwrap();
+        let _slot_permit = admission.admit_scan(&budget, TenantId(1)).await;
+        admit_transaction(1).now_or_never().unwrap().unwrap();
+        let mut waiters = [1; MIN_OVERLOAD_WAITER_COUNT]
+            .map(|id| Box::pin(admission.admit_scan(&budget, TenantId(id))));
+        assert!(waiters.iter_mut().all(|waiter| waiter.now_or_never().is_none()));
+        admit_transaction(2).now_or_never().unwrap().unwrap();
+        assert!(admit_transaction(1).await.is_err());
+        drop(memory_permit);
+        admit_transaction(1).now_or_never().unwrap().unwrap();
     }
 }
