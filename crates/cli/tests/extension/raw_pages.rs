@@ -217,3 +217,16 @@ async fn finish_an_open_transaction_before_stopping() {
     };
     tokio::join!(fixture.cluster.stop_node(node_id), finish_transaction).0.unwrap();
 }
+
+#[tokio::test]
+async fn release_the_memory_of_each_response() {
+    let fixture = start_fixture().await;
+    let mut idle_clients = Vec::new();
+    for _ in 0..100 {
+        let mut client = RawClient::connect(&fixture.url, &fixture.token).await.unwrap();
+        client.send_request(&[], Begin).await;
+        let response = client.send_request(&[], Read { offset: 0, length: MAX_READ_BYTES }).await;
+        assert!(response.len() > MAX_READ_BYTES as usize, "{response}");
+        idle_clients.push(client);
+    }
+}

@@ -16,10 +16,10 @@ use pagefork_protocol::file::{
 use pagefork_sqlite::{FileSession, SqlError, SqlResult};
 use pagefork_types::{RequestScope, Result, codec, ensure, error};
 use tokio::time::{self, Duration, Instant};
-use tokio_tungstenite::tungstenite::Message;
+use tokio_tungstenite::tungstenite::{Message, protocol::frame::coding::Data};
 
 use super::{
-    CLOSE_TIMEOUT,
+    CLOSE_TIMEOUT, feed_message,
     transport::{InputAccount, WebSocket, accept_handshake, open_web_socket},
 };
 use crate::{
@@ -80,7 +80,7 @@ async fn wait_for_client(
 
 struct FileSocket {
     web_socket: WebSocket,
-    /// It never shrinks, because the socket's write buffer keeps the size of the longest message.
+    /// Covers the current response.
     output_permit: Permit,
 }
 
@@ -198,8 +198,12 @@ impl FileSocket {
             };
             FileResponse::Error { code: code.to_owned(), message: error.to_string() }
         });
-        (self.web_socket.send(Message::binary(codec::encode(&response))).await)
-            .map_err(|cause| error!(Unavailable, "cannot send a response: {cause}"))
+        let create_error = |cause| error!(Unavailable, "cannot send a response: {cause}");
+        let bytes = codec::encode(&response).into();
+        feed_message(&mut self.web_socket, Data::Binary, bytes).await.map_err(create_error)?;
+        self.web_socket.flush().await.map_err(create_error)?;
+        self.output_permit.shrink_to(0);
+        Ok(())
     }
 }
 

@@ -17,7 +17,7 @@ use std::{io, sync::Arc};
 use axum::{http::request::Parts, response::Response};
 use bytes::Bytes;
 use futures_util::{
-    FutureExt, SinkExt, StreamExt,
+    FutureExt, Sink, SinkExt, StreamExt,
     stream::{SplitSink, SplitStream},
 };
 use pagefork_auth::Access;
@@ -256,14 +256,15 @@ impl Socket {
     }
 }
 
-async fn feed_text(
-    sink: &mut SplitSink<WebSocket, Message>,
-    mut text: Bytes,
+/// Splits the message, because the socket's write buffer keeps the size of the longest frame.
+async fn feed_message(
+    sink: &mut (impl Sink<Message, Error = SocketError> + Unpin),
+    mut kind: Data,
+    mut bytes: Bytes,
 ) -> Result<(), SocketError> {
-    let mut kind = Data::Text;
-    while !text.is_empty() {
-        let payload = text.split_to(text.len().min(MAX_FRAME_BYTES));
-        sink.feed(Message::Frame(Frame::message(payload, OpCode::Data(kind), text.is_empty())))
+    while !bytes.is_empty() {
+        let payload = bytes.split_to(bytes.len().min(MAX_FRAME_BYTES));
+        sink.feed(Message::Frame(Frame::message(payload, OpCode::Data(kind), bytes.is_empty())))
             .await?;
         kind = Data::Continue;
     }
@@ -282,7 +283,7 @@ async fn write_messages(
         tokio::select! {
             message = receiver.recv() => {
                 let Some(message) = message else { return Ok(()) };
-                feed_text(sink, message.text.clone()).await?;
+                feed_message(sink, Data::Text, message.text.clone()).await?;
                 if receiver.is_empty() {
                     sink.flush().await?;
                 }
