@@ -19,3 +19,11 @@
 
 **Not covered.** A commit of the survivor's last 100 ms is still replayed. If its base has been collected since, through a purge, an expired TTL or the end of the retention, its reads fail.
 `tests/known_issues/recovery_replays_unconfirmed_commit.py` shows that. A log whose rules are still version 2 is recovered as before.
+
+| Later option (reasoned, not built) | Why it lost |
+|---|---|
+| Acknowledge every commit after its confirmation, as for [staged commits](bug-superseded-staged-commit-fences-its-tenant.md) | It adds a round trip to each commit. A survivor that fails between the two entries still needs the collected position |
+| Collect nothing that a log member has not confirmed | One dead log node without a spare would stop collection, and fill the storage disks |
+| Retain the bases of a former leader's last commits | It does not cover a follower, whose last entry no leader knows |
+
+An exact fix needs each storage node to store the log's term boundaries before it collects, and the recovery to wait for those nodes.

@@ -14,4 +14,4 @@
 
 **Cost.** A file that cannot be deleted occupies its space until the file system is repaired.
 
-**Not covered.** An unreadable manifest, identity file or WAL segment still ends the start.
+**Later.** A manifest and a WAL segment have [another fix](bug-unreadable-file-prevents-start.md).

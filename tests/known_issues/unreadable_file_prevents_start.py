@@ -1,7 +1,7 @@
 """A node with one unreadable file starts, and its peers repair it.
 
-While a node is stopped, the ext4 inode of one file is zeroed. Arguments: `log` (default) damages a WAL segment, and all log nodes lose
-power together; `storage` damages a layer file.
+While a node is stopped, the ext4 inode of one file is zeroed. The argument selects it: `identity` (default) or `wal` of a log node,
+after all log nodes have lost power; `layer` or `manifest` of a storage node.
 
 --control zeroes the file's first block instead, which the node reports as corrupt.
 """
@@ -12,7 +12,12 @@ from pathlib import Path
 from harness import ARGUMENTS, IS_CONTROL, check_promise, run_script, wait_until
 from node_cluster import run_program, start_nodes
 
-ROLE = ARGUMENTS[0] if ARGUMENTS else "log"
+ROLE, PATTERN = {
+    "identity": ("log", "identity"),
+    "wal": ("log", "raft/wal-*"),
+    "layer": ("storage", "layers/*.layers"),
+    "manifest": ("storage", "layers/manifest"),
+}[ARGUMENTS[0] if ARGUMENTS else "identity"]
 
 
 def main() -> None:
@@ -21,10 +26,9 @@ def main() -> None:
         node = nodes[0]
         cluster.call_api("POST", "/v1/tenants", {"name": "acme"})
         cluster.execute_sql("acme", "main", "CREATE TABLE t (v)", "INSERT INTO t VALUES (1)")
-        pattern = "raft/wal-*" if ROLE == "log" else "layers/*.layers"
-        wait_until(lambda: list(node["data_dir"].glob(pattern)), 30, f"a file {pattern}")
+        wait_until(lambda: list(node["data_dir"].glob(PATTERN)), 30, f"a file {PATTERN}")
         time.sleep(1)
-        path = min(node["data_dir"].glob(pattern))
+        path = min(node["data_dir"].glob(PATTERN))
 
         for stopped_node in nodes:
             (cluster.power_off_node if ROLE == "log" else cluster.kill_node)(stopped_node)

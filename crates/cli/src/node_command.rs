@@ -3,7 +3,7 @@
 use std::{net::SocketAddr, pin::Pin, sync::Arc};
 
 use anyhow::Result;
-use pagefork_launcher::{DirectoryLock, read_join_secret};
+use pagefork_launcher::{DirectoryLock, read_join_secret, replace_corrupt_inodes};
 use pagefork_log::start_log_node;
 use pagefork_node::{get_role_name, start_controller_node, start_node};
 use pagefork_platform::{Environment, TcpNetwork};
@@ -48,6 +48,7 @@ pub async fn run_node(options: NodeOptions) -> Result<()> {
     let mut config = options.create_node_config(&join_secret)?;
     let mut controller_config = options.create_controller_config()?;
     let _lock = DirectoryLock::lock_directory(&config.data_directory).await?;
+    replace_corrupt_inodes(&config.data_directory)?;
     let network = Arc::new(TlsNetwork::new(Arc::new(TcpNetwork), &join_secret)?);
     let environment = Environment { network, ..Environment::from_os() };
     let listener = environment.network.listen(&options.listen).await?;

@@ -11,6 +11,7 @@
 
 mod cluster;
 mod config;
+mod corrupt_inodes;
 mod credentials;
 mod description;
 mod files;
@@ -21,6 +22,7 @@ mod topology;
 
 pub use cluster::{LocalCluster, NodeExit};
 pub use config::{LocalClusterConfig, RoleConfig};
+pub use corrupt_inodes::replace_corrupt_inodes;
 pub use credentials::{Credentials, read_join_secret};
 pub use description::{ClusterDescription, NodeDescription};
 pub use files::DirectoryLock;
