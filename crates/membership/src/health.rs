@@ -202,7 +202,7 @@ impl NodeHealth {
         is_member: bool,
     ) {
         let address = &node.descriptor.address;
-        let Some(GroupStatus { voters, ready_voters, learners }) = group else {
+        let Some(GroupStatus { voters, ready_voters, learners, required_leader }) = group else {
             // A former member stays a voter until the group has committed its removal.
             self.replica_count += u64::from(is_member);
             return self.add_silent_group(name, is_member || node.assignment.is_draining);
@@ -211,7 +211,9 @@ impl NodeHealth {
             u64::from(is_member || voters.contains(address) || learners.contains(address));
         // A voter that is not ready, as with a full disk, can still be part of the only quorum.
         let other_ready_count = ready_voters.iter().filter(|it| *it != address).count();
-        if voters.contains(address) && other_ready_count * 2 <= voters.len() {
+        if (voters.contains(address) && other_ready_count * 2 <= voters.len())
+            || required_leader.as_ref() == Some(address)
+        {
             self.stop_blocker.get_or_insert_with(|| format!("{name} would lose its quorum"));
         }
     }

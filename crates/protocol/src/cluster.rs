@@ -325,6 +325,8 @@ pub struct GroupStatus {
     pub ready_voters: Vec<String>,
     /// The members that the leader may make voters at any moment.
     pub learners: Vec<String>,
+    /// The leader, unless another ready voter reaches a majority without it.
+    pub required_leader: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

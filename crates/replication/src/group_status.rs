@@ -28,6 +28,15 @@ impl<S: StateMachine> Group<S> {
                 && status.last_log_id.is_some_and(|id| id.index >= min_index)
         });
         let learners = membership.non_write_voter_ids().filter_map(get_member_address).collect();
-        Ok(GroupStatus { voters, ready_voters: statuses.into_keys().collect(), learners })
+        let address = &group.node.config.address;
+        let followers = Vec::from_iter(statuses.keys().filter(|it| *it != address).cloned());
+        let has_successor = group.has_connected_majority(&followers, voters.len()).await;
+        let required_leader = (!has_successor).then(|| address.clone());
+        Ok(GroupStatus {
+            voters,
+            ready_voters: statuses.into_keys().collect(),
+            learners,
+            required_leader,
+        })
     }
 }

@@ -1,6 +1,6 @@
 //! Finds out whether another voter could serve the group's clients better than a partly cut off leader.
 //!
-//! Invariant: these probes only select the target of a leadership transfer, so no wrong result affects safety.
+//! Invariant: these probes only select the target of a leadership transfer or advise the operator, so no wrong result affects safety.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -55,6 +55,20 @@ impl GroupState {
             self.probe_from_voter(voter_address, &addresses),
         );
         voter_count >= Some(own_count)
+    }
+
+    /// Returns whether one of `addresses` reaches so many of the others that they are a majority of `voter_count`.
+    pub async fn has_connected_majority(&self, addresses: &[String], voter_count: usize) -> bool {
+        let probe_others = async |index: usize| {
+            let other_addresses = [&addresses[..index], &addresses[index + 1..]].concat();
+            self.probe_from_voter(&addresses[index], &other_addresses).await
+        };
+        addresses.len() > voter_count / 2
+            && join_all((0..addresses.len()).map(probe_others))
+                .await
+                .into_iter()
+                .flatten()
+                .any(|count| count >= voter_count / 2)
     }
 
     /// Keeps `successor_ids` equal to the voters that two consecutive probes have found. Never returns.

@@ -278,3 +278,20 @@ fn follow_the_cluster_map_while_the_disk_is_stalled() {
         }
     });
 }
+
+#[test]
+fn refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        // The first controller is the preferred leader.
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let hosts = Vec::from_iter(cluster.controllers.iter().map(|node| node.host.clone()));
+        simulation.partition_network(&hosts[1..2], &hosts[2..]);
+        for (index, node) in cluster.controllers.iter().enumerate() {
+            assert_eq!(assess_node(&cluster, node).await.stop_blocker.is_some(), index == 0);
+        }
+        simulation.heal_network();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(assess_node(&cluster, &cluster.controllers[0]).await.stop_blocker, None);
+    });
+}
