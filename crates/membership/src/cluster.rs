@@ -33,8 +33,6 @@ pub struct Cluster(pub(crate) Arc<ClusterState>);
 
 pub(crate) struct ClusterState {
     pub rpc: RpcClient,
-    /// Has its own connections, so that a busy link is not taken for a cut one.
-    pub probe_rpc: RpcClient,
     pub route_searches: Arc<RouteSearches>,
     join_addresses: Vec<String>,
     map: watch::Receiver<Arc<ClusterMap>>,
@@ -71,7 +69,6 @@ impl Cluster {
         map: watch::Receiver<Arc<ClusterMap>>,
     ) -> Self {
         Self(Arc::new(ClusterState {
-            probe_rpc: rpc.create_separate_client(),
             route_searches: Arc::new(RouteSearches::new(&rpc)),
             rpc,
             join_addresses,
@@ -89,7 +86,6 @@ impl Cluster {
     pub fn with_rpc_client(&self, rpc: RpcClient) -> Self {
         Self(Arc::new(ClusterState {
             rpc,
-            probe_rpc: self.0.probe_rpc.clone(),
             route_searches: self.0.route_searches.clone(),
             join_addresses: self.0.join_addresses.clone(),
             map: self.0.map.clone(),

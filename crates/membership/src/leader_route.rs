@@ -55,7 +55,7 @@ impl LeaderRoute {
         request: &R,
         RetryPolicy { timeout, mut expected_wait, max_retry_delay }: RetryPolicy,
     ) -> Result<R::Response> {
-        let ClusterState { rpc, probe_rpc, .. } = cluster;
+        let (rpc, probe_rpc) = (&cluster.rpc, &cluster.route_searches.rpc);
         let deadline = Instant::now() + timeout;
         let known_leader = self.leader_address.read().clone();
         let mut next_address = known_leader.clone();

@@ -16,7 +16,7 @@ use crate::{cluster::ClusterState, relay::is_reachable};
 
 /// Includes the TLS handshake of each hop.
 const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(500);
-/// A search opens a connection for each route that it tries, and only a repeated search reuses them.
+/// A probe opens a connection for each route that it tries, and only a repeated probe reuses it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESULT_TTL: Duration = Duration::from_secs(1);
 
@@ -27,7 +27,8 @@ pub(crate) type RelayedRoutes = BTreeMap<String, String>;
 type SearchKey = (Vec<String>, Vec<String>);
 
 pub(crate) struct RouteSearches {
-    rpc: RpcClient,
+    /// Sends all probes. It has its own connections, so that a busy link is not taken for a cut one.
+    pub rpc: RpcClient,
     /// The searches that are running, or that ended less than [`RESULT_TTL`] ago.
     results: Mutex<FxHashMap<SearchKey, Shared<BoxFuture<'static, RelayedRoutes>>>>,
 }
@@ -50,7 +51,9 @@ impl ClusterState {
         if !results.contains(&false) {
             return RelayedRoutes::new();
         }
-        self.find_relayed_routes(members, relays).await
+        let reached_members =
+            members.iter().zip(results).filter(|it| it.1).map(|it| it.0.clone()).collect();
+        self.share_search((members, relays), reached_members).await
     }
 
     /// Returns a route to each of `targets` that responds only through other `targets` or `relays`.
@@ -60,17 +63,22 @@ impl ClusterState {
         targets: Vec<String>,
         relays: Vec<String>,
     ) -> RelayedRoutes {
+        self.share_search((targets, relays), Vec::new()).await
+    }
+
+    /// `reached_nodes` have just responded, so the search opens no direct connection to them.
+    async fn share_search(&self, key: SearchKey, reached_nodes: Vec<String>) -> RelayedRoutes {
         let start_search = |key: &SearchKey| {
             let (searches, key) = (self.route_searches.clone(), key.clone());
             let (sender, receiver) = oneshot::channel();
             tokio::spawn(async move {
-                let _ = sender.send(search_routes(&searches.rpc, &key.0, &key.1).await);
+                let _ =
+                    sender.send(search_routes(&searches.rpc, &key.0, &key.1, &reached_nodes).await);
                 time::sleep(RESULT_TTL).await;
                 searches.results.lock().remove(&key);
             });
             receiver.map(Result::unwrap_or_default).boxed().shared()
         };
-        let key = (targets, relays);
         let search =
             self.route_searches.results.lock().entry(key).or_insert_with_key(start_search).clone();
         search.await
@@ -78,11 +86,19 @@ impl ClusterState {
 }
 
 /// Searches breadth-first, so each route has the fewest possible relays.
-async fn search_routes(rpc: &RpcClient, targets: &[String], relays: &[String]) -> RelayedRoutes {
+async fn search_routes(
+    rpc: &RpcClient,
+    targets: &[String],
+    relays: &[String],
+    reached_nodes: &[String],
+) -> RelayedRoutes {
     let (mut routes, mut frontier, mut unreached_nodes) =
         (RelayedRoutes::new(), Vec::new(), Vec::new());
     for nodes in [targets, relays] {
-        let results = join_all(nodes.iter().map(|node| is_reachable(rpc, node))).await;
+        let results = join_all(nodes.iter().map(|node| async move {
+            reached_nodes.contains(node) || is_reachable(rpc, node).await
+        }))
+        .await;
         for (node, has_responded) in nodes.iter().zip(results) {
             if has_responded { &mut frontier } else { &mut unreached_nodes }.push(node.clone());
         }
