@@ -76,7 +76,9 @@ export function formatPath(...segments) {
 
 /** @param {string} tenant @param {...string} segments */
 export function formatBranchPath(tenant, ...segments) {
-  return formatPath("tenants", tenant, "branches", ...segments);
+  const path = formatPath("tenants", tenant, "branches", ...segments);
+  // A proxy may decode `%2F`.
+  return path.replaceAll("~", "%7E").replaceAll("%2F", "~");
 }
 
 /**
