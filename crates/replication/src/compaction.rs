@@ -18,7 +18,7 @@ use pagefork_types::Result;
 use tokio::time::Instant;
 
 use crate::{
-    host::{Node, OpenGroups},
+    host::{DISK_RETRY_DELAY, Node, OpenGroups},
     raft_types::{Raft, ReplicaId},
     replica::{Replica, convert_raft_error},
 };
@@ -119,10 +119,15 @@ async fn compact_log(replica: &Replica, first_segment_number: u64) -> Result<()>
     };
     let is_uncovered = last_expired_index > snapshot_log_id.index();
     if needs_rebuild || (is_uncovered && last_applied > snapshot_log_id) {
+        let failure = replica.snapshots.build_failed.notified();
         raft.trigger().snapshot().await.map_err(convert_raft_error)?;
         let mut progress = raft.watch_snapshot_progress();
         let wait = progress.wait_until_ge(&last_applied);
-        let _ = tokio::time::timeout(SNAPSHOT_WAIT_TIMEOUT, wait).await;
+        tokio::select! {
+            biased;
+            () = failure => tokio::time::sleep(DISK_RETRY_DELAY).await,
+            _ = tokio::time::timeout(SNAPSHOT_WAIT_TIMEOUT, wait) => {}
+        }
     }
     let Some(index) = last_expired_index else { return Ok(()) };
     cancel_appends_that_delay_purge(replica, &raft, index);

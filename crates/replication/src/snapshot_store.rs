@@ -44,6 +44,13 @@ pub(crate) struct SnapshotFile {
     temporary_path: Option<PathBuf>,
 }
 
+impl SnapshotFile {
+    /// Returns a snapshot without entries, which `openraft` ignores as the result of a build.
+    pub fn create_placeholder(file: Arc<dyn File>) -> Self {
+        Self { meta: SnapshotMeta::default(), file, length: 0, temporary_path: None }
+    }
+}
+
 /// The verified content of a snapshot file.
 pub(crate) struct SnapshotContent {
     /// The `StateMachine::FORMAT_VERSION` of the node that built the snapshot.
@@ -63,7 +70,7 @@ impl SnapshotContent {
 /// A snapshot file that is being written.
 pub(crate) struct PartialSnapshot {
     path: PathBuf,
-    file: Arc<dyn File>,
+    pub file: Arc<dyn File>,
     pub length: u64,
 }
 
@@ -78,6 +85,7 @@ pub(crate) struct SnapshotStore {
     pub needs_rebuild: AtomicBool,
     /// Set when [`Self::load_current`] cannot read the file.
     pub has_read_error: AtomicBool,
+    pub build_failed: tokio::sync::Notify,
 }
 
 pub(crate) fn get_snapshot_name(replica_id: ReplicaId) -> String {
@@ -94,6 +102,7 @@ impl SnapshotStore {
             is_discarded: tokio::sync::Mutex::default(),
             needs_rebuild: AtomicBool::new(false),
             has_read_error: AtomicBool::new(false),
+            build_failed: tokio::sync::Notify::new(),
         })
     }
 
@@ -186,8 +195,22 @@ impl SnapshotStore {
     }
 
     /// Writes the result of [`Self::encode_snapshot`], and makes it the current snapshot.
-    pub async fn write_snapshot(&self, meta: &SnapshotMeta, bytes: &[u8]) -> Result<SnapshotFile> {
-        let mut partial = self.create_partial("building").await?;
+    pub async fn write_snapshot(
+        &self,
+        mut partial: PartialSnapshot,
+        meta: &SnapshotMeta,
+        bytes: &[u8],
+    ) -> Result<SnapshotFile> {
+        let node = self.node.clone();
+        let measure =
+            move || node.environment.file_system.get_available_bytes(&node.config.directory);
+        let (length, available_bytes) =
+            (bytes.len() as u64, self.node.environment.run_blocking(measure).await?);
+        ensure!(
+            length <= available_bytes,
+            StorageFull,
+            "length={length} exceeds available_bytes={available_bytes}"
+        );
         self.append_bytes(&mut partial, bytes).await?;
         self.publish_snapshot(self.sync_partial(partial, meta.clone()).await?).await
     }
@@ -202,14 +225,18 @@ impl SnapshotStore {
         self.node.environment.run_blocking(create).await
     }
 
-    /// Pads `bytes` to the I/O alignment.
+    /// Pads `bytes` to the I/O alignment. After a failure, the file is removed.
     pub async fn append_bytes(&self, partial: &mut PartialSnapshot, bytes: &[u8]) -> Result<()> {
         for chunk in bytes.chunks(BACKGROUND_CHUNK_BYTES) {
             let mut buffer = AlignedBuffer::new(chunk.len());
             buffer[..chunk.len()].copy_from_slice(chunk);
             let length = buffer.len() as u64;
-            write_paced_chunk(&self.node.environment, &partial.file, buffer, partial.length)
-                .await?;
+            let write =
+                write_paced_chunk(&self.node.environment, &partial.file, buffer, partial.length);
+            if let Err(error) = write.await {
+                self.remove_file(&partial.path).await;
+                return Err(error);
+            }
             partial.length += length;
         }
         Ok(())

@@ -204,27 +204,34 @@ pub(crate) struct SnapshotBuilder {
 impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
     type SnapshotData = SnapshotFile;
 
-    /// An error would stop the Raft instance, so a failed write is repeated instead.
+    /// An error would stop the Raft instance, so a failed write returns a placeholder. The next build
+    /// captures the state again, which may have shrunk enough to fit.
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let create_stop_error = || io::Error::other("the replica has stopped");
         let encoder = self.encoder.get_mut().take().ok_or_else(create_stop_error)?;
         let (snapshots, meta) = (self.replica.snapshots.clone(), self.meta.clone());
         let node = &self.replica.node;
-        let _guard = node.snapshot_build_lock.lock().await;
+        let guard = node.snapshot_build_lock.lock().await;
+        let partial = loop {
+            self.replica.get_raft().map_err(|_| create_stop_error())?;
+            match snapshots.create_partial("building").await {
+                Ok(partial) => break partial,
+                Err(error) => tracing::warn!(%error, "cannot create a snapshot file; retrying"),
+            }
+            tokio::time::sleep(DISK_RETRY_DELAY).await;
+        };
+        let placeholder = SnapshotFile::create_placeholder(partial.file.clone());
         let history = self.history.clone();
         let encode = move || snapshots.encode_snapshot(&meta, &history, encoder);
         let bytes = node.environment.run_blocking(encode).await;
-        while self.replica.get_raft().is_ok() {
-            match self.replica.snapshots.write_snapshot(&self.meta, &bytes).await {
-                Ok(snapshot) => {
-                    // Unmapping a large buffer would block the runtime's thread for tens of milliseconds.
-                    node.environment.run_blocking(move || drop(bytes)).await;
-                    return Ok(snapshot.into());
-                }
-                Err(error) => tracing::warn!(%error, "cannot write a snapshot; retrying"),
-            }
-            tokio::time::sleep(DISK_RETRY_DELAY).await;
+        let result = self.replica.snapshots.write_snapshot(partial, &self.meta, &bytes).await;
+        // Unmapping a large buffer would block the runtime's thread for tens of milliseconds.
+        node.environment.run_blocking(move || drop(bytes)).await;
+        drop(guard);
+        if let Err(error) = &result {
+            tracing::warn!(%error, "cannot write a snapshot; retrying");
+            self.replica.snapshots.build_failed.notify_waiters();
         }
-        Err(create_stop_error())
+        Ok(result.unwrap_or(placeholder).into())
     }
 }

@@ -1,7 +1,8 @@
 //! Checks that log nodes release the disk space of a large backlog.
 
 use futures_util::future::join_all;
-use pagefork_simulated_platform::run_simulation;
+use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_types::ErrorCode;
 use tokio::time;
 
 use crate::{
@@ -14,13 +15,18 @@ fn measure_snapshot_bytes(node: &TestNode) -> u64 {
     files.filter(|(path, _)| path.to_string_lossy().contains("snapshot-")).map(|it| it.1).sum()
 }
 
+async fn start_with_large_backlog_limit(simulation: &Simulation) -> TestCluster {
+    let mut cluster = TestCluster::start(simulation).await;
+    cluster.log_nodes.iter_mut().for_each(|node| node.config.memory_budget_bytes = 4 << 30);
+    join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
+    cluster.wait_until_serving().await;
+    cluster
+}
+
 #[test]
 fn replace_a_snapshot_after_its_backlog_has_drained() {
     run_simulation(0, async |simulation| {
-        let mut cluster = TestCluster::start(&simulation).await;
-        cluster.log_nodes.iter_mut().for_each(|node| node.config.memory_budget_bytes = 4 << 30);
-        join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
-        cluster.wait_until_serving().await;
+        let cluster = start_with_large_backlog_limit(&simulation).await;
         let mut tenant = TestTenant::create(&cluster, 1).await;
         cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
         // 170 MiB, which exceeds the WAL retention.
@@ -35,6 +41,31 @@ fn replace_a_snapshot_after_its_backlog_has_drained() {
         for node in &cluster.log_nodes {
             let snapshot_bytes = measure_snapshot_bytes(node);
             assert!(snapshot_bytes < 17 << 20, "snapshot_bytes={snapshot_bytes}");
+        }
+        tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn resume_writes_after_a_backlog_whose_snapshot_did_not_fit() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_with_large_backlog_limit(&simulation).await;
+        cluster.log_nodes.iter().for_each(|node| node.host.get_disk().set_capacity(200 << 20));
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        for version in 0.. {
+            if let Err(error) = tenant.write_pages(0..128, version).await {
+                assert_eq!(error.code, ErrorCode::StorageFull, "{error}");
+                break;
+            }
+        }
+        time::sleep(RECOVERY_TIMEOUT / 10).await;
+
+        join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        for version in 1000..1020 {
+            tenant.write_pages(0..128, version).await.unwrap();
+            time::sleep(RECOVERY_TIMEOUT / 200).await;
         }
         tenant.verify_pages().await;
     });
