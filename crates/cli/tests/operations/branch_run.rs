@@ -76,8 +76,8 @@ async fn forward_signals_and_delete_fork() {
 #[tokio::test]
 async fn deliver_each_interrupt_once() {
     let fixture = Fixture::start().await;
-    let script = "trap 'echo INT' INT; trap 'echo TERM; exit' TERM; echo ready
-        for _ in $(seq 1000); do sleep 0.1; done";
+    let script = "trap 'echo INT' INT; trap 'echo TERM; exit' TERM
+        steps=$(seq 1000); echo ready; for _ in $steps; do sleep 0.1; done";
     for uses_ctrl_c in [true, false] {
         let (terminal, mut master) = open_terminal();
         let input = if uses_ctrl_c { "/dev/null" } else { "/dev/tty" };
