@@ -56,6 +56,8 @@ pub(crate) struct Connection {
     pub has_run_schema_change: bool,
     /// Since the last check for virtual tables, which only a compilation connects.
     has_compiled_sql: bool,
+    /// Whether SQLite has read a page count above zero since the last empty snapshot.
+    has_page_count: bool,
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
@@ -101,6 +103,7 @@ impl Connection {
             settings: PragmaSettings::default(),
             has_run_schema_change: false,
             has_compiled_sql: false,
+            has_page_count: false,
             has_called_visitor: false,
             reuse_count: 0,
             timeline_id: transaction.get_info().timeline.id,
@@ -155,6 +158,18 @@ impl Connection {
             }
             self.engine_tag = engine_tag;
         }
+        Ok(())
+    }
+
+    /// SQLite decides whether a transaction began on an empty database by the page count of its previous
+    /// access. If that is zero, a rollback to the outermost savepoint writes a new, empty database.
+    pub async fn load_page_count(&mut self, runner: &mut Runner<'_>) -> SqlResult<()> {
+        let has_pages =
+            self.get_transaction().is_some_and(|it| it.get_info().attributes.page_count > 0);
+        if has_pages && !self.has_page_count {
+            Box::pin(self.query_integer(runner, "PRAGMA schema_version")).await?;
+        }
+        self.has_page_count = has_pages;
         Ok(())
     }
 

@@ -135,6 +135,9 @@ impl Session {
         if connection.settings != self.state.settings {
             Box::pin(connection.restore_settings(runner, &self.state.settings)).await?;
         }
+        if kind != StatementKind::EndTransaction {
+            connection.load_page_count(runner).await?;
+        }
         // Compilation can read, as for a virtual table, which would fix the snapshot before the lock.
         if self.transaction.has_pending_begin && !is_description {
             connection.query_integer(runner, "BEGIN").await?;

@@ -255,3 +255,22 @@ async fn roll_back_a_write_transaction_after_a_failed_allocation() {
     assert!(session.is_autocommit());
     assert_eq!(query(session, "SELECT count(*) FROM f").await, "0");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_tables_after_a_rollback_to_the_outermost_savepoint() {
+    // The session's connection is new, or last had an empty snapshot.
+    for (early_script, late_script) in [
+        ("SELECT 1", "SAVEPOINT s"),
+        ("CREATE TEMP TABLE pin(a)", "SAVEPOINT s"),
+        ("SAVEPOINT s", "SAVEPOINT inner_savepoint"),
+    ] {
+        let store = TestStore::start().await;
+        let session = &mut store.open_cold_session("main");
+        run_script(session, early_script).await;
+        run_script(&mut store.open_session("main"), "CREATE TABLE t AS SELECT 7").await;
+        run_script(session, late_script).await;
+        run_script(session, "PRAGMA user_version = 2; ROLLBACK TO s; RELEASE s").await;
+        let names = query(&mut store.open_session("main"), "SELECT name FROM sqlite_schema").await;
+        assert_eq!(names, "t", "{early_script}");
+    }
+}
