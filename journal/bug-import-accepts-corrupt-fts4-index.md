@@ -7,7 +7,6 @@
 **Fix.** That exception is removed, because a wrong answer is worse than a refusal. Comparing the index with a temporary one of the
 indexed rows might accept a partial index, and was not tried.
 
-**Open.** An intact partial FTS4 index needs `--skip-integrity-check` again. SQLite's `integrity_check` does not compare an FTS5 index with
-external content, so a stale one is still accepted.
+Later fixes accept [an intact partial index](bug-partial-fts4-index-is-refused.md), and refuse [a stale FTS5 index](bug-import-accepts-stale-fts5-index.md).
 
 **Test.** `refuse_a_stale_or_corrupt_fts4_index_of_external_content` in the transfer tests.

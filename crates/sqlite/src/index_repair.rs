@@ -2,7 +2,13 @@
 
 use pagefork_types::{Lsn, error};
 
-use crate::{Arguments, Session, SqlError, SqlResult, Value};
+use crate::{
+    Arguments, Session, SqlError, SqlResult, Value,
+    full_text_indexes::{
+        FTS4_TABLE_QUERY, FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries,
+        quote_identifier,
+    },
+};
 
 /// Selects the partial indexes, and the indexes on an expression or a virtual column.
 const INDEX_SOURCE: &str = "FROM sqlite_schema AS entry
@@ -39,15 +45,61 @@ pub(crate) async fn rebuild_stale_indexes(mut session: Session) -> SqlResult<Opt
             }
         }
     }
-    if script.is_empty() {
-        return Ok(None);
+    let mut external_table = None;
+    for (module, query) in
+        [(FullTextModule::Fts4, FTS4_TABLE_QUERY), (FullTextModule::Fts5, FTS5_TABLE_QUERY)]
+    {
+        for table in query_texts(session, query).await? {
+            if !has_stale_tokens(session, module, &table).await? {
+                continue;
+            }
+            // An external table can have the name of the shadow table, but has other column names.
+            let content_query = format!(
+                "SELECT name FROM pragma_table_info('{}_content') WHERE name GLOB 'c0*'",
+                table.replace('\'', "''")
+            );
+            let name = quote_identifier(&table);
+            match query_texts(session, &content_query).await?.is_empty() {
+                // A rebuild would add the rows that the application has left out of the index.
+                true => external_table = Some(name),
+                false => {
+                    script.push_str(&format!("INSERT INTO {name} ({name}) VALUES ('rebuild');"))
+                }
+            }
+        }
     }
-    // With a corrupt freelist, a write could overwrite live pages.
-    if run_check(session, "quick_check").await? == Some(false) {
-        return Err(error!(InvalidArgument, "the file does not pass PRAGMA quick_check").into());
+    let mut lsn = None;
+    if !script.is_empty() {
+        // With a corrupt freelist, a write could overwrite live pages.
+        if run_check(session, "quick_check").await? == Some(false) {
+            return Err(error!(InvalidArgument, "the file does not pass PRAGMA quick_check").into());
+        }
+        session.execute_sequence(&format!("BEGIN IMMEDIATE; {script} COMMIT")).await?;
+        lsn = session.take_lsn();
     }
-    session.execute_sequence(&format!("BEGIN IMMEDIATE; {script} COMMIT")).await?;
-    Ok(session.take_lsn())
+    external_table.map_or(Ok(lsn), |name| {
+        let message = "has indexed real numbers with the digits of an earlier SQLite";
+        Err(error!(InvalidArgument, "the full-text table {name:.128} {message}").into())
+    })
+}
+
+async fn has_stale_tokens(
+    session: &mut Session,
+    module: FullTextModule,
+    table: &str,
+) -> SqlResult<bool> {
+    let column_query =
+        format!("SELECT name FROM pragma_table_info('{}')", table.replace('\'', "''"));
+    for column in query_texts(session, &column_query).await? {
+        for sql in format_stale_row_queries(module, table, &column) {
+            match try_query_texts(session, &sql).await? {
+                Some(rows) if rows.is_empty() => break,
+                Some(_) => return Ok(true),
+                None => {}
+            }
+        }
+    }
+    Ok(false)
 }
 
 /// Returns whether the file passes `pragma`, or `None` if that needs an application's collation or function.
@@ -79,14 +131,18 @@ async fn can_reindex(session: &mut Session, name: &str) -> SqlResult<bool> {
 
 /// Returns no text if SQLite refuses `sql` for this file, as for corruption or an application's collation.
 async fn query_texts(session: &mut Session, sql: &str) -> SqlResult<Vec<String>> {
+    Ok(try_query_texts(session, sql).await?.unwrap_or_default())
+}
+
+async fn try_query_texts(session: &mut Session, sql: &str) -> SqlResult<Option<Vec<String>>> {
     let mut rows = Vec::new();
     match session.execute(sql, Arguments::default(), &mut rows).await {
-        Err(SqlError::Sql { code, .. }) if code != "SQLITE_NOMEM" => return Ok(Vec::new()),
+        Err(SqlError::Sql { code, .. }) if code != "SQLITE_NOMEM" => return Ok(None),
         result => result?,
     };
     let get_text = |value| match value {
         Value::Text(text) => Some(text.into_owned()),
         _ => None,
     };
-    Ok(rows.into_iter().flatten().filter_map(get_text).collect())
+    Ok(Some(rows.into_iter().flatten().filter_map(get_text).collect()))
 }

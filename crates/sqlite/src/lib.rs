@@ -22,6 +22,7 @@ mod engine_tag;
 mod erasure;
 mod error;
 mod file_session;
+mod full_text_indexes;
 mod functions;
 mod import_writer;
 mod index_repair;
@@ -51,6 +52,10 @@ mod vfs;
 pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};
 pub use file_session::FileSession;
+pub use full_text_indexes::{
+    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_content_option,
+    quote_identifier,
+};
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};
 pub use overflow_scan::{LongRow, OverflowScan, erase_tails};

@@ -270,7 +270,7 @@ impl DatabaseImport {
             }
             let result = rebuild_stale_indexes(session).await;
             result.map(|repair_lsn| repair_lsn.unwrap_or(lsn)).map_err(|cause| {
-                let message = "its expression indexes may miss rows; run REINDEX";
+                let message = "its indexes may be stale; run REINDEX, and the 'rebuild' command of full-text tables";
                 error!(OutcomeUnknown, "the file was imported at lsn={lsn}, but {message}: {cause}")
             })
         };

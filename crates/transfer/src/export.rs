@@ -1,6 +1,7 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use indicatif::ProgressBar;
 use pagefork_sdk::{DatabaseChecksum, DatabaseExport};
 use tokio::{
@@ -76,9 +77,7 @@ pub(crate) async fn copy_export(
     progress: &ProgressBar,
 ) -> Result<TransferSummary> {
     let mut checksum = DatabaseChecksum::default();
-    while let Some(chunk) = export.read_chunk().await.map_err(|cause| {
-        anyhow::anyhow!("the export was interrupted; the query node logs its own errors: {cause}")
-    })? {
+    while let Some(chunk) = read_export_chunk(&mut export).await? {
         checksum.add_bytes(&chunk);
         writer.write_all(&chunk).await?;
         progress.inc(chunk.len() as u64);
@@ -90,5 +89,11 @@ pub(crate) async fn copy_export(
         size_bytes,
         checksum: checksum.format_value(),
         unreadable_row_bytes: None,
+    })
+}
+
+pub(crate) async fn read_export_chunk(export: &mut DatabaseExport) -> Result<Option<Bytes>> {
+    export.read_chunk().await.map_err(|cause| {
+        anyhow::anyhow!("the export was interrupted; the query node logs its own errors: {cause}")
     })
 }

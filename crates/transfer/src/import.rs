@@ -1,22 +1,26 @@
 //! Checks a source, uploads it, and compares what the storage nodes then return with it.
 
-use std::{fs::Permissions, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
+use std::{fs::Permissions, ops::Range, os::unix::fs::PermissionsExt, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::ProgressBar;
 use pagefork_sdk::{ApiClient, DatabaseChecksum, DatabaseExport, ExportOptions, ImportOptions};
 use pagefork_sqlite::{LongRow, OverflowScan};
-use pagefork_types::sqlite_header::MAX_ROW_BYTES;
+use pagefork_types::sqlite_header::{MAX_ROW_BYTES, SCHEMA_COOKIE};
 use serde::Serialize;
 use tempfile::TempDir;
 use tokio::{sync::mpsc, task::spawn_blocking};
 
 use crate::{
+    export::read_export_chunk,
     progress::begin_phase,
     source::{DatabaseFile, DatabaseLock, SourceReader},
 };
 
 const MAX_QUEUED_CHUNKS: usize = 2;
+/// The change counter, the schema cookie, the version-valid-for number and the version number. SQLite's
+/// backup, which copies an open database in WAL mode, writes its own values to these header fields.
+const COPY_DEPENDENT_FIELDS: [Range<usize>; 3] = [24..28, SCHEMA_COOKIE, 92..100];
 
 #[derive(Clone, Debug)]
 pub enum ImportSource {
@@ -149,21 +153,38 @@ impl Import {
         })
     }
 
-    /// Returns `None` unless the head of the branch is byte for byte what an upload would store.
+    /// Returns `None` unless the head of the branch is what an upload would store, except for
+    /// [`COPY_DEPENDENT_FIELDS`].
     pub async fn find_stored_copy(
         &mut self,
         client: &ApiClient,
         tenant: &str,
         branch: &str,
     ) -> Result<Option<TransferSummary>> {
-        let export = client.export_database(tenant, branch, &ExportOptions::default()).await?;
+        let mut export = client.export_database(tenant, branch, &ExportOptions::default()).await?;
         let (lsn, size_bytes) = (export.lsn, export.size_bytes);
-        let is_equal = size_bytes == self.file.size_bytes
-            && read_checksum(export, &self.progress).await? == self.checksum;
-        Ok(is_equal.then(|| TransferSummary {
+        if size_bytes != self.file.size_bytes {
+            return Ok(None);
+        }
+        begin_phase(&self.progress, "Verifying", Some(size_bytes));
+        let [mut stored_checksum, mut normalized_checksum] = <[DatabaseChecksum; 2]>::default();
+        let mut offset = 0;
+        while let Some(chunk) = read_export_chunk(&mut export).await? {
+            stored_checksum.add_bytes(&chunk);
+            let mut chunk = Vec::from(chunk);
+            for index in COPY_DEPENDENT_FIELDS.into_iter().flatten() {
+                if let Some(byte) = index.checked_sub(offset).and_then(|it| chunk.get_mut(it)) {
+                    *byte = self.file.header.as_bytes()[index];
+                }
+            }
+            normalized_checksum.add_bytes(&chunk);
+            offset += chunk.len();
+            self.progress.inc(chunk.len() as u64);
+        }
+        Ok((normalized_checksum.format_value() == self.checksum).then(|| TransferSummary {
             lsn,
             size_bytes,
-            checksum: self.checksum.clone(),
+            checksum: stored_checksum.format_value(),
             unreadable_row_bytes: self.unreadable_row_bytes,
         }))
     }

@@ -1,7 +1,12 @@
 //! Checks a source file with the version of SQLite that query nodes run.
 
+use std::collections::HashSet;
+
+use pagefork_sqlite::quote_identifier;
 use pagefork_types::sqlite_free_space::{FreeSpace, PageReferenceCheck};
 use rusqlite::{Connection, ErrorCode, Result, ffi};
+
+use crate::full_text::is_intact_partial_index;
 
 /// Describes why [`PageReferenceCheck`] fails, if it does.
 pub(crate) fn find_reference_conflict(
@@ -28,13 +33,24 @@ pub(crate) fn find_reference_conflict(
 pub(crate) fn find_corruption(connection: &Connection) -> Result<Option<String>> {
     // A constraint may call a function that only the application defines.
     connection.execute_batch("PRAGMA ignore_check_constraints = on")?;
-    let run_check = |pragma: &str, argument: &str| {
+    let mut partial_tables = HashSet::new();
+    let mut run_check = |pragma: &str, argument: &str| {
         let sql = format!("PRAGMA {pragma}({argument})");
         match connection.query_row(&sql, [], |row| row.get::<_, String>(0)) {
             Err(error) if is_sql_error(&error) => Ok(None),
             Err(error) if is_corruption(&error) => Ok(Some(error.to_string())),
             Ok(text) if is_unverifiable_index(&text) => Ok(None),
-            result => result.map(Some),
+            Ok(text) => match parse_index_mismatch(&text) {
+                Some(table)
+                    if partial_tables.contains(table)
+                        || is_intact_partial_index(connection, table)? =>
+                {
+                    partial_tables.insert(table.to_owned());
+                    Ok(None)
+                }
+                _ => Ok(Some(text)),
+            },
+            Err(error) => Err(error),
         }
     };
     let is_problem = |text: &String| text != "ok";
@@ -83,7 +99,7 @@ pub(crate) fn rebuild_full_text_indexes(connection: &Connection) -> Result<()> {
     let tables: Vec<String> =
         connection.prepare(sql)?.query_map([], |row| row.get(0))?.collect::<Result<_>>()?;
     for table in tables {
-        let name = format!("\"{}\"", table.replace('"', "\"\""));
+        let name = quote_identifier(&table);
         let sql = format!("PRAGMA integrity_check({name})");
         // `find_corruption` reports every other result.
         let result = connection.query_row(&sql, [], |row| row.get::<_, String>(0));
@@ -94,11 +110,11 @@ pub(crate) fn rebuild_full_text_indexes(connection: &Connection) -> Result<()> {
     Ok(())
 }
 
-fn is_corruption(error: &rusqlite::Error) -> bool {
+pub(crate) fn is_corruption(error: &rusqlite::Error) -> bool {
     error.sqlite_error_code() == Some(ErrorCode::DatabaseCorrupt)
 }
 
-fn is_sql_error(error: &rusqlite::Error) -> bool {
+pub(crate) fn is_sql_error(error: &rusqlite::Error) -> bool {
     matches!(error, rusqlite::Error::SqlInputError { .. })
         || error
             .sqlite_error()

@@ -6,6 +6,7 @@
 
 mod dump;
 mod export;
+mod full_text;
 mod import;
 mod integrity;
 mod progress;

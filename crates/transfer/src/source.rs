@@ -32,6 +32,7 @@ use rusqlite::{
 
 use crate::{
     dump::build_database,
+    full_text::find_stale_fts5_table,
     integrity::{find_corruption, find_reference_conflict, parse_index_mismatch},
     progress::begin_phase,
     shared_lock::acquire_shared_lock,
@@ -49,7 +50,7 @@ pub(crate) struct DatabaseFile {
     /// Open for as long as the lock is needed: closing any descriptor of a file releases its locks.
     file: File,
     modified_at: SystemTime,
-    header: SqliteHeader,
+    pub header: SqliteHeader,
     free_space: FreeSpace,
     /// Is false for a corrupt file, whose free space may overlap live rows.
     pub erases_free_space: bool,
@@ -305,7 +306,15 @@ impl DatabaseLock {
                 "the file is corrupt (--skip-integrity-check imports it as it is): {}",
                 text.trim_start_matches("*** in database main ***\n")
             ),
-            None => Ok(true),
+            None => match find_stale_fts5_table(&self.0).map_err(convert_error)? {
+                Some(table) => bail!(
+                    "the full-text table {table:?} has indexed real numbers with other digits than \
+                     SQLite {} gives them; import with --skip-integrity-check, and then run the \
+                     table's 'rebuild' command",
+                    rusqlite::version()
+                ),
+                None => Ok(true),
+            },
         }
     }
 }

@@ -84,3 +84,12 @@ async fn report_each_file_and_overwrite_no_tenant() {
     assert_contains(&outcomes["live.db"], "differs from the file");
     assert_eq!(fixture.summarize_branch("live", "main").await, imported_summary);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn recognize_a_wal_database_that_was_closed_after_its_import() {
+    let fixture = Fixture::start().await;
+    let connection = fixture.create_database("app.db", "PRAGMA journal_mode = wal", 5);
+    assert_contains(&import_directory(&fixture).await.1["app.db"], "imported");
+    drop(connection);
+    assert_contains(&import_directory(&fixture).await.1["app.db"], "already_imported");
+}

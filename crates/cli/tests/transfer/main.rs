@@ -5,6 +5,7 @@ mod deleted_rows;
 mod directory;
 mod export;
 mod fixture;
+mod full_text;
 mod import;
 mod local_files;
 mod refusals;

@@ -1,0 +1,99 @@
+//! Full-text indexes that differ from their content.
+
+use std::fs;
+
+use pagefork_sdk::Method;
+use pagefork_test_support::assert_contains;
+
+use crate::fixture::*;
+
+/// The text to which earlier versions of SQLite convert `rating`.
+const OLD_TEXT: &str = "printf('%!.15g', rating)";
+
+/// Creates the file `name` and its dump `name.sql`. The index has `rating_text` for the first two of three rows.
+fn create_sources(fixture: &Fixture, name: &str, module: &str, rating_text: &str, final_sql: &str) {
+    let script = format!(
+        r#"CREATE TABLE "it's" (name, rating, language DEFAULT 0);
+        INSERT INTO "it's" (name, rating) VALUES ('lamp', 1.5), ('desk', -13 / 3.0), ('sofa', 1 / 7.0);
+        CREATE VIRTUAL TABLE search USING {module};
+        INSERT INTO search (rowid, name, rating) SELECT rowid, name, {rating_text} FROM "it's" LIMIT 2;
+        {final_sql}"#
+    );
+    fixture.create_database(name, "", 1).execute_batch(&script).unwrap();
+    fs::write(fixture.get_path(&format!("{name}.sql")), script).unwrap();
+}
+
+async fn upload_file(fixture: &Fixture, name: &str) -> Result<(), String> {
+    fixture.create_tenant(&format!("{name}-upload")).await;
+    let path = format!("/v1/tenants/{name}-upload/branches/main/database");
+    let body = fs::read(fixture.get_path(name)).unwrap();
+    let response = fixture.cluster.client.send_raw(Method::PUT, &path, &[], body).await;
+    response.unwrap().check_status().map(drop).map_err(|error| error.to_string())
+}
+
+/// Returns the results for the file, its dump and its upload.
+async fn import_sources(fixture: &Fixture, name: &str) -> [Result<(), String>; 3] {
+    let dump_name = format!("{name}.sql");
+    [
+        fixture.import_file(name, name).await.map(drop),
+        fixture.import_file(&dump_name, &dump_name).await.map(drop),
+        upload_file(fixture, name).await,
+    ]
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_only_stale_real_tokens_of_external_content() {
+    let fixture = Fixture::start().await;
+    for (name, module, options) in [
+        ("default", "fts5", ""),
+        ("trigram", "fts5", ", tokenize=trigram"),
+        ("column", "fts5", ", detail=column, columnsize=0"),
+        ("none", "fts5", ", detail=none"),
+        ("tokenchars", "fts5", r#", detail=none, tokenize="ascii tokenchars '.-'""#),
+        ("fts4", "fts4", ""),
+    ] {
+        let module = format!(r#"{module}(name, rating, content="it's"{options})"#);
+        create_sources(&fixture, name, &module, OLD_TEXT, "");
+        for result in import_sources(&fixture, name).await {
+            assert_contains(&result.expect_err(name), "'rebuild'");
+        }
+        let name = format!("{name}-current");
+        create_sources(&fixture, &name, &module, "rating", "");
+        assert_eq!(import_sources(&fixture, &name).await, [Ok(()), Ok(()), Ok(())], "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_an_fts5_index_that_lags_its_external_content() {
+    let fixture = Fixture::start().await;
+    let update_sql = r#"UPDATE "it's" SET name = 'chair', rating = rating / 7;"#;
+    create_sources(&fixture, "app", r#"fts5(name, rating, content="it's")"#, "rating", update_sql);
+    assert_eq!(import_sources(&fixture, "app").await, [Ok(()), Ok(()), Ok(())]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_a_partial_fts4_index_unless_another_table_is_corrupt() {
+    let fixture = Fixture::start().await;
+    let module = "FTS4(CONTENT='it''s', prefix=\"1,2\", languageid=language)";
+    create_sources(&fixture, "intact", module, "rating", "");
+    assert_eq!(import_sources(&fixture, "intact").await, [Ok(()), Ok(()), Ok(())]);
+    let sql = "SELECT group_concat(name) FROM search WHERE search MATCH 'lamp OR sofa'";
+    assert_eq!(fixture.query_text("intact", "main", sql).await, "lamp");
+
+    let sql = "CREATE VIRTUAL TABLE notes USING fts4(body); INSERT INTO notes VALUES ('a');
+        UPDATE notes_content SET c0body = 'b';";
+    create_sources(&fixture, "corrupt", module, "rating", sql);
+    assert_contains(&fixture.import_file("corrupt", "corrupt").await.unwrap_err(), "main.notes");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuild_stale_real_tokens_of_an_upload_with_stored_content() {
+    let fixture = Fixture::start().await;
+    for name in ["fts3", "fts4", "fts5"] {
+        let sql = "REPLACE INTO search_content VALUES (2, 'desk', -13 / 3.0);";
+        create_sources(&fixture, name, &format!("{name}(name, rating)"), OLD_TEXT, sql);
+        upload_file(&fixture, name).await.unwrap();
+        let tenant = format!("{name}-upload");
+        assert_eq!(fixture.query_text(&tenant, "main", "PRAGMA integrity_check").await, "ok");
+    }
+}

@@ -1,0 +1,78 @@
+//! Finds the full-text indexes that have the tokens of an earlier SQLite's text of a real number.
+//!
+//! A deletion removes the tokens of the current version's text, so `MATCH` would still find the row.
+
+use crate::sql_text::{Tokens, is_any};
+
+/// Selects the name of each FTS5 table, by its shadow table.
+pub const FTS5_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
+    WHERE type = 'table' AND rootpage = 0 AND name || '_idx' IN (SELECT name FROM sqlite_schema)";
+/// Like [`FTS5_TABLE_QUERY`], for FTS3 and FTS4.
+pub(crate) const FTS4_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
+    WHERE type = 'table' AND rootpage = 0 AND name || '_segdir' IN (SELECT name FROM sqlite_schema)";
+/// FTS3 and FTS4 read a term's whole document list to match one row.
+const MAX_FTS4_LOOKUP_COUNT: i32 = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum FullTextModule {
+    /// Also FTS3.
+    Fts4,
+    Fts5,
+}
+
+/// Returns queries that select a row if it matches the 15 digits of a real number in `column`, and not
+/// its current text. Use the first that succeeds: FTS5's `detail` option disables some `MATCH` syntax.
+pub fn format_stale_row_queries(module: FullTextModule, table: &str, column: &str) -> Vec<String> {
+    let (table, column) = (quote_identifier(table), quote_identifier(column));
+    let format_query = |format_pattern: &dyn Fn(&str) -> String, row_limit: i32| {
+        let [old_match, new_match] = ["candidate.old_text", "candidate.new_text"].map(|text| {
+            format!(
+                "EXISTS (SELECT 1 FROM main.{table} AS entry
+                    WHERE entry.{table} MATCH {} AND entry._rowid_ = candidate.id)",
+                format_pattern(text)
+            )
+        });
+        format!(
+            "SELECT old_text FROM (
+                SELECT * FROM (SELECT _rowid_ AS id, printf('%!.15g', {column}) AS old_text,
+                    {column} || '' AS new_text FROM main.{table} WHERE typeof({column}) = 'real')
+                WHERE old_text != new_text LIMIT {row_limit}
+            ) AS candidate WHERE {old_match} AND NOT {new_match} LIMIT 1"
+        )
+    };
+    let format_phrase = |text: &str| format!(r#"'"' || {text} || '"'"#);
+    let format_column_phrase =
+        |text: &str| format!("'{}:' || {}", column.replace('\'', "''"), format_phrase(text));
+    let format_terms = |text: &str| {
+        format_phrase(&format!(
+            r#"replace(replace(replace(ltrim({text}, '-'), '.', '" "'), '-', '" "'), '+', '" "')"#
+        ))
+    };
+    match module {
+        FullTextModule::Fts4 => vec![format_query(&format_phrase, MAX_FTS4_LOOKUP_COUNT)],
+        FullTextModule::Fts5 => vec![
+            format_query(&format_column_phrase, -1),
+            format_query(&format_phrase, -1),
+            format_query(&format_terms, -1),
+        ],
+    }
+}
+
+/// Returns the value of the `content` option in `sql`, which creates an FTS4 table.
+pub fn parse_content_option(sql: &str) -> Option<String> {
+    let mut tokens = Tokens(sql);
+    while !(is_any(tokens.next()?, &["content"]) && tokens.accept(&["="])) {}
+    // `Tokens` splits a quoted name at each doubled quote.
+    let value = String::from_iter(tokens.take_while(|token| !is_any(token, &[",", ")"])));
+    Some(match value.as_bytes() {
+        [b'\'', .., b'\''] | [b'"', .., b'"'] | [b'`', .., b'`'] | [b'[', .., b']'] => {
+            let (name, quote) = value[1..].split_at(value.len() - 2);
+            name.replace(&quote.repeat(2), quote)
+        }
+        _ => value,
+    })
+}
+
+pub fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}

@@ -1,0 +1,23 @@
+# An import accepted an FTS5 index with an earlier SQLite's tokens
+
+**Found by** a model tester. After the import of an index of external content, `MATCH` found deleted rows.
+
+**Cause.** Earlier versions convert a `REAL` to 15 digits, and a deletion removes the tokens of the current text. `integrity_check` does not compare
+an FTS5 index with external content, and a `PUT` checked no full-text index.
+
+**Fix.** For each real number whose two texts differ, `MATCH` tells whether its row has the old text and not the new one. The command refuses such a
+file or dump. A `PUT` rebuilds a table that stores its content, and otherwise names the table in an error.
+
+| Option that lost | Reason |
+|---|---|
+| FTS5's `integrity-check` with `rank = 1` | It also refuses an index that is partial or lags its content, which answers as it did in the source |
+| Rebuild an index of external content | Rows that the application left out would become searchable |
+| Compare `fts5vocab` with that of a temporary table | It needs a parser of the module's arguments, and a sort of all tokens |
+
+**Cost.** One scan of the content for each column. It was not measured.
+
+**Not detected,** by reading. A tokenizer of the application; `trigram` without `detail=full`, which cannot match the text; a contentless table; a content view that itself
+converts the number to text; and in a `PUT`, an FTS3 or FTS4 column whose first 1,000 such numbers are not stale.
+
+**Tests.** `refuse_only_stale_real_tokens_of_external_content` and `rebuild_stale_real_tokens_of_an_upload_with_stored_content` in
+`crates/cli/tests/transfer/full_text.rs`. Both failed without the fix.
