@@ -9,7 +9,7 @@ end. A trace callback disables that callback.
 **Fix.** Reverted: every shared lock runs the pragmas. SQLite does not tell a VFS whether a lock is a retry. A statement's address
 and run count do not identify it, because a new statement can have both.
 
-**Cost.** [The busy timeout of an attached branch](bug-attached-branch-ignores-busy-timeout.md) does not end, as in 35b8736.
-That gives no wrong answer.
+**Cost.** [The busy timeout of an attached branch](bug-attached-branch-ignores-busy-timeout.md) did not end, as in 35b8736,
+until its second fix.
 
 **Test.** `read_the_head_of_an_attached_branch_after_busy` in the extension tests.

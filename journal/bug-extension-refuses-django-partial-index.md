@@ -9,8 +9,8 @@ Django's `WHERE ("price" > '0' AND "sku" LIKE 'A%')` made a table unwritable, as
 **Fix.** The real number must be the operand of the conversion: a real column, possibly within arithmetic, parentheses, a cast to a
 real type, a result of `CASE`, or `abs`, `coalesce`, `ifnull`, `max`, `min` or `nullif`.
 
-**Open.** The text of a real number that another function returns, such as `iif` or `sqrt`, is no longer refused:
-`extension_index_formats_computed_real`. An exact rule needs the type of every expression, which SQLite knows only for each row.
+The text of a real number that another function returns, such as `iif` or `sqrt`, needed
+[a later fix](bug-extension-index-formats-computed-real.md). An exact rule needs the type of every expression, which SQLite knows only for each row.
 
 **Test.** `refuse_only_version_dependent_indexes` in the extension tests. `find_rows_by_a_stored_column_through_both_connectors`
 checks the replacement that the refusal advises.

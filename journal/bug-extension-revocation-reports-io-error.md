@@ -9,3 +9,6 @@
 transaction repeat it after the node has closed the connection. A `COMMIT` still gives `SQLITE_IOERR`.
 
 **Test.** `drivers::report_a_revocation_during_a_read_transaction` in the extension tests.
+
+A suspected remainder did not repeat. 8 s after a revocation, reads and writes in autocommit and in a read transaction, and a read after
+`BEGIN IMMEDIATE`, each got `SQLITE_AUTH` twice.

@@ -16,7 +16,8 @@ readers. Replacing the host's `round` would not cover `CAST` and `||`. Refusing 
 Statements that need such an index fail through the extension.
 
 **Open.** The rule reads declared types, so it misses real numbers in other columns and in JSON:
-`extension_index_formats_untyped_real`. It also misses [some computed ones](bug-extension-refuses-django-partial-index.md).
+`extension_index_formats_untyped_real`. Counting untyped columns as real would refuse `lower(email)` in `CREATE TABLE users (email)`.
+Deciding by the stored values takes a scan of the table for each snapshot and each commit, which was not built.
 Full-text indexes of real numbers, math functions and the parsing of real numbers were not
 examined.
 

@@ -17,7 +17,7 @@ import time
 import urllib.request
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
 from functools import partial
 from itertools import product
 from typing import Any
@@ -470,17 +470,20 @@ def begin_read_of_large_branch(branch: str, parameters: str = "") -> sqlite3.Con
 
 def read_replaced_branches() -> None:
     connections = [begin_read_of_large_branch(branch) for branch in ("reset", "deleted")]
+    unchanged_connection = begin_read_of_large_branch("unchanged")
     query_hrana("CREATE TABLE t (value)")
     call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
     call_api("DELETE", f"{BRANCHES_PATH}/deleted")
     time.sleep(VALIDATION_INTERVAL_SECONDS)
     for connection in connections:
-        with suppress(sqlite3.Error):
-            connection.execute(COUNT_ROWS).fetchall()
+        for _ in range(2):
+            assert get_error_name(partial(connection.execute, COUNT_ROWS)) == "SQLITE_INTERRUPT"
+        assert "timeline_replaced" in get_error_text(connection)
         assert connection.in_transaction
         insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
         assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
     assert query_hrana("SELECT * FROM t", "reset") == []
+    assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
 
 
 def read_with_revoked_token() -> None:
@@ -535,6 +538,12 @@ def use_expression_indexes() -> None:
         "(name || (length(name) / 7.0))",
         "(name || (length(name) * 1e-3))",
         "(CAST(CAST(length(name) AS REAL) / 7 AS TEXT))",
+        "(CAST(iif(price > 0, price, 0) AS TEXT))",
+        "(name || iif(name = 'a', 0, unlikely(price)))",
+        "(name || likelihood(price, 0.5))",
+        "(sqrt(length(name)) || '')",
+        "(lower(julianday(name)))",
+        "(name || pi())",
         "(name) WHERE (price NOT LIKE '2%')",
         "(name) WHERE round(price, 1) > 0",
     ]
@@ -553,6 +562,8 @@ def use_expression_indexes() -> None:
         "(printf('%s %d', name, price), substr(name, price))",
         "(printf('%*s', price, name), name || -length(name), length(name || 'a') - price)",
         "(price COLLATE NOCASE, name || (price -1 > 0.5), name || 0x1e)",
+        "(name || iif(price, 'paid', 'free'), name || likelihood(name, 0.5))",
+        "(sqrt(price), iif(name LIKE 'a%', price, 0), name || floor(sqrt(price)))",
         "(name) WHERE price > 0.5 AND t.name LIKE 'a%'",
     ]
     insert = "INSERT INTO t(price) VALUES (1.005)"
@@ -670,6 +681,60 @@ def sync_vacuum_output() -> None:
     output = subprocess.check_output(["sqlite3", ":memory:", *commands], env=environment, text=True)
     assert query_hrana(COUNT_ROWS) == [["0"]]
     assert '/copy.db"' in output, output
+
+
+def repeat_failed_release() -> None:
+    query_hrana("CREATE TABLE t(a)")
+    call_api("PATCH", "/v1/tenants/acme", {"quota": {"max_storage_bytes": 1}})
+    attaching_connection = sqlite3.connect(":memory:", uri=True, isolation_level=None, timeout=100)
+    attaching_connection.execute("ATTACH ? AS branch", [format_branch_uri("main")])
+    release = "/* comment */ -- comment\n release work"
+    for connection, first_sql, next_sql, rollback_statements in product(
+        [connect(), attaching_connection],
+        ["SELECT 1", "CREATE TEMP TABLE scratch(a)"],
+        [release, "COMMIT", "DELETE FROM t"],
+        [["ROLLBACK"], ["ROLLBACK TO work", release]],
+    ):
+        for sql in ["SAVEPOINT work", first_sql, "INSERT INTO t VALUES (randomblob(20000))"]:
+            connection.execute(sql).fetchall()
+        assert get_error_name(partial(connection.execute, release)) == "SQLITE_FULL"
+        assert get_error_name(partial(connection.execute, next_sql)) == "SQLITE_INTERRUPT", next_sql
+        # An interrupted write rolls back by itself.
+        for sql in rollback_statements if connection.in_transaction else []:
+            connection.execute(sql)
+        assert not connection.in_transaction
+        assert connection.execute(COUNT_ROWS).fetchall() == [(0,)]
+
+
+def wait_for_attached_branch() -> None:
+    query_hrana("CREATE TABLE t(a)")
+    holder, waiter = connect(), open_databases(":memory:", format_branch_uri("main"))
+    waiter.execute("PRAGMA busy_timeout = 20")
+    for sql in ["INSERT INTO t VALUES (1)", "BEGIN IMMEDIATE"] * 2:
+        holder.execute("BEGIN IMMEDIATE")
+        assert get_error_name(partial(waiter.execute, sql)) == "SQLITE_BUSY", sql
+        holder.execute("ROLLBACK")
+    # The next lock is no retry, so it must end the exclusive mode.
+    waiter.set_trace_callback(lambda _: None)
+    waiter.execute("PRAGMA locking_mode = exclusive").fetchall()
+    for row_count in range(3):
+        waiter.execute("BEGIN IMMEDIATE")
+        assert waiter.execute(COUNT_ROWS).fetchall() == [(row_count,)]
+        waiter.execute("COMMIT")
+        holder.execute("INSERT INTO t VALUES (1)")
+
+
+def roll_back_savepoint_after_empty_read() -> None:
+    cases = [
+        (connect(), "PRAGMA user_version = 2"),
+        (connect(), "CREATE TABLE other(a)"),
+        (sqlite3.connect(":memory:", uri=True, timeout=100), "PRAGMA branch.user_version = 2"),
+    ]
+    cases[-1][0].execute("ATTACH ? AS branch", [format_branch_uri("main")])
+    query_hrana("CREATE TABLE t AS SELECT 1")
+    for connection, sql in [*cases, (connect(), "PRAGMA user_version = 2")]:
+        connection.executescript(f"SAVEPOINT work; {sql}; ROLLBACK TO work; RELEASE work")
+        assert query_hrana("SELECT name FROM sqlite_schema") == [["t"]], sql
 
 
 def load_from_second_library() -> None:

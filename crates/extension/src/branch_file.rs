@@ -45,6 +45,11 @@ pub struct BranchFile {
     /// Whether SQLite's pager may have cached the pages of another position.
     is_pager_stale: bool,
     has_snapshot: bool,
+    /// Whether SQLite has read or committed a first page since the file was opened or last empty.
+    has_page_count: bool,
+    /// Whether SQLite began this transaction with a page count of 0, although the file has pages. If its
+    /// first access writes, `ROLLBACK TO` the outermost savepoint would delete all tables.
+    pub needs_statement_restart: bool,
     writer: Option<Writer>,
     /// By page number, for the roots of the indexes that the host's version of SQLite must not use.
     root_page_errors: HashMap<u64, FileError>,
@@ -112,6 +117,8 @@ impl BranchFile {
             file_id: None,
             is_pager_stale: true,
             has_snapshot: false,
+            has_page_count: false,
+            needs_statement_restart: false,
             writer: None,
             root_page_errors: HashMap::new(),
         };
@@ -158,6 +165,8 @@ impl BranchFile {
             self.file_id.replace(snapshot.file_id).is_some_and(|id| id != snapshot.file_id);
         self.cookie.needs_new_value |= is_new_file;
         self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
+        self.has_page_count &= self.size_bytes > 0;
+        self.needs_statement_restart = !self.has_page_count && snapshot.size_bytes > 0;
         (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
         (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
         Ok(())
@@ -218,7 +227,7 @@ impl BranchFile {
             else {
                 return Err(FileError { code: "outcome_unknown".into(), ..self.reject_response() });
             };
-            (self.lsn, self.writer) = (lsn, None);
+            (self.lsn, self.writer, self.has_page_count) = (lsn, None, true);
         }
         Ok(())
     }
@@ -249,6 +258,7 @@ impl BranchFile {
             let block = self.cache.get_block(index).expect("the window contains the block");
             buffer[buffer_range].copy_from_slice(&block[block_range]);
         }
+        self.has_page_count |= offset == 0 && length >= MIN_PAGE_BYTES;
         self.cookie.convert_from_stored(&mut buffer[..length], offset);
         Ok(length)
     }

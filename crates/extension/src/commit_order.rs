@@ -10,6 +10,7 @@ use rusqlite::ffi::{self, sqlite3, sqlite3_file};
 
 use crate::{
     error::{FileError, Result},
+    failed_release::abort_failed_release,
     host::get_host,
     io_methods::{has_branch_methods, report_error},
 };
@@ -69,8 +70,11 @@ pub unsafe fn select_commit_phase(
 pub unsafe fn guard_commit(database: *mut sqlite3) {
     unsafe extern "C" fn refuse_commit(database: *mut c_void) -> c_int {
         // SAFETY: this is the connection that commits.
-        let error = unsafe { check_attached_writers(database.cast()) }.err();
-        error.map_or(0, |error| report_error(&error, ffi::SQLITE_CONSTRAINT_COMMITHOOK))
+        unsafe {
+            let Err(error) = check_attached_writers(database.cast()) else { return 0 };
+            abort_failed_release(database.cast());
+            report_error(&error, ffi::SQLITE_CONSTRAINT_COMMITHOOK)
+        }
     }
     // SAFETY: by this function's contract.
     unsafe {

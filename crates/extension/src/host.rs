@@ -11,7 +11,10 @@ use rusqlite::ffi::{self, sqlite3, sqlite3_file, sqlite3_stmt, sqlite3_vfs};
 
 // Indexes in `sqlite3_api_routines`, which only ever grows. Those up to 192 exist in SQLite 3.8.7.
 const COMMIT_HOOK_INDEX: usize = 40;
+const DATA_COUNT_INDEX: usize = 48;
 const EXEC_INDEX: usize = 55;
+const GET_AUTOCOMMIT_INDEX: usize = 60;
+const INTERRUPT_INDEX: usize = 64;
 const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
 const PROFILE_INDEX: usize = 74;
@@ -19,8 +22,11 @@ const FILE_CONTROL_INDEX: usize = 127;
 const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
 const NEXT_STATEMENT_INDEX: usize = 152;
+const STATEMENT_SQL_INDEX: usize = 153;
 const LOG_INDEX: usize = 167;
+const STATEMENT_STATUS_INDEX: usize = 170;
 const FILE_NAME_INDEX: usize = 180;
+const STATEMENT_BUSY_INDEX: usize = 184;
 const URI_PARAMETER_INDEX: usize = 189;
 const AUTO_EXTENSION_INDEX: usize = 192;
 const TRACE_INDEX: usize = 214;
@@ -45,6 +51,13 @@ pub struct Host {
     pub vfs_register: unsafe extern "C" fn(*mut sqlite3_vfs, c_int) -> c_int,
     pub auto_extension: unsafe extern "C" fn(EntryPoint) -> c_int,
     pub next_statement: unsafe extern "C" fn(*mut sqlite3, *mut sqlite3_stmt) -> *mut sqlite3_stmt,
+    pub get_data_count: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    pub get_statement_status:
+        Option<unsafe extern "C" fn(*mut sqlite3_stmt, c_int, c_int) -> c_int>,
+    is_statement_busy: unsafe extern "C" fn(*mut sqlite3_stmt) -> c_int,
+    pub get_statement_sql: unsafe extern "C" fn(*mut sqlite3_stmt) -> *const c_char,
+    pub get_autocommit: unsafe extern "C" fn(*mut sqlite3) -> c_int,
+    pub interrupt: unsafe extern "C" fn(*mut sqlite3),
     exec: unsafe extern "C" fn(
         *mut sqlite3,
         *const c_char,
@@ -92,6 +105,12 @@ pub unsafe fn initialize_host(
             version_number: version_number(),
             auto_extension: transmute_copy(&*api.add(AUTO_EXTENSION_INDEX)),
             next_statement: transmute_copy(&*api.add(NEXT_STATEMENT_INDEX)),
+            get_data_count: transmute_copy(&*api.add(DATA_COUNT_INDEX)),
+            get_statement_status: transmute_copy(&get_recent_entry(STATEMENT_STATUS_INDEX)),
+            is_statement_busy: transmute_copy(&*api.add(STATEMENT_BUSY_INDEX)),
+            get_statement_sql: transmute_copy(&*api.add(STATEMENT_SQL_INDEX)),
+            get_autocommit: transmute_copy(&*api.add(GET_AUTOCOMMIT_INDEX)),
+            interrupt: transmute_copy(&*api.add(INTERRUPT_INDEX)),
             exec: transmute_copy(&*api.add(EXEC_INDEX)),
             file_control: transmute_copy(&*api.add(FILE_CONTROL_INDEX)),
             commit_hook: transmute_copy(&*api.add(COMMIT_HOOK_INDEX)),
@@ -154,6 +173,19 @@ impl Host {
             (self.exec)(database, sql.as_ptr(), copy_value, (&raw mut text).cast(), ptr::null_mut())
         };
         (code == ffi::SQLITE_OK).then_some(text)
+    }
+
+    /// Returns the statements that have started and not ended. `database` must be open.
+    pub unsafe fn list_active_statements(&self, database: *mut sqlite3) -> Vec<*mut sqlite3_stmt> {
+        // SAFETY: by this function's contract.
+        unsafe {
+            let get_next = |statement: &_| {
+                Some((self.next_statement)(database, *statement)).filter(|it| !it.is_null())
+            };
+            std::iter::successors(get_next(&ptr::null_mut()), get_next)
+                .filter(|statement| (self.is_statement_busy)(*statement) != 0)
+                .collect()
+        }
     }
 
     /// `database` must be open. An older SQLite lists only `main`.

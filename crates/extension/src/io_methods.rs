@@ -12,8 +12,10 @@ use tempfile::SpooledTempFile;
 
 use crate::{
     branch_file::BranchFile,
+    busy_retry::BlockedStatements,
     commit_order::{CommitPhase, select_commit_phase},
     error::{FileError, Result},
+    failed_release::abort_failed_release,
     host::{copy_text, get_host},
     settings::{enable_secure_delete, restore_normal_locking, watch_statements},
 };
@@ -35,6 +37,8 @@ pub struct OpenFile {
     is_attached: bool,
     /// Whether a second connection has opened the file through SQLite's shared cache.
     is_shared: bool,
+    /// Set when a lock of an attached branch gets `SQLITE_BUSY`, until the next lock.
+    blocked_statements: Option<BlockedStatements>,
 }
 
 impl OpenFile {
@@ -47,6 +51,7 @@ impl OpenFile {
             database: ptr::null_mut(),
             is_attached: false,
             is_shared: false,
+            blocked_statements: None,
         }
     }
 
@@ -110,6 +115,10 @@ unsafe fn run_method(
         if !std::mem::replace(&mut file.has_new_error, true) {
             report_error(file.error.insert(error), result_code);
         }
+        if !file.is_shared && !file.database.is_null() {
+            // SAFETY: the only connection of the file is calling it.
+            unsafe { abort_failed_release(file.database) };
+        }
         result_code
     })
 }
@@ -144,7 +153,7 @@ unsafe extern "C" fn read_file(
     };
     // SAFETY: SQLite passes an open file.
     let get_result_code = match unsafe { &(*file.cast::<OpenFile>()).content } {
-        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_result_code,
+        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_read_result_code,
         _ => FileError::get_write_result_code,
     };
     // SAFETY: SQLite passes an open file.
@@ -210,13 +219,20 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
-    let open_file: &OpenFile = unsafe { &*file.cast() };
+    let open_file: &mut OpenFile = unsafe { &mut *file.cast() };
+    let blocked_statements = open_file.blocked_statements.take();
     let (database, is_attached) = (open_file.get_database(), open_file.is_attached);
     // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
     let attachment_result = unsafe {
         match database {
             _ if !is_attached => Ok(()),
             Err(error) => Err(error),
+            Ok(database)
+                if level == ffi::SQLITE_LOCK_SHARED
+                    && blocked_statements.is_some_and(|it| it.is_retry(database)) =>
+            {
+                Ok(())
+            }
             Ok(database) if level == ffi::SQLITE_LOCK_SHARED => {
                 enable_secure_delete(database, file);
                 watch_statements(database, false);
@@ -232,6 +248,8 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
             attachment_result?;
             match level {
                 ffi::SQLITE_LOCK_SHARED => branch.begin_read().map(|()| ffi::SQLITE_OK),
+                // SQLite then repeats the statement, with the page count that it has now read.
+                _ if std::mem::take(&mut branch.needs_statement_restart) => Ok(ffi::SQLITE_SCHEMA),
                 _ if branch.begin_write()? => Ok(ffi::SQLITE_OK),
                 _ => Ok(ffi::SQLITE_BUSY),
             }
@@ -241,7 +259,13 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
     unsafe {
         (*file.cast::<OpenFile>()).has_new_error = false;
-        run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock)
+        let result_code =
+            run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock);
+        if is_attached && result_code == ffi::SQLITE_BUSY {
+            let open_file = &mut *file.cast::<OpenFile>();
+            open_file.blocked_statements = BlockedStatements::mark_statements(open_file.database);
+        }
+        result_code
     }
 }
 

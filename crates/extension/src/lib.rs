@@ -7,9 +7,11 @@
 
 mod block_cache;
 mod branch_file;
+mod busy_retry;
 mod commit_order;
 mod connection;
 mod error;
+mod failed_release;
 mod host;
 mod io_methods;
 mod local_file;

@@ -31,8 +31,38 @@ const TEXT_FUNCTIONS: &[&str] = &[
     "upper",
 ];
 /// The functions whose result has the type of an argument, and `CASE`.
-const TYPE_PRESERVING_FUNCTIONS: &[&str] =
-    &["abs", "case", "coalesce", "ifnull", "max", "min", "nullif"];
+const TYPE_PRESERVING_FUNCTIONS: &[&str] = &[
+    "abs", "case", "coalesce", "if", "ifnull", "iif", "likely", "max", "min", "mod", "nullif",
+    "unlikely",
+];
+/// The functions that return a real number with a fraction, whatever the types of their arguments.
+const REAL_FUNCTIONS: &[&str] = &[
+    "acos",
+    "acosh",
+    "asin",
+    "asinh",
+    "atan",
+    "atan2",
+    "atanh",
+    "cos",
+    "cosh",
+    "degrees",
+    "exp",
+    "julianday",
+    "ln",
+    "log",
+    "log10",
+    "log2",
+    "pi",
+    "pow",
+    "power",
+    "radians",
+    "sin",
+    "sinh",
+    "sqrt",
+    "tan",
+    "tanh",
+];
 /// The keywords of the operators that are not arithmetic, and the one that begins an index's condition.
 const OPERATOR_KEYWORDS: &[&str] = &[
     "and", "between", "case", "else", "glob", "in", "is", "isnull", "like", "not", "notnull", "or",
@@ -197,7 +227,12 @@ impl Columns {
                     return true;
                 }
                 "," | ")" if group.is_real_argument() && group.is_text_argument() => return true,
-                "," => group.finish_argument(),
+                "," => {
+                    // A condition is not a result. A last argument of even index is the default result.
+                    group.has_other_operator |= is_any(&group.function_name, &["if", "iif"])
+                        && group.argument_index.is_multiple_of(2);
+                    group.finish_argument();
+                }
                 _ if token == ")" || (is_in_case && is_any(token, &["end"])) => {
                     group.finish_argument();
                     is_real_operand = group.has_real_result;
@@ -267,6 +302,7 @@ impl Group {
         let mut group = Self { follows_text_operator, ..Self::default() };
         if is_function_name(previous_name) {
             group.function_name = previous_name.to_owned();
+            group.has_real_result = is_any(previous_name, REAL_FUNCTIONS);
             group.conversion_types = list_conversion_types(first_token);
         }
         group
@@ -290,6 +326,7 @@ impl Group {
     fn finish_argument(&mut self) {
         self.has_real_result |= self.is_real_argument()
             && (self.function_name.is_empty()
+                || (self.function_name == "likelihood" && self.argument_index == 0)
                 || is_any(&self.function_name, TYPE_PRESERVING_FUNCTIONS));
         self.argument_index += 1;
         (self.has_real_operand, self.has_other_operator) = (false, false);

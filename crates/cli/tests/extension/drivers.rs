@@ -164,6 +164,21 @@ async fn refuse_a_second_sqlite_library() {
 }
 
 #[tokio::test]
+async fn abort_a_savepoint_transaction_whose_release_fails() {
+    run_python_scenario("repeat_failed_release").await;
+}
+
+#[tokio::test]
+async fn end_the_busy_timeout_of_an_attached_branch() {
+    run_python_scenario("wait_for_attached_branch").await;
+}
+
+#[tokio::test]
+async fn keep_the_tables_of_a_branch_that_a_connection_last_saw_empty() {
+    run_python_scenario("roll_back_savepoint_after_empty_read").await;
+}
+
+#[tokio::test]
 async fn report_refusals() {
     run_python_scenario("report_refusals").await;
 }
