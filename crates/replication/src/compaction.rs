@@ -5,7 +5,8 @@
 //! after its state has shrunk, because the window grows with the snapshots.
 //!
 //! A group with an empty member list may never have a quorum again, and a replica that waits to rejoin runs
-//! no Raft. Neither can purge, so their expired entries are copied to the end of the WAL instead.
+//! no Raft. Neither can purge, nor can a replica that does not learn whether its entries are committed.
+//! Their expired entries are copied to the end of the WAL instead.
 
 use std::{
     collections::BTreeMap,
@@ -84,20 +85,28 @@ fn request_smaller_snapshots(
 }
 
 async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
+    let compute_window_start = |window_bytes: u64| {
+        (node.wal.get_current_segment_number())
+            .saturating_sub(window_bytes.div_ceil(node.config.wal_segment_bytes))
+    };
+    let min_window_start = compute_window_start(node.config.min_wal_retention_bytes);
     let replicas: Vec<_> = (groups.list_groups().iter())
         .filter_map(|group| {
             let replica = group.get_replica().ok()?;
             // Every replica waits after a restart, and its copies must not take the WAL's last space.
             let is_waiting = replica.get_raft().is_err() && !node.is_space_low();
-            (is_waiting || group.members.borrow().is_empty()).then_some(replica)
+            let has_expired_tail = replica.get_raft().is_ok_and(|raft| {
+                let first_index = raft.data_metrics().borrow_watched().last_applied.next_index();
+                replica.log.has_entry_before(first_index, min_window_start)
+            });
+            (is_waiting || has_expired_tail || group.members.borrow().is_empty()).then_some(replica)
         })
         .collect();
     // The window grows with these logs, so that their copies never make each other expire.
     let entry_bytes: u64 = replicas.iter().map(|replica| replica.log.compute_entry_bytes()).sum();
     let window_bytes =
         node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * entry_bytes);
-    let first_segment_number = (node.wal.get_current_segment_number())
-        .saturating_sub(window_bytes.div_ceil(node.config.wal_segment_bytes));
+    let first_segment_number = compute_window_start(window_bytes);
     for replica in replicas {
         if let Err(error) = replica.log.relocate_entries_before(first_segment_number).await {
             tracing::debug!(%error, group_id = replica.group_id, "cannot relocate the log");

@@ -140,6 +140,12 @@ impl LogStore {
             .map(|entry| entry.log_id.index)
     }
 
+    /// Returns whether an entry from `first_index` on lies in a segment before `segment_number`.
+    pub fn has_entry_before(&self, first_index: u64, segment_number: u64) -> bool {
+        (self.content.lock().entries.range(first_index..))
+            .any(|(_, entry)| entry.get_segment_number().is_some_and(|it| it < segment_number))
+    }
+
     pub fn compute_entry_bytes(&self) -> u64 {
         self.content.lock().entries.values().map(|entry| entry.size as u64).sum()
     }

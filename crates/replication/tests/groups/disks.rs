@@ -211,6 +211,40 @@ fn trim_the_wal_while_the_disk_of_a_follower_is_stalled() {
 }
 
 #[test]
+fn trim_the_wal_beside_a_running_replica_with_uncommitted_entries() {
+    run_seeds(4, (3, 3), async |cluster, seed| {
+        cluster.group_count = 1;
+        cluster.start_with_commits(50).await;
+        cluster.nodes.iter().for_each(|node| node.host.crash_process());
+        // Node 0 cannot learn that its last entry of group 0 is committed, and founds group 1 alone.
+        cluster.group_count = 2;
+        cluster.set_members(&[0]);
+        cluster.start_node(0).await;
+        let has_leader =
+            |cluster: &Cluster| cluster.nodes[0].groups[1].0.check_leadership().is_ok();
+        cluster.wait_until("a leader of group 1", has_leader).await;
+        check_wal_size_under_load(cluster).await;
+
+        if seed % 2 == 0 {
+            cluster.nodes[0].lose_power();
+        }
+        cluster.set_members(&[0, 1, 2]);
+        cluster.start_with_commits(3).await;
+    });
+}
+
+async fn check_wal_size_under_load(cluster: &Cluster) {
+    for _ in 0..200 {
+        let command = (0, vec![1; SEGMENT_BYTES as usize / 4].into());
+        cluster.nodes[0].groups[1].0.propose(command).await.unwrap();
+        time::sleep(Duration::from_millis(100)).await;
+    }
+    let segment_count = cluster.nodes[0].list_files("wal-").len();
+    // The commands filled over 50 segments. The window has 4, and spares are counted too.
+    assert!(segment_count <= 20, "segment_count={segment_count}");
+}
+
+#[test]
 fn trim_the_wal_beside_a_waiting_group_without_members() {
     check_trimming_beside_a_waiting_group(&[]);
 }
@@ -233,14 +267,7 @@ fn check_trimming_beside_a_waiting_group(member_indexes: &[usize]) {
             |cluster: &Cluster| cluster.nodes[0].groups[1].0.check_leadership().is_ok();
         cluster.wait_until("a leader of group 1", has_leader).await;
         cluster.set_members(member_indexes);
-        for _ in 0..200 {
-            let command = (0, vec![1; SEGMENT_BYTES as usize / 4].into());
-            cluster.nodes[0].groups[1].0.propose(command).await.unwrap();
-            time::sleep(Duration::from_millis(100)).await;
-        }
-        let segment_count = cluster.nodes[0].list_files("wal-").len();
-        // The commands filled over 50 segments. The window has 4, and spares are counted too.
-        assert!(segment_count <= 20, "segment_count={segment_count}");
+        check_wal_size_under_load(cluster).await;
 
         // A quorum needs the relocated entries.
         cluster.nodes[0].lose_power();
