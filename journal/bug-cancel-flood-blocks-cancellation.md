@@ -8,16 +8,15 @@ A request takes one of the node's 32 permits before its key is checked, and a wr
 
 ## Fix
 
-A request that finds no free permit is compared at once with the sessions whose clients have its IP address. Only the comparison with other
-sessions waits for a permit. The requests of 10 ms share one message to each other node, so a flood cannot multiply the messages.
+A request that finds no free permit takes [one of its IP address](bug-cancel-keys-guessed-without-limit.md), and is compared with that address's
+sessions. The requests of 10 ms share one message to each other node, so a flood cannot multiply the messages.
 
 `clients::cancel_after_many_wrong_keys` in `crates/cli/tests/postgres` tests it.
 
 ## Cost and limits
 
-A sender that shares a session's address, as behind a load balancer that hides addresses, can guess its 32-bit secret as fast as it can connect,
-as with any PostgreSQL server. A right guess cancels one statement and reveals nothing. During a flood, a request from another address than
-its session's still waits.
+A flood still delays requests from its own address, as behind a load balancer that hides addresses, and from another address than their
+session's. `tests/known_issues/cancel_flood_blocks_cancellation.py` shows it.
 
 ## Options that lost
 

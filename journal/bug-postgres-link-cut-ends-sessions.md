@@ -11,3 +11,4 @@ The search counts towards the 2 s after which an owner is replaced.
 **Test.** `cut_link::forward_and_cancel_without_a_link_to_the_owner` in `crates/cli/tests/postgres`.
 
 **Cost and limits.** At most one ping a second for each owner and partition. A session that was using the link when it was cut still ends.
+`tests/known_issues/postgres_link_cut_ends_sessions.py` shows it.

@@ -10,4 +10,7 @@
 
 **Test.** `access::connect_reader_without_the_public_privilege` in `crates/cli/tests/postgres`.
 
+A model tester then saw that grant fail with `tuple concurrently updated` beside a tenant's own `GRANT`. It is now repeated after that error, which
+`access::connect_reader_during_a_grant` tests.
+
 **Cost.** That login adds an entry to the database's privileges. A revocation can no longer hide a database from read tokens.

@@ -18,8 +18,8 @@ simulates it: it edits the recorded versions and redefines an indexed function.
 The rebuild is durable through WAL, but the file only when it is persisted. A crash between the two, followed by a move back, would
 pair new indexes with the old versions. So the file is first persisted with a value that matches nothing.
 
-A branch without the file was at first rebuilt only if PostgreSQL's record of ICU's version differed, so that forks of old positions
-would not copy their indexes. That [missed changes of glibc](bug-glibc-change-skips-unstarted-branch.md).
+A branch without the file is rebuilt only if PostgreSQL's record of ICU's version differs, so that forks of old positions
+do not copy their indexes. That [misses changes of glibc](bug-glibc-change-skips-unstarted-branch.md).
 
 ## Partition bounds and constraints
 

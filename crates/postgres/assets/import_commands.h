@@ -18,7 +18,8 @@ static const char USE_SCRIPT_ENCODING[] = "RESET pagefork_encoding";
 static const char ENABLE_WRITES[] = "RESET pagefork_read_only";
 /* Restores the access mode that the script's transaction has outside its own savepoints. */
 static const char RESTORE_BLOCK_MODE[] = "RESET pagefork_block_mode";
-/* A command with this prefix is parsed, but not executed. */
+static const char BEGIN_IMPORT[] = "RESET pagefork_import";
+/* After BEGIN_IMPORT, a command with this prefix is parsed, but not executed. */
 static const char SYNTAX_CHECK_PREFIX[] = "/* pagefork: check syntax */";
 
 /* The lock table grows into spare shared memory, which occupies no RAM until then. */
@@ -26,6 +27,20 @@ enum { SPARE_SHARED_MEMORY_BYTES = 32 << 20 };
 /* utils/errcodes.h (SQLSTATEs 0A000, 55006 and 25P01) and mb/pg_wchar.h */
 enum { FEATURE_NOT_SUPPORTED = ('A' - '0') << 6, OBJECT_IN_USE = 5 + (5 << 6) + (6 << 24), PG_UTF8 = 6 };
 enum { NO_ACTIVE_SQL_TRANSACTION = 2 + (5 << 6) + (('P' - '0') << 12) + (1 << 24) };
+
+/* utils/fmgroids.h */
+enum { PG_CLIENT_ENCODING_ID = 810 };
+
+/* utils/elog.h */
+struct ErrorData {
+    int level;
+    bool output_flags[4];
+    const char *file_name;
+    int line_number;
+    const char *function_name, *domain, *context_domain;
+    int code;
+    char *message;
+};
 
 /* utils/portal.h */
 extern struct PortalData {
@@ -40,6 +55,8 @@ extern void AtEOXact_GUC(bool is_commit, int nesting_level), AtStart_GUC(void);
 extern int GetCurrentTransactionNestLevel(void);
 extern void AtEOXact_Enum(void), ResetPlanCache(void);
 extern int geterrcode(void);
+extern struct ErrorData *CopyErrorData(void);
+extern void FreeErrorData(struct ErrorData *error);
 extern int PrepareClientEncoding(int encoding), SetClientEncoding(int encoding);
 extern int pg_valid_client_encoding(const char *name);
 extern const char *GetConfigOption(const char *name, bool is_optional, bool is_restricted);
@@ -54,7 +71,10 @@ static bool has_set_constraints, has_run_command;
 static bool has_run_nested_command;
 /* Earlier transactions of the script may have left checks of keys, and a command may have failed on them. */
 static bool has_postponed_checks, has_failed_on_postponed_checks;
-static bool is_block_read_only;
+static bool is_import, is_block_read_only;
+/* USE_UTF8 is suspended from a call of pg_client_encoding() until the next top-level utility statement. */
+static enum { UTF8_DISABLED, UTF8_ENABLED, UTF8_SUSPENDED } utf8_state;
+static bool has_called_client_encoding;
 /* Of the real transaction. */
 static struct List *created_type_ids;
 static bool has_altered_committed_enum;
@@ -77,12 +97,35 @@ static void reset_enum_changes(void) {
 
 /* Runs while an error propagates, before a function can handle it. */
 static void record_import_error(void) {
-    has_failed_on_postponed_checks |= has_postponed_checks && geterrcode() == OBJECT_IN_USE;
+    if (has_postponed_checks && geterrcode() == OBJECT_IN_USE) {
+        void *outer_context = CurrentMemoryContext;
+        CurrentMemoryContext = TopTransactionContext;
+        struct ErrorData *error = CopyErrorData();
+        has_failed_on_postponed_checks |=
+            error->message != NULL && strstr(error->message, "pending trigger events") != NULL;
+        FreeErrorData(error);
+        CurrentMemoryContext = outer_context;
+    }
 }
 
 static void set_connection_encoding(int encoding) {
     if (PrepareClientEncoding(encoding) < 0 || SetClientEncoding(encoding) < 0) {
         raise_error(FEATURE_NOT_SUPPORTED, "the database's encoding has no conversion from %s", "UTF8");
+    }
+}
+
+static void use_script_encoding(void) {
+    set_connection_encoding(pg_valid_client_encoding(GetConfigOption("client_encoding", false, false)));
+}
+
+/* Makes pg_client_encoding() return the script's encoding. The statement's text is already converted. */
+static void record_function_call(uint32_t function_id) {
+    if (function_id == PG_CLIENT_ENCODING_ID) {
+        has_called_client_encoding = true;
+        if (utf8_state == UTF8_ENABLED) {
+            use_script_encoding();
+            utf8_state = UTF8_SUSPENDED;
+        }
     }
 }
 
@@ -135,16 +178,28 @@ static bool handle_session_command(const char *text) {
     if (GetCurrentTransactionNestLevel() <= 2) {
         is_block_read_only = XactReadOnly;
     }
-    if (strcmp(text, USE_UTF8) == 0) {
+    if (utf8_state == UTF8_SUSPENDED) {
         set_connection_encoding(PG_UTF8);
+        utf8_state = UTF8_ENABLED;
+    }
+    if (strcmp(text, BEGIN_IMPORT) == 0) {
+        is_import = true;
+    } else if (strcmp(text, USE_UTF8) == 0) {
+        set_connection_encoding(PG_UTF8);
+        utf8_state = UTF8_ENABLED;
+        /* The server reports a call only when it initializes the expression, which PL/pgSQL caches. */
+        if (has_called_client_encoding) {
+            ResetPlanCache();
+        }
     } else if (strcmp(text, USE_SCRIPT_ENCODING) == 0) {
-        set_connection_encoding(pg_valid_client_encoding(GetConfigOption("client_encoding", false, false)));
+        use_script_encoding();
+        utf8_state = UTF8_DISABLED;
     } else if (strcmp(text, ENABLE_WRITES) == 0) {
         XactReadOnly = false;
     } else if (strcmp(text, RESTORE_BLOCK_MODE) == 0) {
         XactReadOnly = is_block_read_only;
     } else {
-        return strncmp(text, SYNTAX_CHECK_PREFIX, strlen(SYNTAX_CHECK_PREFIX)) == 0;
+        return is_import && strncmp(text, SYNTAX_CHECK_PREFIX, strlen(SYNTAX_CHECK_PREFIX)) == 0;
     }
     return true;
 }

@@ -84,13 +84,20 @@ constraints (relation, domain_id, description, expression_sql) AS (
             SELECT FROM regexp_matches(conbin::text, ':resulttype ([0-9]+) :resultcollid [0-9]+ :coerceformat', 'g') AS match
             JOIN mutable_types ON mutable_type = match[1]::oid WHERE is_input)
         AND NOT EXISTS (
-            SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type ([1-9][0-9]*)', 'g') AS match
-            JOIN mutable_types ON mutable_type = match[1]::oid WHERE NOT is_input)),
-checks (relation, source, description, expression_sql) AS (
-    SELECT relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
+            SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type(?:Id)? ([1-9][0-9]*)', 'g') AS match
+            WHERE match[1]::oid IN (SELECT mutable_type FROM mutable_types WHERE NOT is_input)
+                -- A label may have been renamed.
+                OR contypid <> 0 AND match[1]::oid IN (SELECT enumtypid FROM pg_enum))
+        -- In a check, VALUE has the innermost type. A cast to a domain would evaluate its NOT VALID constraints.
+        AND (contypid = 0 OR conbin::text NOT LIKE '%{COERCETODOMAIN %')
+        AND NOT EXISTS (
+            SELECT FROM regexp_matches(conbin::text, '(RELABELTYPE :arg )?[{]COERCETODOMAINVALUE :typeId ([0-9]+)', 'g') AS match
+            JOIN pg_type ON pg_type.oid = match[2]::oid WHERE match[1] IS NULL AND typtype = 'd')),
+checks (prefix_sql, relation, source, description, expression_sql) AS (
+    SELECT '', relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
     UNION ALL
     -- VALUE has the collation of the domain's base type. A null does not depend on a library.
-    SELECT stored_values.relation,
+    SELECT '/* domain */', stored_values.relation,
         format('(SELECT ctid, coalesce(value, NULL)%s FROM %s WHERE pg_catalog.num_nonnulls(value)::boolean OFFSET 0) AS _ (ctid, value)',
             ' COLLATE ' || nullif(base.typcollation, 0)::regcollation, source),
         description, expression_sql
@@ -100,7 +107,7 @@ SELECT format('BEGIN; SELECT %L || expression || %L || expression || %L FROM (SE
         WHERE expression IS NOT NULL; COMMIT',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.
-    format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
+    prefix_sql || format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
             concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
         SELECT FROM set_config('pagefork.violating_rows', ARRAY(SELECT ctid FROM %s WHERE NOT ($$,
         relowner::regrole, source),

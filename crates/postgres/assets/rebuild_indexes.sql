@@ -26,8 +26,12 @@ BEGIN
     FOREACH index_id IN ARRAY index_ids LOOP
         BEGIN
             EXECUTE pg_catalog.format('REINDEX INDEX %s'::pg_catalog.text, index_id::pg_catalog.regclass);
-        EXCEPTION WHEN data_exception OR integrity_constraint_violation OR invalid_schema_name OR plpgsql_error
-            OR assert_failure OR sql_routine_exception OR syntax_error_or_access_rule_violation
+        EXCEPTION WHEN invalid_schema_name OR syntax_error_or_access_rule_violation THEN
+            -- Name resolution does not depend on a library, so the index still has the former versions' order.
+            IF {must_check} THEN
+                RAISE;
+            END IF;
+        WHEN data_exception OR integrity_constraint_violation OR plpgsql_error OR assert_failure OR sql_routine_exception
             OR cardinality_violation OR case_not_found OR feature_not_supported OR program_limit_exceeded
         THEN
             IF {must_check} THEN

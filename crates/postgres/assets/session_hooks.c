@@ -173,6 +173,7 @@ static void record_object_change(int access, uint32_t class_id, uint32_t object_
     (void)argument;
     if (access == OAT_FUNCTION_EXECUTE) {
         has_called_nextval |= object_id == NEXTVAL_ID;
+        record_function_call(object_id);
         has_changed_data |= check_function_quota(object_id);
     } else if (access == OAT_TRUNCATE) {
         has_changed_data |= !is_temporary_relation(object_id);

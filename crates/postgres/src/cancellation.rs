@@ -1,9 +1,14 @@
 //! Cancel requests. One carries only its session's key, and may arrive at any query node, so a node
 //! that does not know the key asks the others.
 //!
-//! Invariant: no other request delays one that has the IP address of its session's client.
+//! Invariant: only requests from the same IP address delay one that has the address of its session's client.
 
-use std::{net::IpAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::IpAddr,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use futures_util::{StreamExt, stream};
 use pagefork_protocol::{cluster::NodeRole, define_request};
@@ -20,7 +25,7 @@ use tokio::{
 use crate::{Service, backend::BackendProcess, wire::CancelKey};
 
 /// A request is not authenticated. With these two, a node compares at most 128 wrong keys a second with
-/// those of the sessions from other IP addresses.
+/// those of all sessions, and as many from each IP address with those of that address's sessions.
 const MAX_CONCURRENT_REQUESTS: usize = 32;
 const WRONG_KEY_DELAY: Duration = Duration::from_millis(250);
 /// The requests of this time share one message to each other node.
@@ -44,6 +49,8 @@ define_request!(425, CancelStatements => Vec<usize>);
 pub struct CancelKeys {
     processes: Mutex<FxHashMap<CancelKey, (BackendProcess, Option<IpAddr>)>>,
     request_permits: Semaphore,
+    /// Behind a load balancer, all tenants can have one address.
+    permits_by_ip: Mutex<HashMap<IpAddr, Weak<Semaphore>>>,
     /// A sender is dropped if no node has the session.
     next_batch: Mutex<Vec<(CancelRequest, oneshot::Sender<()>)>>,
 }
@@ -61,8 +68,19 @@ impl CancelKeys {
         Self {
             processes: Mutex::default(),
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            permits_by_ip: Mutex::default(),
             next_batch: Mutex::default(),
         }
+    }
+
+    fn get_ip_permits(&self, client_ip: IpAddr) -> Arc<Semaphore> {
+        let mut permits_by_ip = self.permits_by_ip.lock();
+        permits_by_ip.get(&client_ip).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REQUESTS));
+            permits_by_ip.retain(|_, permits| permits.strong_count() > 0);
+            permits_by_ip.insert(client_ip, Arc::downgrade(&permits));
+            permits
+        })
     }
 
     pub fn add_key(
@@ -99,10 +117,13 @@ pub async fn cancel_statement(service: &Arc<Service>, key: CancelKey, client_ip:
     let _permit = match permits.try_acquire() {
         Ok(permit) => Ok(permit),
         Err(_) => {
+            let ip_permit = service.cancel_keys.get_ip_permits(client_ip).acquire_owned().await;
             if cancel_on_any_node(service, CancelRequest { key, client_ip: Some(client_ip) }).await
             {
                 return;
             }
+            time::sleep(WRONG_KEY_DELAY).await;
+            drop(ip_permit);
             permits.acquire().await
         }
     };

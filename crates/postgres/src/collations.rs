@@ -13,7 +13,6 @@ pub const VERSIONS_LINE_PREFIX: &str = "collation libraries: ";
 pub const VERSIONS_FILE_NAME: &str = "pagefork.collations";
 /// It is followed by the versions with which the last session ran.
 const MIXED_VERSIONS_PREFIX: &str = "an unfinished rebuild from ";
-const UNKNOWN_VERSIONS: &str = "an unknown version of glibc";
 /// A `datconnlimit` of -2 marks an interrupted `DROP DATABASE`. `template0` has no index on text.
 const LIST_DATABASES: &str =
     "SELECT datname FROM pg_database WHERE datname <> 'template0' AND datconnlimit <> -2";
@@ -21,6 +20,10 @@ const LIST_DATABASES: &str =
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
 const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
+/// `assets/list_constraint_checks.sql` begins the check of a domain's constraint with it.
+const DOMAIN_CHECK_PREFIX: &[u8] = b"/* domain */";
+/// The SQLSTATE classes with which a function fails if it needs another `search_path` or role.
+const NAME_RESOLUTION_CLASSES: [&str; 2] = ["3F", "42"];
 
 /// `versions` are those of the running server.
 pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
@@ -28,16 +31,15 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     let previous_versions = match volume.read_root_file(VERSIONS_FILE_NAME).await? {
         Some(bytes) if bytes == versions.as_bytes() => return Ok(()),
         Some(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
-        // An earlier release has created the branch.
+        // An earlier release has created the branch. A rebuild can fail although no library has changed.
         None if server.run_admin_sql(FIND_OUTDATED_COLLATION).await?.is_empty() => {
-            UNKNOWN_VERSIONS.to_owned()
+            return volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await;
         }
         None => "another version of ICU".to_owned(),
     };
     let previous_versions = previous_versions.trim_start_matches(MIXED_VERSIONS_PREFIX);
     // With the former versions, the tenant must be able to correct the row that a check has found.
-    // If they are unknown, they may be this machine's.
-    let must_check = ![versions, UNKNOWN_VERSIONS].contains(&previous_versions);
+    let must_check = previous_versions != versions;
     tracing::info!(previous_versions, versions, "rebuilding a branch's indexes on text");
     // The rebuild is durable through its WAL, whereas the file is durable only once it is persisted.
     let mixed_versions = format!("{MIXED_VERSIONS_PREFIX}{previous_versions}");
@@ -123,14 +125,31 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
         return Ok(());
     }
     // The server parses the whole script before it applies the settings.
-    let mut script =
-        format!("BEGIN; SET constraint_exclusion = off; SELECT FROM {apply_settings}; COMMIT;")
-            .into_bytes();
-    for query in server.run_sql(Role::Admin, database, transactions.join(&b';')).await? {
-        script.extend([b"BEGIN READ ONLY;", &query[..], b"; ROLLBACK;"].concat());
+    let prefix =
+        format!("BEGIN; SET constraint_exclusion = off; SELECT FROM {apply_settings}; COMMIT;");
+    let run_checks = async |queries: Vec<Bytes>, is_domain: bool| {
+        let ignored_classes = if is_domain { &NAME_RESOLUTION_CLASSES[..] } else { &[] };
+        let mut script = prefix.clone().into_bytes();
+        for query in queries {
+            script.extend([b"BEGIN READ ONLY;", &query[..], b"; ROLLBACK;"].concat());
+        }
+        let role = Role::ConstraintChecker;
+        match server
+            .run_sql_ignoring_errors(role, database, &script, ignored_classes)
+            .await?
+            .first()
+        {
+            Some(violation) => Err(error!(Unavailable, "{}", String::from_utf8_lossy(violation))),
+            None => Ok(()),
+        }
+    };
+    let queries = server.run_sql(Role::Admin, database, transactions.join(&b';')).await?;
+    let (domain_queries, table_queries): (Vec<_>, Vec<_>) =
+        queries.into_iter().partition(|query| query.starts_with(DOMAIN_CHECK_PREFIX));
+    run_checks(table_queries, false).await?;
+    // The planner does not use a domain's constraint, so one that cannot be evaluated hides no row.
+    for query in domain_queries {
+        run_checks(vec![query], true).await?;
     }
-    match server.run_sql(Role::ConstraintChecker, database, &script).await?.first() {
-        Some(violation) => Err(error!(Unavailable, "{}", String::from_utf8_lossy(violation))),
-        None => Ok(()),
-    }
+    Ok(())
 }

@@ -17,7 +17,7 @@ use crate::{
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.
-const ADMIN_SETTINGS: [(&str, &str); 9] = [
+const ADMIN_SETTINGS: [(&str, &str); 12] = [
     ("search_path", "pg_catalog"),
     ("role", "none"),
     ("standard_conforming_strings", "on"),
@@ -25,6 +25,10 @@ const ADMIN_SETTINGS: [(&str, &str); 9] = [
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
     ("idle_session_timeout", "0"),
+    // PostgreSQL's defaults. Larger values can exceed the instance's memory limit.
+    ("maintenance_work_mem", "64MB"),
+    ("work_mem", "4MB"),
+    ("hash_mem_multiplier", "2"),
     // No text is converted, so a result can be sent back as a query.
     ("client_encoding", "SQL_ASCII"),
     ("client_min_messages", "error"),
@@ -37,6 +41,8 @@ const MAX_ROW_BYTES: u32 = 16 << 20;
 const MAX_LOGIN_RESPONSE_BYTES: usize = 1 << 20;
 /// A whole field of the `ErrorResponse` to a login.
 const MISSING_CONNECT_DETAIL: &str = "\0DUser does not have CONNECT privilege.\0";
+/// A `GRANT` fails with it once another transaction has committed a change of the same database.
+const CONCURRENT_UPDATE_MESSAGE: &str = "tuple concurrently updated";
 
 pub fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().map(|byte| format!("{byte:02x}")).collect()
@@ -108,7 +114,11 @@ impl Server {
             END $$",
             encode_hex(database)
         );
-        self.run_admin_sql(&sql).await?;
+        while let Err(error) = self.run_admin_sql(&sql).await {
+            if !error.message.contains(CONCURRENT_UPDATE_MESSAGE) {
+                return Err(error);
+            }
+        }
         self.open_connection(role, database, settings).await
     }
 
@@ -168,6 +178,17 @@ impl Server {
         database: &Bytes,
         sql: impl AsRef<[u8]>,
     ) -> Result<Vec<Bytes>> {
+        self.run_sql_ignoring_errors(role, database, sql.as_ref(), &[]).await
+    }
+
+    /// Returns no rows after an error whose SQLSTATE begins with one of `ignored_classes`.
+    pub async fn run_sql_ignoring_errors(
+        &self,
+        role: Role,
+        database: &Bytes,
+        sql: &[u8],
+        ignored_classes: &[&str],
+    ) -> Result<Vec<Bytes>> {
         let mut settings =
             Vec::from(ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())));
         if self.major_version >= 17 {
@@ -178,7 +199,7 @@ impl Server {
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
         let stream = backend.get_stream();
-        send_bytes(stream, &wire::encode_query(sql.as_ref())).await?;
+        send_bytes(stream, &wire::encode_query(sql)).await?;
         let mut values = Vec::new();
         loop {
             match wire::read_bounded_message(stream, MAX_ROW_BYTES).await? {
@@ -187,6 +208,10 @@ impl Server {
                     values.extend(body.get(FIRST_VALUE_OFFSET..).map(Bytes::copy_from_slice));
                 }
                 (wire::ERROR_RESPONSE, body) => {
+                    let fields = String::from_utf8_lossy(&body);
+                    if ignored_classes.iter().any(|class| fields.contains(&format!("\0C{class}"))) {
+                        return Ok(Vec::new());
+                    }
                     return Err(error!(Internal, "{}", wire::parse_error_message(&body)));
                 }
                 _ => {}

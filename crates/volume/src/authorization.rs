@@ -63,6 +63,7 @@ impl Branch {
 
     /// Polls `commit`, which sends the WAL of `commit_number`, only while the invariant permits that.
     /// WAL cannot omit a record, so this fails if a commit record has outlasted its token.
+    /// For a commit without WAL, `commit_number` is 0.
     pub async fn run_while_authorized(
         &self,
         commit_number: u64,
@@ -81,6 +82,7 @@ impl Branch {
                 self.commits.is_urgent.send_if_modified(std::mem::take);
                 return result;
             }
+            self.confirm_queued_commits(commit_number).await;
             let mut has_expired_commit = false;
             for (backend, _) in self.list_committers(commit_number) {
                 let confirmation = time::timeout(RETRY_TIMEOUT, backend.authorizer.confirm_token());
@@ -102,6 +104,27 @@ impl Branch {
                 Unavailable,
                 "the instance was stopped to discard a commit whose token had become invalid; reconnect"
             );
+        }
+    }
+
+    /// Renews the deadlines of the backends that wait behind `commit_number`, and ends the write quota's delay
+    /// if one of them cannot be renewed at once. It does not wait, because that would delay other tokens' commits.
+    async fn confirm_queued_commits(&self, commit_number: u64) {
+        for backend in self.backends.list_backends() {
+            let pending_commit = *backend.pending_commit.lock();
+            if pending_commit.is_none_or(|commit| commit.first_commit_number <= commit_number) {
+                continue;
+            }
+            let mut confirmation = backend.authorizer.confirm_token();
+            let result =
+                future::poll_fn(|context| Poll::Ready(confirmation.as_mut().poll(context))).await;
+            match (result, &mut *backend.pending_commit.lock()) {
+                (_, None) => {}
+                (Poll::Ready(Some(deadline)), Some(commit)) => commit.deadline = deadline,
+                (Poll::Pending | Poll::Ready(None), Some(_)) => {
+                    self.commits.is_urgent.send_replace(true);
+                }
+            }
         }
     }
 

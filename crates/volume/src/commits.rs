@@ -193,10 +193,8 @@ impl Branch {
                 // An attempt resends its record while the outcome is unknown. If it was applied and still
                 // fails, the next one fails with `HeadMoved`.
                 let commit = self.retry_or_fence(|| self.commit_changes(domain, &changes));
-                match domain {
-                    Domain::Wal => self.run_while_authorized(count, commit).await?,
-                    _ => commit.await?,
-                }
+                let wal_commit_number = if domain == Domain::Wal { count } else { 0 };
+                self.run_while_authorized(wal_commit_number, commit).await?;
             }
             for name in &changes.removed_wal_names {
                 let purge = self.run_transaction(|transaction| transaction.purge_wal_segment(name));

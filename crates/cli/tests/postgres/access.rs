@@ -330,3 +330,17 @@ pub async fn connect_reader_without_the_public_privilege(major_version: u8) -> T
     tokio::join!(read_row(0), read_row(0), read_row(1));
     Ok(())
 }
+
+pub async fn connect_reader_during_a_grant(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let token = fixture.create_token(TokenAccess::Read, None).await.token;
+    let (session, url) = (fixture.connect(0, "main").await, fixture.format_url(0, "main"));
+    run_query(&session, "REVOKE ALL ON DATABASE postgres FROM PUBLIC").await;
+    run_query(&session, "BEGIN; GRANT TEMPORARY ON DATABASE postgres TO PUBLIC").await;
+    let (reader, _) = tokio::join!(connect_url(&url, &token), async {
+        wait_for_row_count(&session, "pg_locks WHERE NOT granted", 1).await;
+        run_query(&session, "COMMIT").await
+    });
+    assert_eq!(run_query(&reader.unwrap(), "SELECT current_user").await, "pagefork_reader");
+    Ok(())
+}

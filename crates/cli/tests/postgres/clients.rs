@@ -1,8 +1,16 @@
 //! Unmodified clients on forks. The Python programs are in tests/clients.
 
+use std::{
+    net::Ipv4Addr,
+    time::{Duration, Instant},
+};
+
 use pagefork_test_support::{TEST_TIMEOUT, wait_until};
 use tempfile::TempDir;
-use tokio::{io::AsyncWriteExt, net::TcpStream};
+use tokio::{
+    io::AsyncWriteExt,
+    net::{TcpSocket, TcpStream},
+};
 use tokio_postgres::NoTls;
 
 use crate::{fixture::*, sessions::wait_for_row_count};
@@ -95,21 +103,48 @@ pub async fn cancel_through_any_node(major_version: u8) -> TestResult {
 
 /// At 128 wrong keys a second, these requests would take longer than the statement.
 pub async fn cancel_after_many_wrong_keys(major_version: u8) -> TestResult {
-    const CANCEL_REQUEST_CODE: u32 = 80877102;
     let fixture = Fixture::start(major_version).await?;
     let observer = fixture.connect(0, "main").await;
     for node_index in [0, 1] {
         let session = fixture.connect(node_index, "main").await;
         let (result, ()) = tokio::join!(try_query(&session, "SELECT pg_sleep(25)"), async {
             wait_for_row_count(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'", 1).await;
-            for key in 0..5000 {
-                let packet = [16, CANCEL_REQUEST_CODE, 0, key].map(u32::to_be_bytes).concat();
-                let mut stream = TcpStream::connect(fixture.get_address(node_index)).await.unwrap();
-                stream.write_all(&packet).await.unwrap();
-            }
+            send_wrong_keys(&fixture, node_index, Ipv4Addr::new(127, 0, 0, 2), 5000).await;
             session.cancel_token().cancel_query(NoTls).await.unwrap();
         });
         assert_contains(&describe_error(result), "57014");
     }
     Ok(())
+}
+
+/// At 256 wrong keys a second, these requests take almost 4 s.
+pub async fn limit_wrong_keys_from_the_session_address(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (observer, session) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    let (_, start_time) = tokio::join!(try_query(&session, "SELECT pg_sleep(25)"), async {
+        wait_for_row_count(&observer, "pg_stat_activity WHERE wait_event = 'PgSleep'", 1).await;
+        let start_time = Instant::now();
+        send_wrong_keys(&fixture, 0, Ipv4Addr::LOCALHOST, 1000).await;
+        session.cancel_token().cancel_query(NoTls).await.unwrap();
+        start_time
+    });
+    let duration = start_time.elapsed();
+    assert!(duration > Duration::from_secs(2), "1000 keys were compared within {duration:?}");
+    Ok(())
+}
+
+async fn send_wrong_keys(
+    fixture: &Fixture,
+    node_index: usize,
+    source_ip: Ipv4Addr,
+    key_count: u32,
+) {
+    const CANCEL_REQUEST_CODE: u32 = 80877102;
+    let address = fixture.get_address(node_index).parse().unwrap();
+    for key in 0..key_count {
+        let packet = [16, CANCEL_REQUEST_CODE, 0, key].map(u32::to_be_bytes).concat();
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind((source_ip, 0).into()).unwrap();
+        socket.connect(address).await.unwrap().write_all(&packet).await.unwrap();
+    }
 }

@@ -175,6 +175,38 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
             INSERT INTO users VALUES ('B', '{(B),NULL}', '{[B,)}'), (NULL, NULL, NULL)",
         ),
         (
+            "domain-arguments",
+            "CREATE DOMAIN login AS text; CREATE FUNCTION is_valid(login) RETURNS bool IMMUTABLE RETURN true;
+            CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN false;
+            CREATE FUNCTION has_text(login) RETURNS bool IMMUTABLE RETURN length($1) > 0;
+            CREATE DOMAIN admin_login AS login CHECK (is_valid(VALUE)) CHECK (has_text(lower(VALUE)));
+            CREATE TABLE users (name admin_login); INSERT INTO users VALUES ('a');
+            ALTER DOMAIN login ADD CHECK (length(VALUE) > 3) NOT VALID",
+        ),
+        (
+            "domain-search-path",
+            "CREATE SCHEMA app; SET search_path = app;
+            CREATE FUNCTION has_at(text) RETURNS bool IMMUTABLE RETURN $1 ~ '@';
+            CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_at($1); END';
+            CREATE DOMAIN email AS text CHECK (is_valid(VALUE)); CREATE TABLE users AS SELECT 'a@b'::email",
+        ),
+        (
+            "domain-casts",
+            "CREATE TYPE kind AS ENUM ('system'); CREATE DOMAIN system_kind AS kind CHECK (VALUE::text LIKE 'sys%');
+            CREATE DOMAIN midnight AS timestamptz CHECK (VALUE::text LIKE '% 00:00:00%'); SET timezone = 'Asia/Tokyo';
+            CREATE TABLE users AS SELECT 'system'::system_kind, '2020-01-01'::midnight;
+            ALTER TYPE kind RENAME VALUE 'system' TO 'service'",
+        ),
+        (
+            // The function stands for a sort that exceeds the memory limit.
+            "memory-settings",
+            "CREATE FUNCTION check_memory(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS $$ BEGIN
+                ASSERT '9GB' NOT IN (current_setting('maintenance_work_mem'), current_setting('work_mem'));
+                RETURN true; END $$;
+            CREATE INDEX ON codes (check_memory(code)); ALTER TABLE codes ADD CHECK (check_memory(code));
+            ALTER DATABASE shop SET maintenance_work_mem = '9GB'; ALTER DATABASE shop SET work_mem = '9GB'",
+        ),
+        (
             "owner-schema",
             "CREATE ROLE app; GRANT app TO postgres; CREATE SCHEMA app AUTHORIZATION app;
             CREATE FUNCTION public.get_max_length() RETURNS int IMMUTABLE RETURN 10;
@@ -311,19 +343,35 @@ pub async fn check_domain_constraints(major_version: u8) -> TestResult {
     Ok(())
 }
 
-/// A branch of version 0.1.0 has no versions file, so no node is known to accept its rows.
+/// A branch of version 0.1.0 has no versions file. The second start follows a refused one with other libraries.
 pub async fn start_without_recorded_versions(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 1;
         CREATE TABLE words AS SELECT 'a' AS word; ALTER TABLE words ADD CHECK (get_key(word) = 1);
         CREATE INDEX by_key ON words (get_key(word)); CREATE INDEX by_word ON words (word);
-        CREATE OR REPLACE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN $1::int";
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN $1::int;
+        CREATE SCHEMA app; CREATE FUNCTION app.fold_case(text) RETURNS text IMMUTABLE RETURN lower($1);
+        CREATE FUNCTION get_name(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold_case($1); END';
+        CREATE TABLE users (name text); CREATE UNIQUE INDEX by_name ON users (get_name(name));
+        SET search_path = app, public; INSERT INTO users VALUES ('Ann')";
+    const LIST_INVALID_INDEXES: &str =
+        "SELECT ARRAY(SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid)";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
     fs::remove_file(find_versions_file(&fixture)).unwrap();
     drop(session);
     wait_until_stopped(&fixture).await;
-    let sql = "SELECT array_agg(indexrelid::regclass) FROM pg_index WHERE NOT indisvalid";
-    assert_eq!(run_query(&fixture.connect(0, "main").await, sql).await, "{by_key}");
+    let session = fixture.connect(0, "main").await;
+    assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{}");
+
+    let path = find_versions_file(&fixture);
+    let versions = fs::read_to_string(&path).unwrap();
+    fs::write(path, format!("an unfinished rebuild from {versions}")).unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    assert_eq!(
+        run_query(&fixture.connect(0, "main").await, LIST_INVALID_INDEXES).await,
+        "{by_key}"
+    );
     Ok(())
 }

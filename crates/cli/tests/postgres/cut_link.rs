@@ -124,28 +124,24 @@ pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> Tes
     Ok(())
 }
 
-/// On a busy machine the search for a relay can time out, so each step has several attempts.
+/// A takeover would end the owner's session and empty the unlogged table.
 pub async fn forward_and_cancel_without_a_link_to_the_owner(major_version: u8) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Query).await;
     cut_target.send_replace(targets[0].1.clone());
-    for branch in (0..8).map(|index| format!("dev{index}")) {
-        fixture.fork_branch("main", &branch, None).await;
-        let owner_session = fixture.connect(1, &branch).await;
-        run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
-        let session = fixture.connect(0, &branch).await;
-        if run_query(&session, "TABLE items").await == "1" {
-            let cancel_token = session.cancel_token();
-            let query =
-                tokio::spawn(async move { try_query(&session, "SELECT pg_sleep(1000)").await });
-            let cancel_query = async || {
-                cancel_token.cancel_query(NoTls).await.unwrap();
-                query.is_finished()
-            };
-            wait_until(cancel_query, TEST_TIMEOUT).await;
-            assert_contains(&describe_error(query.await.unwrap()), "57014");
-            return Ok(());
-        }
-    }
-    panic!("each login took its branch over");
+    fixture.fork_branch("main", "dev", None).await;
+    let owner_session = fixture.connect(1, "dev").await;
+    run_query(&owner_session, "CREATE UNLOGGED TABLE items AS SELECT 1 AS id").await;
+    let session = fixture.connect(0, "dev").await;
+    assert_eq!(run_query(&session, "TABLE items").await, "1");
+    let cancel_token = session.cancel_token();
+    let query = tokio::spawn(async move { try_query(&session, "SELECT pg_sleep(1000)").await });
+    let cancel_query = async || {
+        cancel_token.cancel_query(NoTls).await.unwrap();
+        query.is_finished()
+    };
+    wait_until(cancel_query, TEST_TIMEOUT).await;
+    assert_contains(&describe_error(query.await.unwrap()), "57014");
+    assert_eq!(run_query(&owner_session, "TABLE items").await, "1");
+    Ok(())
 }

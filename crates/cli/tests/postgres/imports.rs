@@ -115,7 +115,21 @@ pub async fn match_psql(major_version: u8) -> TestResult {
 
 /// Each script leaves its outcome in the table `results`.
 pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
-    const SCRIPTS: [&[u8]; 11] = [
+    const SCRIPTS: [&[u8]; 17] = [
+        b"SET client_encoding = 'LATIN1'; ALTER TABLE results RENAME value TO gr\xfcn;
+        COPY results (gr\xfcn) FROM stdin (ENCODING 'UTF8');\n\xc3\xa4\n\\.\n",
+        b"SET client_encoding = 'LATIN1';
+        CREATE FUNCTION get_encoding() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN pg_client_encoding(); END';
+        BEGIN; INSERT INTO results SELECT get_encoding(); UPDATE results SET value = value || get_encoding(); END;
+        CREATE TABLE names AS SELECT pg_client_encoding() || '\xfc'; INSERT INTO results TABLE names;",
+        b"CREATE FUNCTION clear_results() RETURNS int LANGUAGE plpgsql AS
+            'BEGIN TRUNCATE results; RETURN 1; EXCEPTION WHEN object_in_use THEN RETURN 0; END';
+        INSERT INTO results VALUES (5); INSERT INTO results SELECT clear_results();",
+        b"SET default_transaction_read_only = on;
+        BEGIN; SET transaction_read_only = off; INSERT INTO results VALUES (1); COMMIT;",
+        b"BEGIN READ ONLY, READ WRITE; INSERT INTO results VALUES (1); COMMIT;",
+        b"SET client_encoding = 'LATIN1'; SET client_encoding = 'UTF8';
+        DO 'BEGIN INSERT INTO results VALUES (''\xc3\xbc''); END';",
         b"SET client_encoding = 'LATIN1';
         BEGIN; SET client_encoding /* \xfc */ = 'UNICODE'; INSERT INTO results VALUES ('\xc3\xa4'); END;",
         b"SET client_encoding = 'LATIN1';
@@ -137,7 +151,9 @@ pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
         b"CREATE TYPE color AS ENUM ('red'); ALTER TYPE color ADD VALUE 'blue'; INSERT INTO results SELECT 'blue'::color;",
     ];
     let fixture = Fixture::start(major_version).await?;
-    run_query(&fixture.connect(0, "main").await, "CREATE TABLE results (value text)").await;
+    // Outside an import, this comment has no effect.
+    let schema = "/* pagefork: check syntax */ CREATE TABLE results (value text)";
+    run_query(&fixture.connect(0, "main").await, schema).await;
     let directory = TempDir::new().unwrap();
     let (path, mut differences) = (directory.path().join("script.sql"), Vec::new());
     let read_results = async |branch: &str| {

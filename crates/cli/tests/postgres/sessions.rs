@@ -414,6 +414,36 @@ pub async fn keep_the_instance_after_revoking_a_throttled_writer(major_version: 
     Ok(())
 }
 
+/// The revoked token's commit waits behind one that the write quota delays.
+pub async fn keep_the_instance_after_revoking_a_queued_writer(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE TABLE items (hash bytea); CREATE TABLE orders (id int);
+        CREATE UNLOGGED TABLE staged AS SELECT 1";
+    const INSERT_ROWS: &str =
+        "INSERT INTO items SELECT sha512(random()::text::bytea) FROM generate_series(1, 4000)";
+    const COMMITTERS: &str = "pg_stat_activity WHERE query = 'COMMIT'";
+    let fixture = Fixture::start(major_version).await?;
+    let (observer, loader) = (fixture.connect(0, "main").await, fixture.connect(0, "main").await);
+    run_query(&observer, SCHEMA).await;
+    let token = fixture.create_token(TokenAccess::Write, None).await;
+    let writer = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    run_query(&writer, "BEGIN; INSERT INTO orders VALUES (1)").await;
+    let quota = Some(QuotaUpdate { write_bytes_per_second: Some(16 << 10), ..Default::default() });
+    let request = UpdateTenantRequest { quota, ..Default::default() };
+    fixture.admin.update_tenant(TENANT, &request).await.unwrap();
+    while let Ok(result) =
+        time::timeout(Duration::from_secs(2), try_query(&loader, INSERT_ROWS)).await
+    {
+        result.unwrap();
+    }
+    let _ = tokio::join!(try_query(&writer, "COMMIT"), async {
+        wait_for_row_count(&observer, &format!("{COMMITTERS} AND wait_event IS NOT NULL"), 1).await;
+        fixture.admin.revoke_token(TENANT, &token.id).await.unwrap();
+    });
+    wait_for_row_count(&observer, COMMITTERS, 0).await;
+    assert_eq!(run_query(&observer, "TABLE staged").await, "1");
+    Ok(())
+}
+
 /// The index's function keeps the instance from completing its first start with other libraries.
 pub async fn log_in_after_an_undelete_during_the_start(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE UNLOGGED TABLE words AS SELECT 'a' AS word;

@@ -290,7 +290,7 @@ pub async fn rebuild_indexes_for_other_collation_libraries(major_version: u8) ->
     // A branch of an earlier release has no file.
     for (stored_versions, expected_word, expected_indexes) in [
         (Some(versions.as_str()), "", ""),
-        (None, "ab", "by_icu,by_key,by_libc"),
+        (None, "", ""),
         (Some("glibc 2.17, libicui18n.so.50"), "ab", "by_icu,by_key,by_libc"),
     ] {
         let path = find_versions_file(&fixture);

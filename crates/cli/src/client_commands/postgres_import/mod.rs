@@ -217,6 +217,12 @@ async fn prepare_statement(client: &Client, sql: &str) -> Result<Statement> {
 
 fn add_encoding_option(copy_sql: &str, encoding: &str) -> String {
     let sql = copy_sql.trim_end_matches(';').trim_end();
+    let options = list_tokens(sql).skip_while(|token| !token.eq_ignore_ascii_case("stdin"));
+    if (Vec::from_iter(options).windows(2))
+        .any(|pair| pair[0].eq_ignore_ascii_case("encoding") && pair[1].starts_with('\''))
+    {
+        return copy_sql.to_owned();
+    }
     let has_condition = list_tokens(sql).any(|token| token.eq_ignore_ascii_case("where"));
     match sql.strip_suffix(')') {
         Some(prefix) if !has_condition && list_tokens(sql).last() == Some(")") => {

@@ -19,6 +19,7 @@ use crate::client_commands::{
     postgres_sql::convert_error,
 };
 
+const BEGIN_IMPORT: &str = "RESET pagefork_import";
 const BEGIN_BLOCK: &str = "SAVEPOINT pagefork_block";
 const COMMIT_BLOCK: &str = "RELEASE pagefork_block";
 const ROLL_BACK_BLOCK: &str = "ROLLBACK TO pagefork_block; RELEASE pagefork_block";
@@ -66,6 +67,7 @@ impl<'a> ImportTransaction<'a> {
         let sql = concat!("BEGIN;", include_str!("lock_sequences.sql"));
         let result = client.batch_execute(sql).await.map_err(convert_error);
         result.context("cannot begin the import's transaction")?;
+        client.batch_execute(BEGIN_IMPORT).await.map_err(convert_error)?;
         client.batch_execute(ENABLE_WARNINGS).await.map_err(convert_error)?;
         Ok(Self {
             client,
@@ -112,7 +114,8 @@ impl<'a> ImportTransaction<'a> {
         let keywords = split_keywords(sql);
         let tokens = Vec::from_iter(keywords.iter().map(String::as_str));
         self.end_series(sql).await?;
-        let is_read_write = tokens.windows(2).any(|window| window == ["read", "write"]);
+        let access_mode = tokens.windows(2).rfind(|it| matches!(it, ["read", "only" | "write"]));
+        let is_read_write = matches!(access_mode, Some([_, "write"]));
         self.is_at_block_start &=
             matches!(tokens[..], ["begin" | "reset" | "set" | "show" | "start", ..]);
         if self.is_at_block_start
@@ -147,6 +150,15 @@ impl<'a> ImportTransaction<'a> {
             }
         } else if tokens.windows(4).any(|window| window == ["on", "commit", "delete", "rows"]) {
             bail!("ON COMMIT DELETE ROWS is not supported, because an import is one transaction");
+        } else if let ["set", "transaction_read_only", ..]
+        | ["set", "local" | "session", "transaction_read_only", ..] = tokens[..]
+        {
+            if self.is_in_block && self.is_at_block_start && !tokens.ends_with(&["from", "current"])
+            {
+                client.batch_execute(ENABLE_WRITES).await.map_err(convert_error)?;
+            }
+            // The savepoint of `run_with_roles` would restore the mode.
+            execute_statement(client, sql).await.map_err(convert_error)?;
         } else {
             run_with_roles(client, sql, &tokens).await?;
         }
@@ -154,9 +166,9 @@ impl<'a> ImportTransaction<'a> {
             self.has_session_role =
                 query_condition(client, "SELECT current_user <> session_user").await?;
         }
-        if let ["begin" | "start", modes @ ..] | ["set", "transaction", modes @ ..] = &tokens[..]
+        if let ["begin" | "start", ..] | ["set", "transaction", ..] = tokens[..]
             && self.is_in_block
-            && modes.windows(2).any(|window| window == ["read", "only"])
+            && matches!(access_mode, Some([_, "only"]))
         {
             client.batch_execute(SET_READ_ONLY).await.map_err(convert_error)?;
         }

@@ -1,7 +1,7 @@
-"""A branch of 0.1.0 keeps rows in the wrong partition if glibc changes before its first start under a later release.
+"""A branch of 0.1.0 keeps stale indexes if glibc changes before its first start under a later release.
 
 glibc 2.39 replaces Debian 12's 2.36 in a private mount namespace. Only the former classifies U+11F04 as a letter.
-With --control, the row is ASCII.
+With --control, the branch starts once before that change.
 """
 
 import ctypes
@@ -21,10 +21,8 @@ from postgres_support import run_sql
 CLONE_NEWNS = 0x20000
 MS_BIND = 0x1000
 GLIBC_DIRECTORY = INSTALL_DIRECTORY / "glibc/x86_64-conda-linux-gnu/sysroot/lib64"
-NAME = "a" if IS_CONTROL else "\U00011f04"
-SCHEMA = f"""CREATE TABLE users (name text) PARTITION BY LIST ((name ~ '[[:alpha:]]'));
-CREATE TABLE words PARTITION OF users FOR VALUES IN (true); CREATE TABLE symbols PARTITION OF users FOR VALUES IN (false);
-INSERT INTO users VALUES ('{NAME}')"""
+SCHEMA = """CREATE TABLE users (name text); CREATE INDEX ON users (name) WHERE name ~ '[[:alpha:]]';
+INSERT INTO users VALUES ('\U00011f04')"""
 COUNT_ROWS = "SELECT count(*) FROM users WHERE name ~ '[[:alpha:]]'"
 
 
@@ -46,11 +44,14 @@ def main() -> None:
         with start_cluster(binary=FIRST_RELEASE_BINARY, data_directory=directory / "cluster") as cluster:
             cluster.call_api("POST", "/v1/tenants", {"name": "shop", "engine": "postgres"}, timeout=120)
             run_sql(cluster, "shop", "main", SCHEMA)
+        if IS_CONTROL:
+            with start_cluster(data_directory=directory / "cluster") as cluster:
+                run_sql(cluster, "shop", "main", "SELECT 1")
         replace_glibc()
         with start_cluster(data_directory=directory / "cluster") as cluster:
-            [(expected_count,)] = run_sql(cluster, "shop", "main", "SET enable_partition_pruning = off", COUNT_ROWS)
-            [(row_count,)] = run_sql(cluster, "shop", "main", COUNT_ROWS)
-            check_promise(row_count == expected_count, f"expected {expected_count} rows with partition pruning, got {row_count}")
+            [(expected_count,)] = run_sql(cluster, "shop", "main", "SET enable_indexscan = off; SET enable_bitmapscan = off", COUNT_ROWS)
+            [(row_count,)] = run_sql(cluster, "shop", "main", "SET enable_seqscan = off", COUNT_ROWS)
+            check_promise(row_count == expected_count, f"expected {expected_count} rows from the index, got {row_count}")
 
 
 run_script(main)
