@@ -7,7 +7,7 @@
 **Fix.** A segment's target that is draining or full is not counted, so the move is cancelled or gets another target. Without another it stays,
 and is kept if it completes. A log target that is draining and not ready counts as failed.
 
-**Later, for small storage nodes.** A node below 85% that refuses a copy for its size counts as full until that copy would fit. Meanwhile it takes no smaller segment either.
+**Later, for small storage nodes.** A node below 85% that refuses a copy for its size counts as full, [for a time and only beside enough other nodes](bug-refused-copy-stops-repairs.md). Meanwhile it takes no smaller segment either.
 `finish_a_drain_beside_a_small_storage_target` shows it.
 
 **Later, for log nodes.** Heartbeats report low space, and the map records it. Such a node is the last choice for a replacement and no choice for balancing, and a move leaves it

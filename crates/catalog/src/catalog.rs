@@ -126,7 +126,12 @@ impl Catalog {
         if self.tenants.values().any(|tenant| tenant.get_required_confirmation().is_some()) {
             self.sessions.discard_outcomes();
         }
-        self.modify_all_tenants(effects, |tenant, context| tenant.start_new_history(time, context));
+        for &tenant_id in self.tenants.clone().keys() {
+            let dropped_lsns = self.modify_tenant(tenant_id, effects, |tenant, context| {
+                tenant.start_new_history(time, context)
+            });
+            self.outcomes.remove_commit_outcomes(tenant_id, &dropped_lsns.unwrap_or_default());
+        }
     }
 
     pub(crate) fn modify_all_tenants(

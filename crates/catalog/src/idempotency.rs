@@ -5,14 +5,14 @@
 //!   its tenant is purged meanwhile. A request that its token's scope always excludes needs no stored refusal.
 //! - No outcome is evicted. When their memory is used up, requests with new keys are refused.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use imbl::{OrdMap, OrdSet, Vector};
 use pagefork_protocol::{
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::{Principal, TokenScope},
 };
-use pagefork_types::{Result, TenantId, Timestamp, codec, ensure};
+use pagefork_types::{Lsn, Result, TenantId, Timestamp, codec, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{Catalog, Effects, RecordCommand, RulesVersion, access::require_admin};
@@ -142,6 +142,41 @@ impl OutcomeStore {
         self.predecessor_expiries.insert((expiry_time, pair));
     }
 
+    /// Frees the keys of the commits at `lsns`, which a forced recovery has dropped, so that their retries apply.
+    pub fn remove_commit_outcomes(&mut self, tenant_id: TenantId, lsns: &BTreeSet<Lsn>) {
+        let Some(tenant) = self.tenants.get(&tenant_id).filter(|_| !lsns.is_empty()).cloned()
+        else {
+            return;
+        };
+        for &key in tenant.by_key.keys() {
+            if let Ok(Some(outcome)) = self.get_outcome(tenant_id, key)
+                && matches!(outcome.result, Ok(RecordOutcome::Committed(lsn)) if lsns.contains(&lsn))
+            {
+                self.expiries.retain(|it| (it.1, it.2) != (tenant_id, key));
+                let size_bytes = self.remove_outcome(tenant_id, key);
+                for reserve in &mut self.reserves {
+                    if let Some(index) = reserve.keys.index_of(&(tenant_id, key)) {
+                        reserve.keys.remove(index);
+                        reserve.size_bytes -= size_bytes;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the outcome's size. The caller updates `expiries` and `reserves`.
+    fn remove_outcome(&mut self, tenant_id: TenantId, key: u64) -> u64 {
+        let tenant = self.tenants.get_mut(&tenant_id).expect("the tenant has an outcome");
+        let bytes = tenant.by_key.remove(&key).expect("a key has one expiry");
+        let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
+        tenant.size_bytes -= size_bytes;
+        self.size_bytes -= size_bytes;
+        if tenant.by_key.is_empty() {
+            self.tenants.remove(&tenant_id);
+        }
+        size_bytes
+    }
+
     pub fn get_next_expiry(&self) -> Option<Timestamp> {
         self.expiries.front().map(|&(time, ..)| time)
     }
@@ -158,19 +193,12 @@ impl OutcomeStore {
                 return;
             };
             self.expiries.pop_front();
-            let tenant = self.tenants.get_mut(&tenant_id).expect("the tenant has an outcome");
-            let bytes = tenant.by_key.remove(&key).expect("a key has one expiry");
-            let size_bytes = OUTCOME_OVERHEAD_BYTES + bytes.len() as u64;
-            tenant.size_bytes -= size_bytes;
-            self.size_bytes -= size_bytes;
+            let size_bytes = self.remove_outcome(tenant_id, key);
             for reserve in &mut self.reserves {
                 if reserve.keys.front() == Some(&(tenant_id, key)) {
                     reserve.keys.pop_front();
                     reserve.size_bytes -= size_bytes;
                 }
-            }
-            if tenant.by_key.is_empty() {
-                self.tenants.remove(&tenant_id);
             }
         }
     }

@@ -16,8 +16,12 @@ use crate::{
 
 impl Tenant {
     /// LSNs continue from `time` in microseconds, which exceeds every LSN of a lost entry, also of one
-    /// that followed an earlier recovery from the same copy.
-    pub(crate) fn start_new_history(&mut self, time: Timestamp, context: &mut ApplyContext) {
+    /// that followed an earlier recovery from the same copy. Returns the LSNs of the dropped commits.
+    pub(crate) fn start_new_history(
+        &mut self,
+        time: Timestamp,
+        context: &mut ApplyContext,
+    ) -> BTreeSet<Lsn> {
         let surviving_lsn = self.last_lsn;
         self.last_lsn = self.last_lsn.max(Lsn(time.0));
         let mut common_lsn = surviving_lsn;
@@ -28,6 +32,7 @@ impl Tenant {
                 self.deadlines.remove(&(until, Deadline::PurgeTenant));
             }
         }
+        let dropped_lsns = self.list_dropped_lsns(common_lsn);
         let tail = self.replay_tail(common_lsn, surviving_lsn, context);
         self.unconfirmed_staged_commits.clear();
         self.retention.skip_versions(time.0);
@@ -66,6 +71,7 @@ impl Tenant {
         for timeline_id in tail.list_copy_ids() {
             self.remove_unread_timelines(timeline_id, context);
         }
+        dropped_lsns
     }
 
     /// Returns the `directory_version` of a deletion that a lost entry may have undone.

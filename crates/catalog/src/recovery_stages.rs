@@ -6,9 +6,9 @@
 //! Invariant: a leader acknowledges a staged commit, or a later record of its tenant, only after a majority
 //! holds the commit's confirmation. To a survivor without that entry, they are among the lost entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use pagefork_protocol::tenant::TimelineAttributes;
+use pagefork_protocol::{storage::SegmentChange, tenant::TimelineAttributes};
 use pagefork_types::{Lsn, StageId, TimelineId};
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,16 @@ impl Tenant {
     /// Returns the LSN that must be confirmed before a record of the tenant is acknowledged.
     pub fn get_required_confirmation(&self) -> Option<Lsn> {
         (!self.unconfirmed_staged_commits.is_empty()).then_some(self.last_lsn)
+    }
+
+    pub(crate) fn list_dropped_lsns(&self, common_lsn: Lsn) -> BTreeSet<Lsn> {
+        let dropped = self.find_dropped_commits(common_lsn);
+        (self.list_segments().flat_map(|(_, segment)| segment.list_records_after(common_lsn)))
+            .filter_map(|record| {
+                let SegmentChange::Commit { timeline, .. } = record.change else { return None };
+                dropped.find_attributes(timeline.id, record.lsn).map(|_| record.lsn)
+            })
+            .collect()
     }
 
     /// Returns the commits whose stages span `common_lsn`, with the commits that build on them.

@@ -108,8 +108,17 @@ impl LoadTracker {
         if check_count.is_multiple_of(CHECKS_PER_OFFLOAD_STEP) {
             offloaded_percents = self.plan_offloading(map);
         }
-        for NodeInfo { id: node_id, assignment, .. } in &map.nodes {
+        // A storage node that has refused a large copy may be the only possible target of smaller ones.
+        let other_targets = map.list_nodes(NodeRole::Storage).filter(|node| {
+            node.is_assignable()
+                && !node.assignment.is_disk_full
+                && self.low_space_flags.get(&node.id) != Some(&true)
+        });
+        let has_other_targets = other_targets.count() >= map.storage_replica_count as usize;
+        for NodeInfo { id: node_id, assignment, descriptor, .. } in &map.nodes {
             let Some(&is_space_low) = self.low_space_flags.get(node_id) else { continue };
+            let is_space_low =
+                is_space_low && (has_other_targets || descriptor.role == NodeRole::Log);
             let disk_share = self.disk_shares.get(node_id).copied().unwrap_or_default();
             let limit = if assignment.is_disk_full { NOT_FULL_DISK_SHARE } else { FULL_DISK_SHARE };
             let old_values = (assignment.is_disk_full, assignment.offloaded_percent);

@@ -33,6 +33,8 @@ const DAMAGE_RETRY_FACTOR: u32 = 10;
 const MIN_MANIFEST_SCRUB_INTERVAL: Duration = Duration::from_secs(1);
 /// A copy that took this long is followed by a copy of the objects that the source has added since.
 const MIN_CATCH_UP_DURATION: Duration = Duration::from_millis(250);
+/// The refused segment may have been purged since.
+const COPY_REFUSAL_TTL: Duration = Duration::from_secs(300);
 const MAX_CATCH_UP_COUNT: usize = 16;
 
 pub(crate) struct Repairs {
@@ -46,8 +48,8 @@ pub(crate) struct Repairs {
     active_segments: Mutex<BTreeSet<SegmentKey>>,
     /// The size of each running copy for a move.
     reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
-    /// The size of the last copy for a move that did not fit by itself, until it would fit.
-    refused_copy_bytes: Mutex<Option<u64>>,
+    /// The size of the last copy for a move that did not fit by itself, and the time of its refusal.
+    refused_copy: Mutex<Option<(u64, time::Instant)>>,
     slots: Semaphore,
     manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
@@ -63,7 +65,7 @@ impl Repairs {
             active_segments: Mutex::default(),
             reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
-            refused_copy_bytes: Mutex::default(),
+            refused_copy: Mutex::default(),
             slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
         }
@@ -233,16 +235,18 @@ impl Node {
         };
         let result = self.check_unrationed_space(reserved_bytes).await;
         if self.check_measured_space(copy_bytes).is_err() {
-            *self.repairs.refused_copy_bytes.lock() = Some(copy_bytes);
+            *self.repairs.refused_copy.lock() = Some((copy_bytes, time::Instant::now()));
         }
         result
     }
 
-    /// Returns whether the last copy that was refused for its size still does not fit.
+    /// Returns whether a copy that was recently refused for its size still does not fit.
     pub fn lacks_move_space(&self) -> bool {
-        let mut refused_bytes = self.repairs.refused_copy_bytes.lock();
-        refused_bytes.take_if(|bytes| self.check_measured_space(*bytes).is_ok());
-        refused_bytes.is_some()
+        let mut refused_copy = self.repairs.refused_copy.lock();
+        refused_copy.take_if(|(bytes, time)| {
+            time.elapsed() > COPY_REFUSAL_TTL || self.check_measured_space(*bytes).is_ok()
+        });
+        refused_copy.is_some()
     }
 
     /// Returns a synced and verified copy of the source's durable state. It reuses the objects of

@@ -139,6 +139,8 @@ fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
             acknowledged_below: 0,
             generation: 0,
         });
+        command.idempotency_key =
+            Some(pagefork_protocol::record::IdempotencyKey { key_hash: 1, request_hash: 2 });
         fixture.apply_command(command.clone()).unwrap();
         if is_confirmed {
             let lsn = fixture.get_tenant().get_required_confirmation().unwrap();
@@ -156,5 +158,14 @@ fn drop_only_an_unconfirmed_staged_commit_and_its_dependents_in_a_recovery() {
             |name| fixture.open_snapshot(name, pagefork_protocol::tenant::Position::Head).unwrap();
         assert_eq!(names.map(|name| open_head(name).attributes.page_count), expected_counts);
         assert_eq!(fixture.apply_command(command).is_ok(), is_confirmed);
+        let request = pagefork_protocol::record::FindOutcome {
+            partition_id: TENANT_ID.get_partition_id(),
+            tenant_ids: vec![TENANT_ID],
+            principal: fixture.principal,
+            key_hash: 1,
+        };
+        assert_eq!(fixture.catalog.find_outcome(&request).unwrap().outcome.is_some(), is_confirmed);
+        fixture.advance_time(Duration::from_secs(3600));
+        assert!(fixture.catalog.find_outcome(&request).unwrap().outcome.is_none());
     }
 }

@@ -295,3 +295,33 @@ fn refuse_the_stop_of_a_leader_whose_followers_cannot_reach_each_other() {
         assert_eq!(assess_node(&cluster, &cluster.controllers[0]).await.stop_blocker, None);
     });
 }
+
+#[test]
+fn repair_a_small_segment_on_a_node_that_has_refused_a_large_one() {
+    run_simulation(0, async |simulation| {
+        let (cluster, mut tenant) = start_with_tenant(&simulation).await;
+        // The segment has 8 MiB.
+        for first_page in (0..2048).step_by(256) {
+            tenant.write_pages(first_page..first_page + 256, 2).await.unwrap();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let old_node = &cluster.storage_nodes[0];
+        let target = create_successor(&simulation, old_node, 3);
+        target.host.get_disk().set_capacity(9 << 20);
+        join_cluster(&cluster, &target).await;
+        drain_node(&cluster, old_node).await;
+        time::sleep(Duration::from_secs(20)).await;
+        let map = cluster.cluster.get_map();
+        let node_id = map.find_node(&old_node.config.descriptor.address).unwrap().id;
+        cluster.submit_request(&DrainNode { node_id, is_draining: false }).await.unwrap();
+        time::sleep(Duration::from_secs(20)).await;
+        for index in 2..10 {
+            TestTenant::create(&cluster, index).await.write_pages(0..1, 1).await.unwrap();
+        }
+
+        old_node.host.crash_process();
+        drain_node(&cluster, old_node).await;
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert_eq!(assess_node(&cluster, old_node).await.replica_count, 1);
+    });
+}
