@@ -182,6 +182,8 @@ define_request!(306, FenceSegments => ());
 pub struct ApproveRemovals {
     pub node_id: NodeId,
     pub copies: Vec<(SegmentKey, SegmentStatus)>,
+    /// The partition's replicas in the node's map. A leader whose map has others approves nothing.
+    pub partition_addresses: Vec<String>,
 }
 define_request!(307, ApproveRemovals => Vec<SegmentKey>);
 

@@ -72,7 +72,8 @@ impl Node {
             return Ok(unlisted_keys);
         }
         let copies = unlisted_keys.into_iter().map(|key| (key, self.get_replica_status(key)));
-        let request = ApproveRemovals { node_id, copies: copies.collect() };
+        let partition_addresses = self.cluster.get_map().list_replica_addresses(partition_id);
+        let request = ApproveRemovals { node_id, copies: copies.collect(), partition_addresses };
         self.cluster.query_partition(partition_id, &request).await
     }
 

@@ -17,11 +17,17 @@ pub(crate) async fn approve_removals(
     node: Arc<LogNode>,
     request: ApproveRemovals,
 ) -> Result<Vec<SegmentKey>> {
-    let ApproveRemovals { node_id: holder_id, copies } = request;
+    let ApproveRemovals { node_id: holder_id, copies, partition_addresses } = request;
     let Some((first_key, _)) = copies.first() else { return Ok(Vec::new()) };
     let partition = node.find_partition(first_key.tenant_id.get_partition_id())?;
     partition.group.check_leadership()?;
     let cluster = &node.context.cluster;
+    // One of the maps is outdated, and this leader's is if old disks have revived its group.
+    if cluster.get_map().list_replica_addresses(first_key.tenant_id.get_partition_id())
+        != partition_addresses
+    {
+        return Ok(Vec::new());
+    }
     let earlier_catalog = partition.machine.0.read().catalog.clone();
     let segments: Vec<_> = (copies.iter())
         .filter_map(|&(key, _)| Some((key, earlier_catalog.get_segment(key)?)))

@@ -12,8 +12,8 @@ use pagefork_protocol::{
     record::{Fork, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
     retention::{GetRetention, ListReplicas, Retention},
     storage::{
-        GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment, SegmentStatus,
-        SegmentStatusResponse,
+        ApproveRemovals, GetSegmentStatus, IngestRecords, IngestResponse, RepairSegment,
+        SegmentStatus, SegmentStatusResponse,
     },
     tenant::{Position, Principal, TenantSettingsUpdate, TimelineAttributes},
     verification::{ComputeDigests, CountSegments, ReplicaDigests, ScrubSegment, SegmentCounts},
@@ -866,5 +866,25 @@ fn ignore_a_report_from_before_a_replica_was_dropped_and_added_again() {
         mock.send_modify(|mock| mock.is_delaying = false);
         time::sleep(SETTLING_DURATION).await;
         assert!(fixture.is_replica(real_id).await);
+    });
+}
+
+#[test]
+fn approve_no_removal_for_a_node_that_knows_other_log_replicas() {
+    run_simulation(1, async |simulation| {
+        let fixture = Fixture::start(&simulation).await;
+        let (cluster, partition_id) =
+            (&fixture.nodes.cluster, fixture.segment.tenant_id.get_partition_id());
+        let mut request = ApproveRemovals {
+            node_id: NodeId(99),
+            copies: vec![(fixture.segment, SegmentStatus::default())],
+            partition_addresses: cluster.get_map().list_replica_addresses(partition_id),
+        };
+        assert_eq!(
+            cluster.query_partition(partition_id, &request).await.unwrap(),
+            [fixture.segment]
+        );
+        request.partition_addresses[2] = "Log3:1".to_owned();
+        assert_eq!(cluster.query_partition(partition_id, &request).await.unwrap(), []);
     });
 }

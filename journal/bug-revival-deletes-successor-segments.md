@@ -1,0 +1,16 @@
+# A revived log leader deleted the successors' segments
+
+**Found by** a model tester of [an earlier fix](bug-former-log-nodes-revive-controllers.md).
+
+**Symptom.** After the return to the successors' history, some tenants were unreadable.
+
+**Cause.** Storage nodes of both histories obeyed the revived leader, whose placement preceded the drains. It approved the deletion of the copies that those had made.
+
+**Fix.** A leader approves a deletion only if its map and the storage node's list the same replicas of the partition.
+
+**Test.** `approve_no_removal_for_a_node_that_knows_other_log_replicas` in `crates/node/tests/faults/segment_replicas.rs`.
+
+**Cost.** One field in the request. A deletion waits for the next sweep while a partition moves.
+
+**Open.** Such nodes still accept the revived leader's records, so segments that were written during the revival diverge from the successors' log. From reading, they also
+obey its retention, and can adopt its map once that has a higher version. No fix was attempted.
