@@ -13,7 +13,10 @@ use crate::fixture::*;
 /// The script has the binary's path in `$0`.
 fn create_runner(fixture: &Fixture, token: &str, ttl: &str, script: &str) -> Command {
     let arguments = ["branch", "run", "acme", "--ttl", ttl, "--", "sh", "-c", script, BINARY_PATH];
-    fixture.create_command(BINARY_PATH, token, &arguments)
+    // The tests themselves may run under `nohup`.
+    let mut command = fixture.create_command("env", token, &["--default-signal=HUP", BINARY_PATH]);
+    command.args(arguments);
+    command
 }
 
 /// Returns a runner whose command waits for the end of its input, and the name of its fork.
