@@ -157,8 +157,7 @@ impl Cluster {
     /// responds only through replicas of `partition_id`, and otherwise `address`.
     pub async fn find_node_route(&self, address: String, partition_id: PartitionId) -> String {
         let relays = self.get_map().list_replica_addresses(partition_id);
-        let mut routes = self.0.find_relayed_routes(vec![address.clone()], relays).await;
-        routes.remove(&address).unwrap_or(address)
+        self.0.find_responding_route(&address, relays).await.unwrap_or(address)
     }
 
     /// Sends a change to the controller leader, with retries. One that needs no ticket must be harmless

@@ -66,6 +66,23 @@ impl ClusterState {
         self.share_search((targets, relays), Vec::new()).await
     }
 
+    /// Like [`Self::find_relayed_routes`], for a request that is not retried. A cached route that no
+    /// longer responds is replaced, if the other `relays` reach `target`.
+    pub async fn find_responding_route(
+        &self,
+        target: &str,
+        mut relays: Vec<String>,
+    ) -> Option<String> {
+        let targets = vec![target.to_owned()];
+        let route =
+            self.find_relayed_routes(targets.clone(), relays.clone()).await.remove(target)?;
+        if self.route_searches.rpc.call(&route, &Ping, RELAYED_PING_TIMEOUT).await.is_ok() {
+            return Some(route);
+        }
+        relays.retain(|relay| !route.split(' ').any(|hop| hop == relay));
+        self.find_relayed_routes(targets, relays).await.remove(target).or(Some(route))
+    }
+
     /// `reached_nodes` have just responded, so the search opens no direct connection to them.
     async fn share_search(&self, key: SearchKey, reached_nodes: Vec<String>) -> RelayedRoutes {
         let start_search = |key: &SearchKey| {

@@ -6,7 +6,7 @@ use pagefork_client::BranchAddress;
 use pagefork_controller::ControllerConfig;
 use pagefork_membership::ClusterHealth;
 use pagefork_protocol::{
-    cluster::{GetPartitionStatus, NodeRole, NodeState},
+    cluster::{GetPartitionStatus, NodeRole, NodeState, Ping},
     lookup::{LockRequest, OpenSnapshot, TimelineEvent},
     tenant::Position,
 };
@@ -156,6 +156,24 @@ fn reach_the_leader_through_two_relays() {
             tenant.verify_pages().await;
             time::sleep(Duration::from_secs(1)).await;
         }
+    });
+}
+
+#[test]
+fn replace_the_cached_route_of_a_crashed_relay() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let partition_id = get_partition_id(&TestTenant::create(&cluster, 1).await);
+        let target = &cluster.storage_nodes[0].host;
+        simulation.partition_network(slice::from_ref(&cluster.query_host), slice::from_ref(target));
+        let find_route =
+            || cluster.cluster.find_node_route(format!("{}:1", target.get_name()), partition_id);
+        let route = find_route().await;
+        let relay = cluster.log_nodes.iter().find(|node| route.contains(node.host.get_name()));
+        relay.unwrap().host.crash_process();
+        time::sleep(Duration::from_millis(100)).await;
+        let (route, rpc) = (find_route().await, cluster.cluster.get_rpc_client());
+        rpc.call(&route, &Ping, RECOVERY_TIMEOUT).await.unwrap();
     });
 }
 
