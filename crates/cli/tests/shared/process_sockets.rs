@@ -1,17 +1,38 @@
 //! Attributes TCP connections to processes.
 
-use std::{fs, net::SocketAddr};
+use std::{
+    fs,
+    net::{SocketAddr, TcpStream},
+};
 
-/// Returns whether process `pid` has the TCP connection from `source` to `target`.
+use rustix::{
+    io::Errno,
+    process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open},
+};
+
+/// Returns whether child process `pid` has the TCP connection from `source` to `target`.
+///
+/// `/proc/net/tcp` lists every socket of the machine, so reading it would delay the connection for seconds.
 pub fn has_connection(pid: u32, source: SocketAddr, target: SocketAddr) -> bool {
-    let [source_port, target_port] = [source, target].map(|it| format!(":{:04X}", it.port()));
-    let table = fs::read_to_string("/proc/net/tcp").unwrap();
-    let link = table.lines().find_map(|line| {
-        let fields = Vec::from_iter(line.split_whitespace());
-        (fields[1].ends_with(&source_port) && fields[2].ends_with(&target_port))
-            .then(|| format!("socket:[{}]", fields[9]))
-    });
-    let files = fs::read_dir(format!("/proc/{pid}/fd")).unwrap().flatten();
-    let mut links = files.filter_map(|file| fs::read_link(file.path()).ok());
-    link.is_some_and(|link| links.any(|other| other.as_os_str() == link.as_str()))
+    let Ok(files) = fs::read_dir(format!("/proc/{pid}/fd")) else { return false };
+    let is_socket = |file: &fs::DirEntry| {
+        fs::read_link(file.path()).is_ok_and(|link| link.to_string_lossy().starts_with("socket:"))
+    };
+    files.flatten().filter(is_socket).any(|file| {
+        let descriptor = file.file_name().to_string_lossy().parse().unwrap();
+        duplicate_socket(pid, descriptor).is_some_and(|socket| {
+            socket.local_addr().ok() == Some(source) && socket.peer_addr().ok() == Some(target)
+        })
+    })
+}
+
+/// Returns `None` if process `pid` has exited, or has closed `descriptor`.
+fn duplicate_socket(pid: u32, descriptor: i32) -> Option<TcpStream> {
+    let result = pidfd_open(Pid::from_raw(pid as i32)?, PidfdFlags::empty())
+        .and_then(|pidfd| pidfd_getfd(pidfd, descriptor, PidfdGetfdFlags::empty()));
+    match result {
+        Ok(socket) => Some(socket.into()),
+        Err(Errno::SRCH | Errno::BADF) => None,
+        Err(error) => panic!("cannot duplicate descriptor={descriptor} of pid={pid}: {error}"),
+    }
 }
