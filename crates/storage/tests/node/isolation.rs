@@ -61,10 +61,14 @@ async fn start_capped_cluster(
     cluster
 }
 
-/// Returns the p99 of open-loop quiet reads, without the first fifth, while `noise` runs.
-async fn measure_quiet_p99(cluster: &TestCluster, noise: impl Future<Output: Sized>) -> Duration {
+/// Returns the latencies of `read_count` open-loop reads, round-robin over the quiet tenants, while `noise` runs.
+async fn measure_quiet_latencies(
+    cluster: &TestCluster,
+    read_count: u32,
+    noise: impl Future<Output: Sized>,
+) -> Vec<Duration> {
     let start = Instant::now();
-    let reads = (0..QUIET_READ_COUNT).map(async |index| {
+    let reads = (0..read_count).map(async |index| {
         let arrival_time = start + QUIET_READ_INTERVAL * index;
         time::sleep_until(arrival_time).await;
         let tenant_count = (QUIET_TENANTS.end - QUIET_TENANTS.start) as u32;
@@ -73,11 +77,20 @@ async fn measure_quiet_p99(cluster: &TestCluster, noise: impl Future<Output: Siz
         read_pages(cluster, tenant, page_number..page_number + 1).await.unwrap();
         arrival_time.elapsed()
     });
-    let mut latencies = tokio::select! {
-        biased;
-        latencies = join_all(reads) => latencies.split_at(latencies.len() / 5).1.to_vec(),
-        _ = noise => unreachable!("the noise does not end"),
-    };
+    tokio::select! {
+            biased;
+            latencies = join_all(reads) => latencies,
+            _ = noise => unreachable!("the noise does not end"),
+    }
+}
+
+/// Returns the p99 of open-loop quiet reads, without the first fifth, while `noise` runs.
+async fn measure_quiet_p99(cluster: &TestCluster, noise: impl Future<Output: Sized>) -> Duration {
+    let latencies = measure_quiet_latencies(cluster, QUIET_READ_COUNT, noise).await;
+    compute_p99(latencies[latencies.len() / 5..].to_vec())
+}
+
+fn compute_p99(mut latencies: Vec<Duration>) -> Duration {
     latencies.sort();
     latencies[latencies.len() * 99 / 100]
 }
@@ -115,6 +128,36 @@ fn keep_quiet_reads_fast_during_floods_of_large_and_small_reads() {
             });
         }
     }
+}
+
+/// An expected failure; see "Known issues" in README.md. The rate of bulk work drops only after quiet reads were
+/// slow, and a pause of 20 s lifts the limit again.
+#[test]
+#[should_panic(expected = "worst_p99=")]
+fn keep_every_quiet_tenants_p99_during_bursts_of_scans() {
+    run_simulation(1, async |simulation| {
+        let cluster = start_capped_cluster(&simulation, Isolation::Enabled, |_| ()).await;
+        for tenant in 0..20 {
+            load_pages(&cluster, tenant, 0..SEGMENT_PAGES).await;
+        }
+        cluster.call(0, &FlushEverything).await.unwrap();
+        let scans = join_all((0..20).map(async |tenant| {
+            let mut interval = time::interval(Duration::from_secs(25));
+            loop {
+                interval.tick().await;
+                for _ in 0..4 {
+                    read_pages(&cluster, tenant, 0..SEGMENT_PAGES).await.unwrap();
+                }
+            }
+        }));
+        let tenant_count = QUIET_TENANTS.count();
+        let latencies = measure_quiet_latencies(&cluster, 104 * tenant_count as u32, scans).await;
+        let compute_tenant_p99 = |index: usize| {
+            compute_p99(latencies[index..].iter().step_by(tenant_count).copied().collect())
+        };
+        let worst_p99 = (0..tenant_count).map(compute_tenant_p99).max().unwrap();
+        assert!(worst_p99 <= MAX_QUIET_P99, "worst_p99={worst_p99:?}");
+    });
 }
 
 #[test]
