@@ -39,22 +39,6 @@ impl Context {
         self.error.borrow_mut().get_or_insert(error);
     }
 
-    /// Suspends the running call while its statement has grown and SQL memory is short.
-    pub fn admit_growth(&self, added_bytes: usize) {
-        // The file is borrowed if a VFS callback allocates.
-        if let Ok(mut file) = self.file.try_borrow_mut()
-            && let Some(transaction) = &mut file.transaction
-        {
-            let heap_bytes = self.memory.get_allocated_bytes();
-            transaction.read_ahead.admission.admit_growth(
-                &self.scratch_space,
-                self.tenant_id,
-                heap_bytes,
-                added_bytes,
-            );
-        }
-    }
-
     /// Also releases the scan slot.
     pub fn release_lock(&self) {
         if let Some(transaction) = &mut self.file.borrow_mut().transaction {

@@ -315,8 +315,6 @@ pub(crate) fn yield_before_allocation(size_bytes: usize) -> SqlResult<()> {
         return Ok(());
     }
     frame.allocation_cost.set(0);
-    // SAFETY: by the contract of `run_call`.
-    unsafe { &*frame.context }.admit_growth(size_bytes);
     yield_if_due()
 }
 

@@ -42,7 +42,6 @@ mod session;
 mod spill_file;
 mod sql_text;
 mod statement;
-mod statement_admission;
 mod temporary_file;
 mod transfer;
 mod value;

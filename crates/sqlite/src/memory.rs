@@ -21,7 +21,7 @@ pub(crate) struct MemoryBudget {
     limiter: Arc<Limiter>,
     headroom_bytes: usize,
     max_account_bytes: usize,
-    max_bytes: usize,
+    max_uncontended_bytes: usize,
 }
 
 impl MemoryBudget {
@@ -36,12 +36,8 @@ impl MemoryBudget {
             limiter: Limiter::new(limit),
             headroom_bytes: max_tenant_bytes / 4,
             max_account_bytes,
-            max_bytes,
+            max_uncontended_bytes: max_bytes / 2,
         }
-    }
-
-    pub fn get_max_bytes(&self) -> usize {
-        self.max_bytes
     }
 
     pub fn create_permit(&self, tenant_id: TenantId) -> Permit {
@@ -54,15 +50,14 @@ impl MemoryBudget {
         permit.grow_leaving(size_bytes, self.headroom_bytes).is_ok().then_some(permit)
     }
 
-    /// Like [`Self::acquire_spare_bytes`], but only from the first half of the node's and the tenant's limits.
+    /// Like [`Self::acquire_spare_bytes`], but only from the first half of the node's memory.
     pub fn acquire_uncontended_bytes(
         &self,
         tenant_id: TenantId,
         size_bytes: usize,
     ) -> Option<Permit> {
-        let permit = self.create_permit(tenant_id);
-        let is_uncontended = permit.get_node_usage() + size_bytes <= self.max_bytes / 2
-            && permit.get_tenant_usage() + size_bytes <= self.max_bytes / 4;
+        let node_bytes = self.create_permit(tenant_id).get_node_usage() + size_bytes;
+        let is_uncontended = node_bytes <= self.max_uncontended_bytes;
         is_uncontended.then(|| self.acquire_spare_bytes(tenant_id, size_bytes))?
     }
 

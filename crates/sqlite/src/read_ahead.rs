@@ -10,9 +10,7 @@ use pagefork_client::Snapshot;
 use pagefork_types::{PageNumber, PageRange, Result};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::{
-    Permit, SqlResult, coroutine, spill_file::ScratchSpace, statement_admission::StatementAdmission,
-};
+use crate::{Permit, SqlResult, coroutine, scan_admission::ScanPermit, spill_file::ScratchSpace};
 
 /// A table's leaves alternate with those of its indexes, so a scan skips pages.
 const MAX_SCAN_STRIDE: PageNumber = 16;
@@ -22,7 +20,7 @@ const MIN_WINDOW_PAGES: PageNumber = 8;
 const TRACKED_RUN_COUNT: usize = 4;
 const MAX_WINDOW_PAGES: PageNumber = 256;
 const MAX_PREFETCH_DISTANCE: PageNumber = 4 * MAX_WINDOW_PAGES;
-/// A scan needs a permit to continue past this many pages.
+/// A scan needs a [`ScanPermit`] to continue past this many pages.
 const ADMISSION_DISTANCE: PageNumber = 32;
 
 pub(crate) struct ReadAhead {
@@ -34,7 +32,7 @@ pub(crate) struct ReadAhead {
     is_descending: bool,
     /// The page after which the first window began.
     start_page_number: PageNumber,
-    pub admission: StatementAdmission,
+    scan_permit: Option<ScanPermit>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,23 +54,22 @@ struct Window {
 
 impl ReadAhead {
     pub fn new(space: Arc<ScratchSpace>) -> Self {
-        let (runs, windows, admission) = Default::default();
-        Self { space, runs, windows, is_descending: false, start_page_number: 0, admission }
+        let (runs, windows) = Default::default();
+        Self { space, runs, windows, is_descending: false, start_page_number: 0, scan_permit: None }
     }
 
     /// Precedes a change of snapshot.
     pub fn clear(&mut self) {
         self.runs.clear();
-        self.admission = StatementAdmission::default();
+        self.scan_permit = None;
         self.windows.clear();
     }
 
     /// Ends a scan for which the tenant's other scans wait, because its transaction may now stay idle.
     pub fn finish_statement(&mut self) {
-        if self.admission.has_slot() {
+        if self.scan_permit.as_ref().is_some_and(ScanPermit::has_slot) {
             self.clear();
         }
-        self.admission.finish_statement();
     }
 
     /// Every call must pass the same `snapshot`.
@@ -125,8 +122,12 @@ impl ReadAhead {
         else {
             return Ok(None);
         };
-        if page_number.abs_diff(self.start_page_number) >= ADMISSION_DISTANCE {
-            self.admission.admit_scan(&self.space, snapshot.get_tenant_id());
+        if self.scan_permit.is_none()
+            && page_number.abs_diff(self.start_page_number) >= ADMISSION_DISTANCE
+        {
+            let ScratchSpace { scan_admission, memory_budget, .. } = &*self.space;
+            let admit_scan = scan_admission.admit_scan(memory_budget, snapshot.get_tenant_id());
+            self.scan_permit = Some(coroutine::block_on(admit_scan)?);
         }
         self.extend_windows(snapshot, page_number);
         if let Some(task) = self.windows[index].task.take()
@@ -172,7 +173,7 @@ impl ReadAhead {
         let covered_windows = self.windows.iter().filter(|window| window.memory_permit.is_none());
         let covered_bytes: usize =
             covered_windows.map(|window| window.range.len() * page_size).sum();
-        let reserved_bytes = self.admission.get_scan_bytes();
+        let reserved_bytes = self.scan_permit.as_ref().map_or(0, ScanPermit::get_reserved_bytes);
         let is_covered = covered_bytes + size_bytes <= reserved_bytes;
         let (budget, tenant_id) = (&self.space.memory_budget, snapshot.get_tenant_id());
         let memory_permit = match (is_covered, reserved_bytes) {

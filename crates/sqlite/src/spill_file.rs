@@ -33,8 +33,8 @@ impl ScratchSpace {
         let [file_limiter, disk_limiter] = [FILE_LIMIT, DISK_LIMIT].map(Limiter::new);
         Arc::new(Self {
             directory,
-            scan_admission: ScanAdmission::new(&memory_budget),
             memory_budget,
+            scan_admission: ScanAdmission::default(),
             file_limiter,
             disk_limiter,
         })

@@ -97,12 +97,6 @@ impl Session {
                 interrupt.run_until_requested(lookup).await??
             };
             let runner = &mut engine.0.stacks.create_runner().await?;
-            let (space, tenant_id) = (&*engine.0.scratch_space, self.branch.tenant_id);
-            if self.connection.is_none() && space.scan_admission.is_tenant_overloaded(tenant_id) {
-                let admission =
-                    space.scan_admission.admit_transaction(&space.memory_budget, tenant_id);
-                interrupt.run_until_requested(Box::pin(admission)).await??;
-            }
             let mut result =
                 self.attach_connection(runner, transaction, kind, is_description).await;
             if let Some(connection) = self.connection.as_mut().filter(|_| defers_foreign_keys) {

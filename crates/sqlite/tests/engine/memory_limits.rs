@@ -80,29 +80,3 @@ async fn release_the_scan_slot_between_the_reads_of_a_file_session() {
         _ = timeout => panic!("the second scan waits for the idle session"),
     }
 }
-
-#[tokio::test]
-async fn queue_sorts_that_together_exceed_the_memory_budget() {
-    let store = TestStore::start().await;
-    let script = format!("CREATE TABLE t(a); {}", format_bulk_insert(1500));
-    run_script(&mut store.open_session("main"), &script).await;
-    let engine = store.create_engine(|config| config.memory_budget_bytes = 128 << 20);
-    let sql = "SELECT count(*) FROM (SELECT a FROM t GROUP BY a)";
-    let mut sessions =
-        [(); 48].map(|()| engine.open_session(create_address("main"), Position::Head));
-    // Cached pages need no admission of a scan.
-    query(&mut sessions[0], sql).await;
-    for session in &mut sessions {
-        run_script(session, "BEGIN; SELECT length(a) FROM t LIMIT 1").await;
-    }
-    // A blocking task keeps the paused clock from advancing, so no wait times out.
-    tokio::time::pause();
-    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
-    tokio::task::spawn_blocking(move || receiver.recv_timeout(Duration::from_secs(300)));
-    let sorts = sessions.iter_mut().map(async |session| {
-        let result = query(session, sql).await;
-        run_script(session, "COMMIT").await;
-        result
-    });
-    assert_eq!(futures_util::future::join_all(sorts).await, ["1500"; 48]);
-}
