@@ -56,8 +56,8 @@ pub(crate) struct Connection {
     pub has_run_schema_change: bool,
     /// Since the last check for virtual tables, which only a compilation connects.
     has_compiled_sql: bool,
-    /// Whether SQLite has read a page count above zero since the last empty snapshot.
-    has_page_count: bool,
+    /// Whether SQLite's page count is above zero, if that is known.
+    has_page_count: Option<bool>,
     pub settings: PragmaSettings,
     /// Whether the last statement called its visitor.
     pub has_called_visitor: bool,
@@ -103,7 +103,7 @@ impl Connection {
             settings: PragmaSettings::default(),
             has_run_schema_change: false,
             has_compiled_sql: false,
-            has_page_count: false,
+            has_page_count: Some(false),
             has_called_visitor: false,
             reuse_count: 0,
             timeline_id: transaction.get_info().timeline.id,
@@ -147,6 +147,8 @@ impl Connection {
             return Err(SqlError::from_result_code(ffi::SQLITE_BUSY, message));
         }
         self.get_context().file.borrow_mut().transaction = Some(transaction);
+        // The connection may have written to its empty snapshot.
+        self.has_page_count.take_if(|has_pages| !*has_pages);
         if has_new_schema {
             // The schema cookie cannot show this change, because siblings can have equal cookies.
             self.engine_tag = None;
@@ -162,14 +164,14 @@ impl Connection {
     }
 
     /// SQLite decides whether a transaction began on an empty database by the page count of its previous
-    /// access. If that is zero, a rollback to the outermost savepoint writes a new, empty database.
+    /// access. If that is outdated, a rollback to the outermost savepoint empties the database, or undoes nothing.
     pub async fn load_page_count(&mut self, runner: &mut Runner<'_>) -> SqlResult<()> {
         let has_pages =
             self.get_transaction().is_some_and(|it| it.get_info().attributes.page_count > 0);
-        if has_pages && !self.has_page_count {
+        if self.has_page_count.take() != Some(has_pages) {
             Box::pin(self.query_integer(runner, "PRAGMA schema_version")).await?;
         }
-        self.has_page_count = has_pages;
+        self.has_page_count = Some(has_pages);
         Ok(())
     }
 

@@ -274,3 +274,17 @@ async fn keep_the_tables_after_a_rollback_to_the_outermost_savepoint() {
         assert_eq!(names, "t", "{early_script}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn roll_back_to_the_outermost_savepoint_after_a_reset_to_an_empty_database() {
+    let store = TestStore::start().await;
+    store.fork_branch("test", "main");
+    let session = &mut store.open_session("test");
+    run_script(session, "CREATE TEMP TABLE pin(a); CREATE TABLE t(a)").await;
+    store.fork_branch("test", "main");
+    let script = "SAVEPOINT s; PRAGMA user_version = 2; CREATE TABLE discarded(a); ROLLBACK TO s;
+        CREATE TABLE kept(a); RELEASE s";
+    run_script(session, script).await;
+    let names = query(&mut store.open_session("test"), "SELECT name FROM sqlite_schema").await;
+    assert_eq!(names, "kept");
+}
