@@ -16,6 +16,9 @@ use crate::{cluster::ClusterState, relay::is_reachable};
 
 /// Includes the TLS handshake of each hop.
 const RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(500);
+/// Replaces [`RELAYED_PING_TIMEOUT`] if the relays have responded only to a repeated ping.
+const SLOW_RELAYED_PING_TIMEOUT: Duration = Duration::from_millis(1500);
+const MAX_DIRECT_PING_RETRIES: usize = 2;
 /// A probe opens a connection for each route that it tries, and only a repeated probe reuses it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESULT_TTL: Duration = Duration::from_secs(1);
@@ -123,10 +126,24 @@ async fn search_routes(
             return routes;
         }
     }
+    // If no node has responded, the links may only be slow. A connection's setup continues after its ping times out.
+    // Callers that pass no `relays` repeat the whole search.
+    let mut timeout = RELAYED_PING_TIMEOUT;
+    for _ in 0..MAX_DIRECT_PING_RETRIES {
+        if relays.is_empty() || !frontier.is_empty() {
+            break;
+        }
+        let results = join_all(unreached_nodes.iter().map(|node| is_reachable(rpc, node))).await;
+        frontier
+            .extend(unreached_nodes.iter().zip(results).filter(|it| it.1).map(|it| it.0.clone()));
+        unreached_nodes.retain(|node| !frontier.contains(node));
+        timeout = SLOW_RELAYED_PING_TIMEOUT;
+    }
     while !frontier.is_empty() && unreached_nodes.iter().any(|node| targets.contains(node)) {
         let (nodes, relays) = (std::mem::take(&mut unreached_nodes), std::mem::take(&mut frontier));
         let results =
-            join_all(nodes.iter().map(|node| ping_through_relays(rpc, node, &relays))).await;
+            join_all(nodes.iter().map(|node| ping_through_relays(rpc, node, &relays, timeout)))
+                .await;
         for (node, result) in nodes.into_iter().zip(results) {
             let Some(address) = result else {
                 unreached_nodes.push(node);
@@ -142,11 +159,15 @@ async fn search_routes(
 }
 
 /// Returns the relayed address at which `target` responds first. `relays` must not be empty.
-async fn ping_through_relays(rpc: &RpcClient, target: &str, relays: &[String]) -> Option<String> {
+async fn ping_through_relays(
+    rpc: &RpcClient,
+    target: &str,
+    relays: &[String],
+    timeout: Duration,
+) -> Option<String> {
     let pings = relays.iter().map(|relay| {
         let address = format_relayed_address(target, relay);
-        async move { rpc.call(&address, &Ping, RELAYED_PING_TIMEOUT).await.map(|()| address) }
-            .boxed()
+        async move { rpc.call(&address, &Ping, timeout).await.map(|()| address) }.boxed()
     });
     select_ok(pings).await.ok().map(|(address, _)| address)
 }

@@ -9,10 +9,12 @@ use pagefork_node::start_controller_node;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, Ping, RemoveNode},
     directory::ResolveTenant,
+    record::Record,
+    tenant::{Engine, Principal},
 };
 use pagefork_rpc::{Router, RpcClient};
 use pagefork_simulated_platform::{Simulation, run_simulation};
-use pagefork_types::{ErrorCode, FoundingId};
+use pagefork_types::{ErrorCode, FoundingId, TenantId, TenantLayout};
 use tokio::time;
 
 use crate::{
@@ -303,4 +305,35 @@ fn connect_legacy_and_upgraded_nodes_only_through_a_controller() {
             assert!(client.has_foreign_peer("server:1"));
         });
     }
+}
+
+#[test]
+fn refuse_a_tenant_id_that_its_partition_has_with_another_creation_nonce() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let tenant = TestTenant::create(&cluster, 1).await;
+        let next_number = tenant.get_main_address().tenant_id.0 as u32 + 1;
+        let map = cluster.cluster.get_map();
+        let used_ids =
+            Vec::from_iter(map.partitions.iter().map(|it| TenantId::new(it.id, next_number)));
+        for &tenant_id in &used_ids {
+            let record = Record::CreateTenant {
+                engine: Engine::Sqlite,
+                layout: TenantLayout { page_size: 4096, pages_per_segment: 16 },
+                settings: Default::default(),
+                creation_nonce: 0,
+            };
+            tenant.client.append_record(tenant_id, Principal::Admin, record, None).await.unwrap();
+        }
+        let result = cluster.submit_request(&create_request(2, "bob")).await;
+        assert_eq!(result, Err(ErrorCode::Internal));
+        let result = cluster.submit_request(&ResolveTenant { name: "bob".to_owned() }).await;
+        assert_eq!(result, Err(ErrorCode::TenantNotFound));
+        let entry = cluster.submit_request(&create_request(3, "bob")).await.unwrap();
+        assert!(!used_ids.contains(&entry.id));
+        time::sleep(RECOVERY_TIMEOUT).await;
+        for tenant_id in used_ids {
+            assert!(cluster.is_live_in_partition(tenant_id).await);
+        }
+    });
 }

@@ -70,3 +70,25 @@ fn resume_writes_after_a_backlog_whose_snapshot_did_not_fit() {
         tenant.verify_pages().await;
     });
 }
+
+/// A known issue: a follower appends into its reserve, and then has no space for the snapshot that would trim its WAL.
+#[test]
+#[should_panic(expected = "the full follower does not complete the quorum")]
+fn expect_failure_follower_fills_its_disk_reserve() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_with_large_backlog_limit(&simulation).await;
+        let disk = cluster.log_nodes[0].host.get_disk();
+        disk.set_capacity(200 << 20);
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        for version in 0..440 {
+            tenant.write_pages(0..128, version).await.unwrap();
+        }
+        join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
+        time::sleep(3 * RECOVERY_TIMEOUT).await;
+
+        cluster.log_nodes[1].host.crash_process();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        tenant.open_head().await.expect("the full follower does not complete the quorum");
+    });
+}

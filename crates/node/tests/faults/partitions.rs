@@ -10,7 +10,7 @@ use pagefork_protocol::{
     lookup::{LockRequest, OpenSnapshot, TimelineEvent},
     tenant::Position,
 };
-use pagefork_simulated_platform::{Host, run_simulation};
+use pagefork_simulated_platform::{Host, Simulation, run_simulation};
 use pagefork_types::{Lsn, PartitionId};
 use tokio::time::{self, Instant};
 
@@ -348,4 +348,73 @@ fn move_leadership_off_a_node_while_it_is_cut_from_storage_nodes() {
             assert!(is_leader(&cluster, &tenant, node).await);
         });
     }
+}
+
+#[test]
+fn find_a_relayed_route_over_slow_links() {
+    for delay_ms in (10..=70).step_by(10) {
+        run_simulation(0, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let partition_id = get_partition_id(&TestTenant::create(&cluster, 1).await);
+            let target = TestNode::new(&simulation, NodeRole::Query, 1);
+            target.start_process().await.unwrap();
+            // The connections of earlier searches expire.
+            time::sleep(Duration::from_secs(10)).await;
+            cut_links(&simulation, &cluster.query_host, slice::from_ref(&target));
+            let delay = Duration::from_millis(delay_ms);
+            simulation.set_network_delay(delay..=delay);
+            let address = &target.config.descriptor.address;
+            let route = cluster.cluster.find_node_route(address.clone(), partition_id).await;
+            assert!(route.starts_with("Query1:1 via Log"), "delay_ms={delay_ms} route={route}");
+        });
+    }
+}
+
+fn cut_links(simulation: &Simulation, host: &Host, peers: &[TestNode]) {
+    let peer_hosts = Vec::from_iter(peers.iter().map(|peer| peer.host.clone()));
+    simulation.partition_network(slice::from_ref(host), &peer_hosts);
+}
+
+async fn assert_new_commit_is_readable(tenant: &mut TestTenant) {
+    time::sleep(RECOVERY_TIMEOUT).await;
+    tenant.write_pages(0..1, 2).await.unwrap();
+    let result = tenant.open_head().await.unwrap().read_page_uncached(0).await;
+    assert!(result.expect("the new commit is unreadable") == crate::tenant::generate_page(0, 2));
+}
+
+/// A known issue: a leader transfers leadership only to a voter that it reaches.
+#[test]
+#[should_panic(expected = "the new commit is unreadable")]
+fn expect_failure_leader_and_its_only_reachable_follower_lack_storage_links() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let leader = &find_preferred_leader(&cluster, &tenant).host;
+        let mut followers = cluster.log_nodes.clone();
+        followers.retain(|node| node.host.get_name() != leader.get_name());
+        cut_links(&simulation, leader, &followers[1..]);
+        cut_links(&simulation, leader, &cluster.storage_nodes);
+        cut_links(&simulation, &followers[0].host, &cluster.storage_nodes);
+        assert_new_commit_is_readable(&mut tenant).await;
+    });
+}
+
+/// A known issue: neither deliveries nor page reads are relayed.
+#[test]
+#[should_panic(expected = "the new commit is unreadable")]
+fn expect_failure_log_and_query_nodes_reach_different_storage_replicas() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        let leader = &find_preferred_leader(&cluster, &tenant).host;
+        // Each log node reaches two replicas. Only the followers reach the query node's.
+        for node in &cluster.log_nodes {
+            let index = usize::from(node.host.get_name() != leader.get_name());
+            cut_links(&simulation, &node.host, &cluster.storage_nodes[index..=index]);
+        }
+        cut_links(&simulation, &cluster.query_host, &cluster.storage_nodes[1..]);
+        assert_new_commit_is_readable(&mut tenant).await;
+    });
 }
