@@ -5,8 +5,8 @@
 
 **Cause.** `OP_Savepoint` keeps the savepoint and clears the autocommit flag after the failed commit has rolled back. The second `RELEASE` calls no method of the VFS.
 
-**Fix.** When a branch fails during a `RELEASE`, the extension installs a trace callback that interrupts each statement until the application runs
-`ROLLBACK` or `ROLLBACK TO`, or is in autocommit. An interrupted write rolls back by itself.
+**Fix.** When a branch fails during a `RELEASE`, the extension installs a trace callback that interrupts [each `RELEASE`, `COMMIT` and `END`](bug-writes-after-failed-release-autocommit.md) until the application runs
+`ROLLBACK` or `ROLLBACK TO`, or is in autocommit.
 
 | Option that lost | Reason |
 |---|---|

@@ -9,6 +9,6 @@ affected, because the extension reads the schema when it opens.
 **Fix.** If SQLite last saw the branch empty and it now has pages, the first write lock returns `SQLITE_SCHEMA`. SQLite repeats the statement, with the page count
 that it has read by then. Refusing the commit of a new header lost, because a later `CREATE TABLE` in the transaction hides it.
 
-**Cost.** In that state the legacy `sqlite3_prepare` and the backup API, which do not repeat, report `SQLITE_SCHEMA` once. That was not run.
+**Cost.** In that state the legacy `sqlite3_prepare`, which does not repeat, reports `SQLITE_SCHEMA` once. That was not run.
 
 **Test.** `drivers::keep_the_tables_of_a_branch_that_a_connection_last_saw_empty` in the extension tests. Its first case failed without the fix.

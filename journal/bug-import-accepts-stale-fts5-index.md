@@ -18,6 +18,7 @@ file or dump. A `PUT` rebuilds a table that stores its content, and otherwise na
 
 **Not detected,** by reading. A tokenizer of the application; `trigram` without `detail=full`, which cannot match the text; a contentless table; a content view that itself
 converts the number to text; and in a `PUT`, an FTS3 or FTS4 column whose first 1,000 such numbers are not stale.
+`import_accepts_stale_fts5_index.py` in `tests/known_issues` shows the contentless table, whose file has no values to compare.
 
 **Tests.** `refuse_only_stale_real_tokens_of_external_content` and `rebuild_stale_real_tokens_of_an_upload_with_stored_content` in
 `crates/cli/tests/transfer/full_text.rs`. Both failed without the fix.

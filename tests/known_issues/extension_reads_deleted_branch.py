@@ -1,4 +1,4 @@
-"""A transaction of the extension that has the write lock keeps reading a branch after its reset, deletion or purge.
+"""An open transaction of the extension keeps reading a branch after its reset, deletion or purge.
 
 15 s after the operation, the transaction reads a table that it has not read before. With --control, the transactions use Hrana.
 """
@@ -13,7 +13,7 @@ COMMANDS = {"reset": ["reset", "--source", "main"], "deleted": ["delete"], "purg
 
 
 def open_client(cluster: ProductionCluster, branch: str) -> Callable[[str], object]:
-    token = cluster.call_api("POST", "/v1/tenants/acme/tokens", {"access": "write", "branch": branch})["token"]
+    token = cluster.call_api("POST", "/v1/tenants/acme/tokens", {"access": "read", "branch": branch})["token"]
     if not IS_CONTROL:
         return cluster.open_extension(f"{cluster.url}/db/acme/{branch}/", token).execute_sql
     baton = None
@@ -38,7 +38,7 @@ def main() -> None:
             cluster.run_command("branch", "create", "acme", branch)
             cluster.execute_sql("acme", branch, "CREATE TABLE settings (value)", f"CREATE TABLE secrets AS {rows_sql}")
             execute_sql = clients[branch] = open_client(cluster, branch)
-            execute_sql("BEGIN IMMEDIATE")
+            execute_sql("BEGIN")
             assert "rows" in str(execute_sql("SELECT * FROM settings"))
             cluster.run_command("branch", command, "acme", branch, *options)
         time.sleep(15)

@@ -47,8 +47,8 @@ pub struct BranchFile {
     has_snapshot: bool,
     /// Whether SQLite has read or committed a first page since the file was opened or last empty.
     has_page_count: bool,
-    /// Whether SQLite began this transaction with a page count of 0, although the file has pages. If its
-    /// first access writes, `ROLLBACK TO` the outermost savepoint would delete all tables.
+    /// Whether SQLite began this transaction with a page count of 0 although the file has pages, or the reverse.
+    /// If its first access writes, `ROLLBACK TO` the outermost savepoint would delete all tables, or keep page 1.
     pub needs_statement_restart: bool,
     writer: Option<Writer>,
     /// By page number, for the roots of the indexes that the host's version of SQLite must not use.
@@ -166,7 +166,7 @@ impl BranchFile {
         self.cookie.needs_new_value |= is_new_file;
         self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
         self.has_page_count &= self.size_bytes > 0;
-        self.needs_statement_restart = !self.has_page_count && snapshot.size_bytes > 0;
+        self.needs_statement_restart = self.has_page_count != (snapshot.size_bytes > 0);
         (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
         (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
         Ok(())
@@ -258,7 +258,10 @@ impl BranchFile {
             let block = self.cache.get_block(index).expect("the window contains the block");
             buffer[buffer_range].copy_from_slice(&block[block_range]);
         }
-        self.has_page_count |= offset == 0 && length >= MIN_PAGE_BYTES;
+        // If the header has another page size, `lockBtree` unlocks and retries before it stores the page count.
+        self.has_page_count |= offset == 0
+            && length >= MIN_PAGE_BYTES
+            && length == u32::from_le_bytes([0, buffer[16], buffer[17], 0]) as usize;
         self.cookie.convert_from_stored(&mut buffer[..length], offset);
         Ok(length)
     }

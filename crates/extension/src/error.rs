@@ -25,15 +25,6 @@ impl FileError {
         }
     }
 
-    /// For a page read before any write. After `SQLITE_IOERR`, SQLite would end the transaction of a query,
-    /// and the application's next write would commit on the new timeline.
-    pub fn get_read_result_code(&self, default_code: c_int) -> c_int {
-        match self.code.as_str() {
-            "timeline_replaced" => ffi::SQLITE_INTERRUPT,
-            _ => self.get_result_code(default_code),
-        }
-    }
-
     /// Only after `SQLITE_FULL` or `SQLITE_IOERR` does the pager discard the pages that it has written.
     pub fn get_write_result_code(&self, default_code: c_int) -> c_int {
         match self.code.as_str() {

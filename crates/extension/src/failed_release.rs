@@ -15,8 +15,8 @@ use crate::{
     settings::watch_statements,
 };
 
-/// Called when a method of a branch fails. If the running statement is `RELEASE`, each later one gets
-/// `SQLITE_INTERRUPT` until the application rolls back.
+/// Called when a method of a branch fails. If the running statement is `RELEASE`, each later `RELEASE`, `COMMIT`
+/// and `END` gets `SQLITE_INTERRUPT` until the application rolls back. An interrupted write would enable autocommit.
 ///
 /// `database` must be open.
 pub unsafe fn abort_failed_release(database: *mut sqlite3) {
@@ -44,7 +44,12 @@ unsafe extern "C" fn interrupt_until_rollback(
         if (host.get_autocommit)(database) == 0
             && !starts_with_keyword(statement.cast(), "rollback")
         {
-            (host.interrupt)(database);
+            if ["release", "commit", "end"]
+                .iter()
+                .any(|it| starts_with_keyword(statement.cast(), it))
+            {
+                (host.interrupt)(database);
+            }
         } else if let Some(trace) = host.trace {
             trace(database, 0, interrupt_until_rollback, ptr::null_mut());
             watch_statements(database, true);

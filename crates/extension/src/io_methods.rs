@@ -153,7 +153,7 @@ unsafe extern "C" fn read_file(
     };
     // SAFETY: SQLite passes an open file.
     let get_result_code = match unsafe { &(*file.cast::<OpenFile>()).content } {
-        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_read_result_code,
+        FileContent::Branch(branch) if !branch.has_changes() => FileError::get_result_code,
         _ => FileError::get_write_result_code,
     };
     // SAFETY: SQLite passes an open file.
@@ -222,6 +222,10 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     let open_file: &mut OpenFile = unsafe { &mut *file.cast() };
     let blocked_statements = open_file.blocked_statements.take();
     let (database, is_attached) = (open_file.get_database(), open_file.is_attached);
+    let caller = database.as_ref().ok().copied();
+    // SAFETY: the connection is open.
+    let has_active_statement =
+        || caller.is_none_or(|it| unsafe { !get_host().list_active_statements(it).is_empty() });
     // SAFETY: the connection is open. The pragmas call the file's methods, so it is not borrowed yet.
     let attachment_result = unsafe {
         match database {
@@ -249,7 +253,12 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
             match level {
                 ffi::SQLITE_LOCK_SHARED => branch.begin_read().map(|()| ffi::SQLITE_OK),
                 // SQLite then repeats the statement, with the page count that it has now read.
-                _ if std::mem::take(&mut branch.needs_statement_restart) => Ok(ffi::SQLITE_SCHEMA),
+                // The backup API, which locks without a statement, has no savepoint and no retry.
+                _ if std::mem::take(&mut branch.needs_statement_restart)
+                    && has_active_statement() =>
+                {
+                    Ok(ffi::SQLITE_SCHEMA)
+                }
                 _ if branch.begin_write()? => Ok(ffi::SQLITE_OK),
                 _ => Ok(ffi::SQLITE_BUSY),
             }

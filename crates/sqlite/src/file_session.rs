@@ -21,7 +21,7 @@ use pagefork_types::{
     sqlite_header::{HEADER_BYTES, SCHEMA_COOKIE, SqliteHeader},
 };
 use rusqlite::ffi;
-use tokio::time::{self, Instant};
+use tokio::time;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{
@@ -44,9 +44,6 @@ const LOCK_WAIT_DURATION: Duration = Duration::from_millis(25);
 const LOCK_QUEUE_TIMEOUT: Duration = Duration::from_secs(600);
 /// The B-tree of a corrupt schema can have an almost endless scan. The extension waits no longer than this.
 const SCHEMA_READ_TIMEOUT: Duration = Duration::from_secs(120);
-/// The least time between two lookups of a read transaction's branch.
-const VALIDATION_INTERVAL: Duration = Duration::from_secs(1);
-const VALIDATION_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_CHANGED_RANGES: usize = 4096;
 /// Of the header field in which each commit stores the version of its SQLite.
 const VERSION_NUMBER_OFFSET: usize = 96;
@@ -66,8 +63,6 @@ pub struct FileSession {
     position: Position,
     context: ContextPointer,
     transaction: Option<Transaction>,
-    /// When the last lookup of the transaction's branch ended.
-    validated_at: Instant,
     /// Outlives the transaction that got `Busy`.
     lock_request: Option<LockRequest>,
     /// The position whose bytes the client may have cached.
@@ -97,7 +92,6 @@ impl SqliteEngine {
             branch: Arc::new(branch),
             position,
             transaction: None,
-            validated_at: Instant::now(),
             lock_request: None,
             client_position: None,
             write_error: None,
@@ -175,7 +169,6 @@ impl FileSession {
     async fn begin_transaction(&mut self) -> SqlResult<FileResponse> {
         (self.transaction, self.write_error) = (None, None);
         let snapshot = self.engine.0.client.open_snapshot(&self.branch, self.position).await?;
-        self.validated_at = Instant::now();
         check_engine(&snapshot)?;
         let info = *snapshot.get_info();
         let page_size = u64::from(info.layout.page_size);
@@ -295,7 +288,6 @@ impl FileSession {
         if length > MAX_READ_BYTES {
             return Err(error!(TooLarge, "length={length} exceeds {MAX_READ_BYTES}").into());
         }
-        self.validate_branch().await?;
         self.run_call(move |transaction| {
             let mut bytes = vec![0; length as usize];
             let available_bytes = transaction.get_size_bytes().saturating_sub(offset);
@@ -304,27 +296,6 @@ impl FileSession {
             Ok(FileResponse::Data(bytes.into()))
         })
         .await
-    }
-
-    /// Fails if the branch of a transaction without write access has been reset or deleted. The snapshot
-    /// is correct in any case, so an unanswered lookup does not fail the read.
-    async fn validate_branch(&mut self) -> SqlResult<()> {
-        let transaction = self.get_transaction()?;
-        let (info, is_writer) = (*transaction.get_info(), transaction.write_access.is_some());
-        if is_writer
-            || self.position != Position::Head
-            || self.validated_at.elapsed() < VALIDATION_INTERVAL
-        {
-            return Ok(());
-        }
-        let lookup = self.engine.0.client.open_same_branch(&self.branch, &info);
-        if let Ok(Err(error)) = time::timeout(VALIDATION_TIMEOUT, lookup).await
-            && matches!(error.code, ErrorCode::TimelineReplaced | ErrorCode::PositionNotRetained)
-        {
-            return Err(error!(TimelineReplaced, "{}", error.message).into());
-        }
-        self.validated_at = Instant::now();
-        Ok(())
     }
 
     async fn lock_branch(&mut self) -> SqlResult<FileResponse> {

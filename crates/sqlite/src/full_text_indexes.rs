@@ -22,7 +22,16 @@ pub enum FullTextModule {
 
 /// Returns queries that select a row if it matches the 15 digits of a real number in `column`, and not
 /// its current text. Use the first that succeeds: FTS5's `detail` option disables some `MATCH` syntax.
-pub fn format_stale_row_queries(module: FullTextModule, table: &str, column: &str) -> Vec<String> {
+/// Returns none if `table_sql`, which creates `table`, excludes `column` from the index.
+pub fn format_stale_row_queries(
+    module: FullTextModule,
+    table: &str,
+    table_sql: &str,
+    column: &str,
+) -> Vec<String> {
+    if is_unindexed_column(module, table_sql, column) {
+        return Vec::new();
+    }
     let (table, column) = (quote_identifier(table), quote_identifier(column));
     let format_query = |format_pattern: &dyn Fn(&str) -> String, row_limit: i32| {
         let [old_match, new_match] = ["candidate.old_text", "candidate.new_text"].map(|text| {
@@ -58,19 +67,35 @@ pub fn format_stale_row_queries(module: FullTextModule, table: &str, column: &st
     }
 }
 
+fn is_unindexed_column(module: FullTextModule, table_sql: &str, column: &str) -> bool {
+    let tokens = Vec::from_iter(Tokens(table_sql));
+    tokens.split(|token| is_any(token, &["(", ",", ")"])).any(|argument| {
+        let (option, expected_option, name) = match (module, argument) {
+            (FullTextModule::Fts4, [option, "=", name @ ..]) => (option, "notindexed", name),
+            (FullTextModule::Fts5, [name @ .., option]) => (option, "unindexed", name),
+            _ => return false,
+        };
+        unquote_name(option.to_string()).eq_ignore_ascii_case(expected_option)
+            && unquote_name(name.concat()).eq_ignore_ascii_case(column)
+    })
+}
+
 /// Returns the value of the `content` option in `sql`, which creates an FTS4 table.
 pub fn parse_content_option(sql: &str) -> Option<String> {
     let mut tokens = Tokens(sql);
     while !(is_any(tokens.next()?, &["content"]) && tokens.accept(&["="])) {}
     // `Tokens` splits a quoted name at each doubled quote.
-    let value = String::from_iter(tokens.take_while(|token| !is_any(token, &[",", ")"])));
-    Some(match value.as_bytes() {
+    Some(unquote_name(tokens.take_while(|token| !is_any(token, &[",", ")"])).collect()))
+}
+
+fn unquote_name(value: String) -> String {
+    match value.as_bytes() {
         [b'\'', .., b'\''] | [b'"', .., b'"'] | [b'`', .., b'`'] | [b'[', .., b']'] => {
             let (name, quote) = value[1..].split_at(value.len() - 2);
             name.replace(&quote.repeat(2), quote)
         }
         _ => value,
-    })
+    }
 }
 
 pub fn quote_identifier(name: &str) -> String {

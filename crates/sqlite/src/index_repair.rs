@@ -88,10 +88,13 @@ async fn has_stale_tokens(
     module: FullTextModule,
     table: &str,
 ) -> SqlResult<bool> {
-    let column_query =
-        format!("SELECT name FROM pragma_table_info('{}')", table.replace('\'', "''"));
+    let name = table.replace('\'', "''");
+    let sql_query =
+        format!("SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = '{name}'");
+    let table_sql = query_texts(session, &sql_query).await?.concat();
+    let column_query = format!("SELECT name FROM pragma_table_info('{name}')");
     for column in query_texts(session, &column_query).await? {
-        for sql in format_stale_row_queries(module, table, &column) {
+        for sql in format_stale_row_queries(module, table, &table_sql, &column) {
             match try_query_texts(session, &sql).await? {
                 Some(rows) if rows.is_empty() => break,
                 Some(_) => return Ok(true),

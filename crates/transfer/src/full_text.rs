@@ -12,10 +12,11 @@ use crate::integrity::{is_corruption, is_sql_error};
 /// tokenizer or a function of the application.
 pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<String>> {
     for table in query_texts(connection, FTS5_TABLE_QUERY, [])? {
+        let table_sql = read_table_sql(connection, &table)?;
         let sql = "SELECT name FROM pragma_table_info(?, 'main')";
         for column in ignore_sql_error(query_texts(connection, sql, [&table]))?.unwrap_or_default()
         {
-            for sql in format_stale_row_queries(FullTextModule::Fts5, &table, &column) {
+            for sql in format_stale_row_queries(FullTextModule::Fts5, &table, &table_sql, &column) {
                 match ignore_sql_error(query_texts(connection, &sql, []))? {
                     Some(rows) if rows.is_empty() => break,
                     Some(_) => return Ok(Some(table)),
@@ -31,8 +32,7 @@ pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<St
 ///
 /// SQLite checks a copy of the index in `temp`, beside a copy of only those rows.
 pub(crate) fn is_intact_partial_index(connection: &Connection, table: &str) -> Result<bool> {
-    let sql = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
-    let sql = query_texts(connection, sql, [table])?.concat();
+    let sql = read_table_sql(connection, table)?;
     // SQLite stores this prefix in normalized form.
     let (Some(definition), Some(content_table)) =
         (sql.strip_prefix("CREATE VIRTUAL TABLE "), parse_content_option(&sql))
@@ -69,6 +69,11 @@ pub(crate) fn is_intact_partial_index(connection: &Connection, table: &str) -> R
             Ok(result.is_ok())
         }
     }
+}
+
+fn read_table_sql(connection: &Connection, table: &str) -> Result<String> {
+    let sql = "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ?";
+    Ok(query_texts(connection, sql, [table])?.concat())
 }
 
 fn query_texts(connection: &Connection, sql: &str, arguments: impl Params) -> Result<Vec<String>> {

@@ -179,6 +179,21 @@ async fn keep_the_tables_of_a_branch_that_a_connection_last_saw_empty() {
 }
 
 #[tokio::test]
+async fn roll_back_savepoint_after_reset() {
+    run_python_scenario("roll_back_savepoint_after_reset").await;
+}
+
+#[tokio::test]
+async fn roll_back_savepoint_after_page_size_change() {
+    run_python_scenario("roll_back_savepoint_after_page_size_change").await;
+}
+
+#[tokio::test]
+async fn restore_backup_after_empty_read() {
+    run_python_scenario("restore_backup_after_empty_read").await;
+}
+
+#[tokio::test]
 async fn report_refusals() {
     run_python_scenario("report_refusals").await;
 }

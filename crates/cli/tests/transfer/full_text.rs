@@ -64,6 +64,21 @@ async fn refuse_only_stale_real_tokens_of_external_content() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn ignore_real_numbers_in_unindexed_columns() {
+    let fixture = Fixture::start().await;
+    let sql = r#"UPDATE "it's" SET name = 'cable 3.3 m', rating = 1.1 * 3;
+        INSERT INTO search (search) VALUES ('rebuild');"#;
+    for (name, module) in [
+        ("column", r#"fts5(name, "rating" UNINDEXED, detail=column, content="it's")"#),
+        ("none", r#"fts5(detail=none, content="it's", name, rating unindexed)"#),
+        ("fts4", r#"fts4(name, rating, notindexed=RATING, content="it's")"#),
+    ] {
+        create_sources(&fixture, name, module, "rating", sql);
+        assert_eq!(import_sources(&fixture, name).await, [Ok(()), Ok(()), Ok(())], "{name}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn import_an_fts5_index_that_lags_its_external_content() {
     let fixture = Fixture::start().await;
     let update_sql = r#"UPDATE "it's" SET name = 'chair', rating = rating / 7;"#;
