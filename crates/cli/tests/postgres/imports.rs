@@ -115,7 +115,10 @@ pub async fn match_psql(major_version: u8) -> TestResult {
 
 /// Each script leaves its outcome in the table `results`.
 pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
-    const SCRIPTS: [&[u8]; 17] = [
+    const SCRIPTS: [&[u8]; 18] = [
+        b"SET client_encoding = 'LATIN1'; ALTER TABLE results RENAME value TO encoding;
+        COPY results /* \xfc */ FROM stdin (ENCODING utf8);\n\xc3\xa4\n\\.\n
+        COPY results /* \xfc */ FROM stdin (FORMAT csv, FORCE_NULL (encoding));\n\xe4\n\\.\n",
         b"SET client_encoding = 'LATIN1'; ALTER TABLE results RENAME value TO gr\xfcn;
         COPY results (gr\xfcn) FROM stdin (ENCODING 'UTF8');\n\xc3\xa4\n\\.\n",
         b"SET client_encoding = 'LATIN1';

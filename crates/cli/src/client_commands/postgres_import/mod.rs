@@ -218,8 +218,12 @@ async fn prepare_statement(client: &Client, sql: &str) -> Result<Statement> {
 fn add_encoding_option(copy_sql: &str, encoding: &str) -> String {
     let sql = copy_sql.trim_end_matches(';').trim_end();
     let options = list_tokens(sql).skip_while(|token| !token.eq_ignore_ascii_case("stdin"));
-    if (Vec::from_iter(options).windows(2))
-        .any(|pair| pair[0].eq_ignore_ascii_case("encoding") && pair[1].starts_with('\''))
+    let options = Vec::from_iter(options.take_while(|token| !token.eq_ignore_ascii_case("where")));
+    // Only a parenthesized option list accepts a value that is not a string literal.
+    let is_value = |token: &str| {
+        token.starts_with('\'') || (options.ends_with(&[")"]) && !matches!(token, "," | ")"))
+    };
+    if options.windows(2).any(|pair| pair[0].eq_ignore_ascii_case("encoding") && is_value(pair[1]))
     {
         return copy_sql.to_owned();
     }
