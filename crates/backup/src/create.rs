@@ -144,12 +144,17 @@ pub async fn create_backup(
         }
         let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
+        let deleted_tenant_ids = match selection.is_empty() {
+            true => job.list_deleted_tenants(&tenants).await?,
+            false => Default::default(),
+        };
         lock.check_validity()?;
         let root = Root {
             created_at: pass.start_time,
             selection,
             tenants,
             map_version: Some(pass.map_version),
+            deleted_tenant_ids,
         };
         Ok((repository.write_root(pass.backup_number, &root).await?, root.tenants.len()))
     });

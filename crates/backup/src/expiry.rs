@@ -3,7 +3,7 @@
 //! A backup's number is no evidence that it holds an older one's data: it may come from a replacement
 //! cluster that is partly restored, from another tenant with the same name, or from after a forced recovery.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::SystemTime};
 
 use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -12,7 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     Repository,
-    format::{Manifest, ROOT_DIRECTORY, Root},
+    format::{Manifest, ROOT_DIRECTORY, Root, TenantKey},
     repository::ignore_damage,
     tree::find_timeline,
     verify_backup,
@@ -47,7 +47,8 @@ pub async fn list_expired_backups(
     let recent_ids = list_recent_ids(repository).await?;
     let mut grace_ids = FxHashSet::default();
     let mut newer_by_selection = BTreeMap::<_, (FxHashSet<_>, Option<String>)>::new();
-    'backups: for id in repository.list_backup_ids().await? {
+    let mut last_superseded_roots = BTreeMap::new();
+    for id in repository.list_backup_ids().await? {
         let root = repository.read_root(&id).await?;
         let (newer_keys, successor_id) =
             newer_by_selection.entry(root.selection.clone()).or_default();
@@ -58,26 +59,24 @@ pub async fn list_expired_backups(
             .filter(|id| newer_keys.len() > newer_count && recent_ids.contains(id));
         let kept_backups = kept_by_selection.entry(root.selection.clone()).or_default();
         if kept_backups.len() >= kept_count {
-            for (kept_id, kept_root) in &*kept_backups {
-                let describe_failure = || {
-                    format!("nothing was deleted, because the newer backup {kept_id} is not intact")
-                };
-                if is_superseded(repository, &root, kept_root)
-                    .await
-                    .with_context(describe_failure)?
-                {
-                    if verified_ids.insert(kept_id.clone()) {
-                        verify_backup(repository, Some(kept_id), &[])
-                            .await
-                            .with_context(describe_failure)?;
-                    }
-                    if let Some(omitting_id) = omitting_id {
-                        // Both stay, because the newer one dates the deletion.
-                        grace_ids.extend([id.clone(), omitting_id]);
-                    }
-                    expired.superseded_ids.push(id);
-                    continue 'backups;
+            // A pin history is bounded, so only an intermediate backup may show the continuation.
+            let is_expired =
+                has_intact_successor(repository, &root, kept_backups, &mut verified_ids).await?
+                    || match last_superseded_roots.get(&root.selection) {
+                        Some(newer) => {
+                            ignore_damage(is_superseded(repository, &root, newer, true).await)?
+                                == Some(true)
+                        }
+                        None => false,
+                    };
+            if is_expired {
+                if let Some(omitting_id) = omitting_id {
+                    // Both stay, because the newer one dates the deletion.
+                    grace_ids.extend([id.clone(), omitting_id]);
                 }
+                expired.superseded_ids.push(id);
+                last_superseded_roots.insert(root.selection.clone(), root);
+                continue;
             }
             expired.retained_ids.push(id.clone());
         }
@@ -88,10 +87,34 @@ pub async fn list_expired_backups(
     Ok(expired)
 }
 
+/// Returns whether one of `kept_backups` supersedes `root`. Fails if that backup is damaged.
+async fn has_intact_successor(
+    repository: &Arc<Repository>,
+    root: &Root,
+    kept_backups: &[(String, Root)],
+    verified_ids: &mut FxHashSet<String>,
+) -> Result<bool> {
+    for (kept_id, kept_root) in kept_backups {
+        let describe_failure =
+            || format!("nothing was deleted, because the newer backup {kept_id} is not intact");
+        if is_superseded(repository, root, kept_root, false).await.with_context(describe_failure)? {
+            if verified_ids.insert(kept_id.clone()) {
+                verify_backup(repository, Some(kept_id), &[])
+                    .await
+                    .with_context(describe_failure)?;
+            }
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
 /// Returns the backups that were published within the grace period before the latest, by the store's clock.
 async fn list_recent_ids(repository: &Repository) -> Result<FxHashSet<String>> {
     let roots = repository.list_directory(ROOT_DIRECTORY).await?;
     let latest_time = roots.iter().map(|root| root.last_modified).max().unwrap_or_default();
+    // A root with a future modification time must not end the grace period.
+    let latest_time = latest_time.min(SystemTime::now().into());
     Ok((roots.iter())
         .filter(|root| (latest_time - root.last_modified).num_hours() < DELETED_TENANT_GRACE_HOURS)
         .filter_map(|root| root.location.filename().map(str::to_owned))
@@ -112,15 +135,20 @@ fn is_tenant_continued(older: &Manifest, newer: &Manifest) -> bool {
         .filter(|timeline| timeline.branch.is_some())
         .filter_map(|timeline| find_timeline(&newer.description, timeline.link.id))
         .any(|timeline| timeline.branch.is_some());
-    newer.description.pin_history.contains_history(&older.description.pin_history) != Some(false)
+    newer.description.pin_history.continues_history(&older.description.pin_history)
         && older.lsn <= newer.lsn
         && (newer.lsn < MIN_RECOVERED_LSN || has_common_live_timeline)
 }
 
 /// Returns whether each tenant of `older` is continued in `newer`, or was deleted by a user. A common
-/// tenant shows that both come from one cluster, whose directory drops a tenant only by a deletion or by a
-/// forced recovery.
-async fn is_superseded(repository: &Repository, older: &Root, newer: &Root) -> Result<bool> {
+/// tenant shows that both come from one cluster. With `is_newer_expired`, the manifests of `newer` must be
+/// readable, because a damaged one counts as continued without evidence.
+async fn is_superseded(
+    repository: &Repository,
+    older: &Root,
+    newer: &Root,
+    is_newer_expired: bool,
+) -> Result<bool> {
     let newer_entries: FxHashMap<_, _> =
         newer.tenants.iter().map(|entry| (entry.key, entry)).collect();
     let pairs: Vec<_> = (older.tenants.iter())
@@ -129,14 +157,18 @@ async fn is_superseded(repository: &Repository, older: &Root, newer: &Root) -> R
     if pairs.is_empty() {
         return Ok(older.tenants.is_empty());
     }
-    let are_omissions_deletions = (newer.map_version)
+    let is_directory_intact = (newer.map_version)
         .is_some_and(|version| is_directory_continued(older.map_version.unwrap_or(0), version));
-    if pairs.len() < older.tenants.len() && !are_omissions_deletions {
+    let is_lost = |key: TenantKey| {
+        let is_deleted = is_directory_intact && newer.deleted_tenant_ids.contains(&key.id);
+        !is_deleted && !newer_entries.contains_key(&key)
+    };
+    if older.tenants.iter().any(|entry| is_lost(entry.key)) {
         return Ok(false);
     }
     stream::iter(pairs)
         .map(async |(older, newer)| {
-            if older.fingerprint == newer.fingerprint {
+            if older.fingerprint == newer.fingerprint && !is_newer_expired {
                 return Ok(true);
             }
             let newer_manifest = repository.read_manifest(newer).await?;

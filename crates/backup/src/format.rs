@@ -1,5 +1,5 @@
-//! The stored format, version 3. Version 2 lacks the last two fields of [`TenantDescription`], and
-//! version 1 also [`Root::map_version`].
+//! The stored format, version 4. Version 3 lacks [`Root::deleted_tenant_ids`], version 2 also the last two
+//! fields of [`TenantDescription`], and version 1 also [`Root::map_version`].
 //!
 //! | Path | Content |
 //! |---|---|
@@ -13,7 +13,10 @@
 //! its value in `pagefork_types::codec` as a size-prefixed LZ4 block, and a little-endian CRC-64/NVME
 //! of its path and the preceding bytes. A block's CRC-64/NVME is in its [`BlockLocation`].
 
-use std::{collections::BTreeMap, fmt};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
 
 use anyhow::{Context, Result, ensure};
 use crc_fast::{CrcAlgorithm::Crc64Nvme, Digest};
@@ -25,7 +28,7 @@ use pagefork_types::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 const MAGIC: &[u8; 8] = b"PFBACKUP";
-const FORMAT_VERSION: u32 = 3;
+const FORMAT_VERSION: u32 = 4;
 
 pub const ROOT_DIRECTORY: &str = "backups";
 pub const TENANT_DIRECTORY: &str = "tenants";
@@ -99,6 +102,9 @@ pub struct Root {
     /// The response to `GetMapVersion` when the tenants were listed.
     #[serde(deserialize_with = "codec::deserialize_since::<2, _, _>")]
     pub map_version: Option<u64>,
+    /// The tenants of the location's earlier backups whose deletion the log confirmed.
+    #[serde(deserialize_with = "codec::deserialize_since::<4, _, _>")]
+    pub deleted_tenant_ids: BTreeSet<TenantId>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

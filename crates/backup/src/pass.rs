@@ -1,10 +1,13 @@
 //! Selects the tenants that one pass of `create` copies, and the number that orders its backup.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
-use pagefork_protocol::backup::{GetMapVersion, RestoreSource, SummarizeTenants, TenantSummary};
-use pagefork_types::Timestamp;
+use futures_util::{StreamExt, TryStreamExt, stream};
+use pagefork_protocol::backup::{
+    GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantSummary,
+};
+use pagefork_types::{TenantId, Timestamp};
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
 
@@ -12,6 +15,7 @@ use crate::{
     cluster::{has_error_code, send_first_request, send_read},
     create::BackupJob,
     expiry::is_directory_continued,
+    format::TenantEntry,
     repository::ignore_damage,
 };
 
@@ -19,6 +23,7 @@ use crate::{
 /// deleted or undeleted.
 const TENANT_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 const TENANT_POLL_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_REQUESTS: usize = 16;
 
 pub(crate) struct Pass {
     /// Exceeds the number of each backup that was complete before the tenants were listed.
@@ -73,6 +78,34 @@ impl BackupJob {
         // An empty replacement cluster must not make the newest backup an empty one.
         ensure!(!summaries.is_empty(), "the cluster has no tenant to back up");
         Ok(Pass { backup_number, start_time, map_version, summaries })
+    }
+
+    /// Returns the deleted ones among the tenants that earlier backups of the cluster have and `entries` lack.
+    pub async fn list_deleted_tenants(
+        &self,
+        entries: &[TenantEntry],
+    ) -> Result<BTreeSet<TenantId>> {
+        let mut omitted_ids = BTreeSet::new();
+        for id in self.repository.list_backup_ids().await? {
+            // `--full` must work beside any root. The tenants of an unread one do not count as deleted.
+            if let Ok(root) = self.repository.read_root(&id).await
+                && root.selection.is_empty()
+            {
+                omitted_ids.extend(root.tenants.iter().map(|tenant| tenant.key.id));
+            }
+        }
+        for entry in entries {
+            omitted_ids.remove(&entry.key.id);
+        }
+        stream::iter(omitted_ids)
+            .map(|tenant_id| async move {
+                let is_deleted = send_read(&self.client, &IsTenantDeleted { tenant_id }).await?;
+                Ok(is_deleted.then_some(tenant_id))
+            })
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .try_filter_map(|tenant_id| std::future::ready(Ok(tenant_id)))
+            .try_collect()
+            .await
     }
 
     /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a

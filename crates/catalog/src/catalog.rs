@@ -197,7 +197,9 @@ impl Catalog {
             record => ensure!(
                 record.get_pages().is_none() || self.get_backlog_share(tenant_id) < 1.0,
                 QuotaExceeded,
-                "storage nodes have not caught up with the tenant's earlier writes; retry later"
+                "storage nodes have not caught up: the log's backlog is full of writes that too few storage \
+                 replicas have flushed, because storage nodes are down, unreachable or slow. No quota \
+                 setting causes this; retry later, and check `pagefork cluster status`"
             ),
         }
         self.modify_tenant(tenant_id, effects, |tenant, context| {
@@ -300,6 +302,12 @@ impl Catalog {
 
     pub fn is_purged(&self, tenant_id: TenantId) -> bool {
         self.purged_tenants.contains(&tenant_id)
+    }
+
+    /// Returns whether the tenant is restorable or purged.
+    pub fn is_deleted(&self, tenant_id: TenantId) -> bool {
+        self.is_purged(tenant_id)
+            || self.get_tenant(tenant_id).is_some_and(|tenant| tenant.lifecycle != Lifecycle::Live)
     }
 
     /// Returns a live or restorable tenant.

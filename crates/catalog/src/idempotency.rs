@@ -37,7 +37,8 @@ pub(crate) struct OutcomeStore {
     size_bytes: u64,
     /// Indexed by [`ReserveKind`].
     reserves: [Reserve; 2],
-    /// The expiry time of each pair of a tenant and its predecessor.
+    /// The expiry time of each pair of a tenant and its predecessor. A tenant that is paired with itself has
+    /// unknown predecessors.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     predecessors: OrdMap<(TenantId, TenantId), Timestamp>,
     predecessor_expiries: OrdSet<(Timestamp, (TenantId, TenantId))>,
@@ -213,10 +214,23 @@ impl Catalog {
         let predecessor_ids = (request.tenant_ids.iter().take(1))
             .flat_map(|&id| store.predecessors.range((id, TenantId(0))..=(id, TenantId(u64::MAX))))
             .map(|(&(_, predecessor_id), _)| predecessor_id);
+        let (own_ids, predecessor_ids): (Vec<_>, _) =
+            predecessor_ids.partition(|id| request.tenant_ids.first() == Some(id));
         Ok(OutcomeLookup {
             outcome: outcome.transpose()?,
-            predecessor_ids: predecessor_ids.collect(),
+            predecessor_ids,
+            has_unknown_predecessors: !own_ids.is_empty(),
         })
+    }
+
+    /// Before `RulesVersion::V3`, a creation or undelete recorded no predecessors.
+    pub(crate) fn mark_unknown_predecessors(&mut self) {
+        let now = self.get_time();
+        for (&tenant_id, tenant) in &self.tenants {
+            if tenant.created_at + IDEMPOTENCY_WINDOW > now || tenant.directory_version > 0 {
+                self.outcomes.add_predecessor((tenant_id, tenant_id), now);
+            }
+        }
     }
 
     /// Takes over the outcomes that the tenants kept before `RulesVersion::V3`.

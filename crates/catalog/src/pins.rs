@@ -25,6 +25,8 @@ use crate::{
 };
 
 const MAX_PIN_COUNT: usize = 16;
+const MAX_PIN_HISTORY_TERMS: usize = 512;
+const MAX_V3_PIN_HISTORY_TERMS: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Pin {
@@ -110,7 +112,11 @@ impl Tenant {
                 "{MAX_PIN_COUNT} backups of the tenant are running, or ended within {PIN_DURATION:?}"
             );
             if let PinAction::CreateInTerm { term_nonce } = action {
-                self.pin_history.add_pin(term_nonce, self.last_lsn);
+                let max_term_count = match context.rules_version >= RulesVersion::V4 {
+                    true => MAX_PIN_HISTORY_TERMS,
+                    false => MAX_V3_PIN_HISTORY_TERMS,
+                };
+                self.pin_history.add_pin(term_nonce, self.last_lsn, max_term_count);
             }
             self.create_pin()
         } else {

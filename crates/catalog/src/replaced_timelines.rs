@@ -2,7 +2,10 @@
 //!
 //! Invariant: each stays restorable for the retention period, or until its branch is purged.
 
-use std::collections::BTreeSet;
+use std::{
+    cell::OnceCell,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use arcstr::ArcStr;
 use pagefork_types::{BranchId, TimelineId, Timestamp};
@@ -54,10 +57,29 @@ impl Tenant {
         }
     }
 
-    /// Returns when the TTL of the live branch with the name and ID of `replaced` ends.
-    pub(crate) fn find_successor_expiry(&self, replaced: &Branch) -> Option<Timestamp> {
-        let (_, successor) = self.get_named_timeline(*self.live_branches.get(&replaced.name)?);
-        successor.state.get_purge_time().filter(|_| successor.id == replaced.id)
+    /// Returns when the TTL of the live branch with the ID of `replaced` ends. `expiry_cache` serves
+    /// the branches that an undelete has renamed.
+    pub(crate) fn find_successor_expiry(
+        &self,
+        replaced: &Branch,
+        expiry_cache: &OnceCell<BTreeMap<BranchId, Timestamp>>,
+    ) -> Option<Timestamp> {
+        if !replaced.state.is_replaced() {
+            return None;
+        }
+        let get_branch = |&timeline_id| self.get_named_timeline(timeline_id).1;
+        if let Some(successor) = self.live_branches.get(&replaced.name).map(get_branch)
+            && successor.id == replaced.id
+        {
+            return successor.state.get_purge_time();
+        }
+        let expiries = expiry_cache.get_or_init(|| {
+            let branches = self.live_branches.values().map(get_branch);
+            branches
+                .filter_map(|branch| Some((branch.id, branch.state.get_purge_time()?)))
+                .collect()
+        });
+        expiries.get(&replaced.id).copied()
     }
 
     /// Gives the full retention period to the timelines that `RulesVersion::V1` limited to the TTL which

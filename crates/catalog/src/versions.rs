@@ -47,6 +47,8 @@ pub enum RulesVersion {
     /// - A forced recovery drops an unconfirmed staged commit that it cannot replay.
     /// - A delta is charged its share of an image, a larger measurement counts, and a purge lowers a measurement.
     /// - The TTLs of a restored tenant start when its restore ends.
+    /// - A tenant's pin history has up to 512 terms.
+    /// - An upgrade from the rules before V3 marks the tenants whose predecessors only the directory knows.
     V4,
 }
 
@@ -92,6 +94,9 @@ impl Catalog {
                 tenant.charge_all_page_lists();
             });
             self.migrate_outcomes(effects);
+            if version >= RulesVersion::V4 {
+                self.mark_unknown_predecessors();
+            }
         }
         if self.rules_version < RulesVersion::V4 && version >= RulesVersion::V4 {
             // The block boundaries of a replica depend on the snapshot that it has decoded.

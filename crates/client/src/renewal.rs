@@ -12,7 +12,7 @@ use pagefork_protocol::{
     retention::LeaseId,
     tenant::Principal,
 };
-use pagefork_types::{Error, ErrorCode, Lsn, Result, StageId, TenantId, TimelineId};
+use pagefork_types::{ErrorCode, Lsn, Result, StageId, TenantId, TimelineId};
 use parking_lot::Mutex;
 use tokio::time::{self, Instant};
 
@@ -21,6 +21,7 @@ use crate::{Client, lock::LockState, snapshot::SnapshotState};
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
 /// With one sweep, well below `RETENTION_GRACE_PERIOD`.
 const LEASE_DELAY: Duration = Duration::from_secs(2);
+const FIRST_LEASE_TIMEOUT: Duration = Duration::from_secs(3);
 const LEASE_DURATION_SECONDS: u32 = 30;
 const LEASE_RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -109,15 +110,21 @@ impl SnapshotLease {
         }
     }
 
-    /// Takes a lease without `LEASE_DELAY`, and renews it while the snapshot exists.
+    /// Takes a lease without `LEASE_DELAY`, and renews it while the snapshot exists. If the log accepts no
+    /// record, the read begins without the lease: storage nodes refuse a position that they have collected.
     pub async fn acquire_lease(state: &Arc<SnapshotState>, is_export: bool) -> Result<()> {
         let lease = Self::new(state, is_export);
-        lease.set_duration(LEASE_DURATION_SECONDS).await.map_err(|error| match error.code {
-            // The caller's request changes nothing, and a lease that was stored expires.
-            ErrorCode::OutcomeUnknown => Error::new(ErrorCode::Unavailable, error.message),
-            _ => error,
-        })?;
-        state.client.0.runtime.spawn(lease.run_renewals(LEASE_RENEWAL_INTERVAL));
+        let request = lease.set_duration(LEASE_DURATION_SECONDS);
+        let renewal_delay = match time::timeout(FIRST_LEASE_TIMEOUT, request).await {
+            Ok(Ok(())) => LEASE_RENEWAL_INTERVAL,
+            Ok(Err(error))
+                if !matches!(error.code, ErrorCode::OutcomeUnknown | ErrorCode::Unavailable) =>
+            {
+                return Err(error);
+            }
+            _ => Duration::ZERO,
+        };
+        state.client.0.runtime.spawn(lease.run_renewals(renewal_delay));
         Ok(())
     }
 

@@ -45,6 +45,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<directory::RestoreTenant>();
     fuzz_request::<directory::ResolveTenant>();
     fuzz_request::<directory::IsRequestKeyUsed>();
+    fuzz_request::<directory::ListPredecessors>();
     fuzz_request::<directory::ListTenants>();
     fuzz_request::<directory::WatchDirectory>();
     fuzz_request::<history::ListHistory>();
@@ -72,6 +73,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<backup::DescribePin>();
     fuzz_request::<backup::GetFingerprint>();
     fuzz_request::<backup::GetRestoreSource>();
+    fuzz_request::<backup::IsTenantDeleted>();
     fuzz_request::<backup::ListVersions>();
     fuzz_request::<backup::SummarizeTenants>();
     fuzz_request::<backup::BeginRestore>();

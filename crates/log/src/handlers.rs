@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
-    backup::{DescribePin, GetFingerprint, GetRestoreSource, PinAction},
+    backup::{DescribePin, GetFingerprint, GetRestoreSource, IsTenantDeleted, PinAction},
     lookup::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
         RenewLock,
@@ -106,6 +106,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         partition.group.confirm_leadership().await?;
         let catalog = &partition.machine.0.read().catalog;
         Ok(catalog.get_tenant(request.tenant_id).and_then(|tenant| tenant.get_restore_source()))
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTenantDeleted| {
+        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+        partition.group.confirm_leadership().await?;
+        Ok(partition.machine.0.read().catalog.is_deleted(request.tenant_id))
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;

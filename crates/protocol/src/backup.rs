@@ -40,8 +40,6 @@ pub enum PinAction {
     },
 }
 
-const MAX_PIN_HISTORY_TERMS: usize = 32;
-
 /// Distinguishes the histories of a log that was rolled back, and so reused LSNs.
 ///
 /// Each leader's term has a random nonce, and writes one history. A log that holds a term's pin at some
@@ -54,13 +52,18 @@ pub struct PinHistory {
 }
 
 impl PinHistory {
-    pub fn add_pin(&mut self, term_nonce: u64, lsn: Lsn) {
+    pub fn add_pin(&mut self, term_nonce: u64, lsn: Lsn, max_term_count: usize) {
         self.terms.pop_if(|(nonce, _)| *nonce == term_nonce);
-        if self.terms.len() == MAX_PIN_HISTORY_TERMS {
+        if self.terms.len() >= max_term_count {
             self.terms.remove(0);
             self.evicted_count += 1;
         }
         self.terms.push((term_nonce, lsn));
+    }
+
+    /// Returns whether no rollback can have abandoned `earlier`. Backups before format 3 have no history.
+    pub fn continues_history(&self, earlier: &Self) -> bool {
+        self.contains_history(earlier).unwrap_or(earlier.terms.is_empty())
     }
 
     /// Returns whether this history contains the last pin of `earlier`, or `None` if that is unknown.
@@ -132,6 +135,14 @@ pub struct GetRestoreSource {
     pub tenant_id: TenantId,
 }
 define_request!(259, GetRestoreSource => Option<RestoreSource>);
+
+/// Over HTTP, and to a log partition: a linearizable read of whether the tenant is restorable or purged.
+/// A tenant that a rollback has lost is neither.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsTenantDeleted {
+    pub tenant_id: TenantId,
+}
+define_request!(258, IsTenantDeleted => bool);
 
 impl TenantDescription {
     pub fn compute_fingerprint(&self) -> u64 {
@@ -235,18 +246,20 @@ mod tests {
     #[test]
     fn distinguish_continued_abandoned_and_evicted_pins() {
         let mut common = PinHistory::default();
-        (0..100).for_each(|nonce| common.add_pin(nonce, Lsn(5)));
+        (0..100).for_each(|nonce| common.add_pin(nonce, Lsn(5), 32));
         let (mut abandoned, mut current) = (common.clone(), common.clone());
-        abandoned.add_pin(99, Lsn(6));
-        current.add_pin(100, Lsn(7));
+        abandoned.add_pin(99, Lsn(6), 32);
+        current.add_pin(100, Lsn(7), 32);
         assert_eq!(abandoned.contains_history(&common), Some(true));
         assert_eq!(current.contains_history(&common), Some(true));
         assert_eq!(current.contains_history(&abandoned), Some(false));
-        abandoned.add_pin(101, Lsn(6));
+        abandoned.add_pin(101, Lsn(6), 32);
         assert_eq!(current.contains_history(&abandoned), Some(false));
         assert_eq!(common.contains_history(&abandoned), Some(false));
         assert_eq!(current.contains_history(&PinHistory::default()), None);
-        (200..300).for_each(|nonce| current.add_pin(nonce, Lsn(7)));
+        (200..300).for_each(|nonce| current.add_pin(nonce, Lsn(7), 32));
         assert_eq!(current.contains_history(&common), None);
+        assert!(!current.continues_history(&abandoned));
+        assert!(current.continues_history(&PinHistory::default()));
     }
 }

@@ -128,6 +128,13 @@ pub struct CheckTenantsAreLive {
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
 
+/// Returns the other tenants that have had the name of a live tenant within the last ten minutes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListPredecessors {
+    pub tenant_id: TenantId,
+}
+define_request!(129, ListPredecessors => Vec<TenantId>);
+
 /// Returns the names that changed after `known_version`, oldest change first, so that a query node
 /// can mirror the directory and resolve names while the controller is down. Waits for at most the
 /// heartbeat interval if there are none.

@@ -230,3 +230,43 @@ fn refuse_a_name_that_is_a_directory_of_another() {
     fixture.append_record(Record::LegacyFork(create_fork("main/b", "main"))).unwrap();
     fixture.write_branch("main/b", 1).unwrap();
 }
+
+#[test]
+fn limit_restorable_until_by_the_ttl_of_a_renamed_branch() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    let reset =
+        Record::ResetBranch { name: "a".into(), source: "main".into(), position: Position::Head };
+    fixture.change_branch(reset).unwrap();
+    fixture.delete_branch("a", false).unwrap();
+    let restore =
+        Record::RestoreBranch { name: "a".into(), timeline_id: None, new_name: Some("b".into()) };
+    fixture.change_branch(restore).unwrap();
+    let update =
+        Record::UpdateBranch { name: "b".into(), ttl_seconds: Some(Some(1)), protected: None };
+    let expires_at = fixture.change_branch(update).unwrap().expires_at;
+    let restorable = fixture.get_tenant().list_deleted_branches(Principal::Admin, None, 9).unwrap();
+    assert_eq!(Some(restorable[0].restorable_until), expires_at);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the tenant keeps 100000 deleted or replaced branches")]
+fn expect_failure_expired_self_resets_block_forks() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("a", "main").unwrap();
+    let reset =
+        Record::ResetBranch { name: "a".into(), source: "a".into(), position: Position::Head };
+    for _ in 0..100_000 {
+        for record in [Record::Commit(fixture.create_commit("a", 0)), reset.clone()] {
+            // `Fixture::append_record` would encode a snapshot for each record.
+            let command = pagefork_catalog::Command::Record(fixture.create_command(record));
+            fixture.catalog.apply_command(command, &mut Default::default()).unwrap();
+        }
+    }
+    fixture.advance_time(2 * RETENTION);
+    assert!(
+        fixture.get_tenant().list_deleted_branches(Principal::Admin, None, 9).unwrap().is_empty()
+    );
+    fixture.fork_branch("b", "main").unwrap();
+}

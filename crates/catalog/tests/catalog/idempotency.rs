@@ -191,3 +191,30 @@ fn isolate_tenant_token_revocations_from_admin_branch_operations() {
         bursts.reverse();
     }
 }
+
+#[test]
+fn report_unknown_predecessors_of_a_tenant_that_earlier_rules_created_recently() {
+    use pagefork_protocol::{record::FindOutcome, tenant::Principal};
+
+    let has_unknown_predecessors = |fixture: &Fixture| {
+        let request = FindOutcome {
+            partition_id: fixture.tenant_id.get_partition_id(),
+            tenant_ids: vec![fixture.tenant_id],
+            principal: Principal::Admin,
+            key_hash: 1,
+        };
+        let lookup = fixture.catalog.find_outcome(&request).unwrap();
+        assert_eq!(lookup.predecessor_ids, []);
+        lookup.has_unknown_predecessors
+    };
+    for is_recent in [true, false] {
+        let mut fixture = Fixture::with_rules(RulesVersion::V2);
+        if !is_recent {
+            fixture.advance_time(WINDOW);
+        }
+        fixture.set_rules(RulesVersion::CURRENT);
+        assert_eq!(has_unknown_predecessors(&fixture), is_recent);
+        fixture.advance_time(WINDOW);
+        assert!(!has_unknown_predecessors(&fixture));
+    }
+}

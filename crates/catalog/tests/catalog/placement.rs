@@ -224,3 +224,14 @@ fn assign_no_repair_to_a_full_node() {
     settings.storage_nodes[3].assignment.is_disk_full = true;
     assert_eq!(fixture.plan_change(&settings), None);
 }
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "two replicas share a failure domain")]
+fn expect_failure_full_domain_gets_no_replica() {
+    let mut settings = create_settings(4, 4);
+    settings.storage_nodes[2].assignment.is_disk_full = true;
+    let domains: BTreeSet<_> =
+        settings.place_segment(SEGMENT, true).iter().map(|id| id.0 % 3).collect();
+    assert_eq!(domains.len(), 3, "two replicas share a failure domain");
+}

@@ -1,8 +1,14 @@
 //! The scheduled `create` and `delete --keep` after a forced recovery has lost backed-up data.
 
-use std::{path::Path, process::Command};
+use std::{
+    fs::File,
+    path::Path,
+    process::Command,
+    time::{Duration, SystemTime},
+};
 
 use pagefork_launcher::{list_mark_directories, read_join_secret};
+use pagefork_protocol::backup::GetMapVersion;
 use pagefork_sdk::Method;
 use pagefork_test_support::{
     NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success, use_single_nodes,
@@ -95,6 +101,46 @@ pub async fn keep_the_last_backup_of_a_tenant_that_the_directory_lost() {
     assert_eq!(run_backup_job(&cluster, &location).await.1, json!(expected_ids));
 }
 
+/// Backs up the effects of `change_data`, and reverts the disks of the query, log and storage node and of
+/// `extra_roles`. Returns the backup's ID.
+async fn roll_back_changes(
+    cluster: &TestCluster,
+    location: &Location,
+    extra_roles: &[NodeRole],
+    change_data: impl AsyncFnOnce(),
+) -> String {
+    let roles = extra_roles.iter().chain(&[NodeRole::Query, NodeRole::Log, NodeRole::Storage]);
+    let copies: Vec<_> =
+        roles.map(|&role| (cluster.list_node_ids(role)[0], tempfile::tempdir().unwrap())).collect();
+    let start_nodes = async || {
+        for (node_id, _) in &copies {
+            cluster.start_node(*node_id).await.unwrap();
+        }
+        wait_until_readable(cluster).await;
+    };
+    for (node_id, copy) in &copies {
+        cluster.kill_node(*node_id).await;
+        copy_directory(&cluster.get_node(*node_id).data_dir, copy.path());
+    }
+    start_nodes().await;
+    cluster.wait_until_serving().await.unwrap();
+    change_data().await;
+    let backup_id = get_id(&location.run_command(cluster, "create").await);
+    for (node_id, copy) in &copies {
+        cluster.erase_node(*node_id).await.unwrap();
+        copy_directory(copy.path(), &cluster.get_node(*node_id).data_dir);
+    }
+    // A reboot removes the marks that would reveal the old disk.
+    let command = cluster.get_node(cluster.list_node_ids(NodeRole::Log)[0]).command;
+    let secret_path = command.iter().find(|argument| argument.ends_with("join-secret")).unwrap();
+    let join_secret = read_join_secret(secret_path.trim_start_matches("--secret-file=").as_ref());
+    for directory in list_mark_directories(&join_secret.unwrap()).unwrap() {
+        std::fs::remove_dir_all(directory).unwrap();
+    }
+    start_nodes().await;
+    backup_id
+}
+
 /// A single log node accepts its old disk without a recovery, and so reuses LSNs.
 pub async fn separate_the_histories_of_a_rolled_back_log() {
     // With one commit, the tenant has the same LSNs as in the abandoned backup.
@@ -103,40 +149,8 @@ pub async fn separate_the_histories_of_a_rolled_back_log() {
         let client = &cluster.client;
         load_tenant(client, "older", 2).await;
         location.run_command(&cluster, "create").await;
-        let node_ids = [NodeRole::Query, NodeRole::Log, NodeRole::Storage]
-            .map(|role| cluster.list_node_ids(role)[0]);
-        let copies = node_ids.map(|node_id| (node_id, tempfile::tempdir().unwrap()));
-        let restart_nodes = async |is_rollback: bool| {
-            for (node_id, copy) in &copies {
-                let data_directory = cluster.get_node(*node_id).data_dir;
-                if is_rollback {
-                    cluster.erase_node(*node_id).await.unwrap();
-                    copy_directory(copy.path(), &data_directory);
-                } else {
-                    cluster.kill_node(*node_id).await;
-                    copy_directory(&data_directory, copy.path());
-                }
-            }
-            if is_rollback {
-                // A reboot removes the marks that would reveal the old disk.
-                let command = cluster.get_node(node_ids[1]).command;
-                let secret_path =
-                    command.iter().find(|argument| argument.ends_with("join-secret")).unwrap();
-                let join_secret =
-                    read_join_secret(secret_path.trim_start_matches("--secret-file=").as_ref());
-                for directory in list_mark_directories(&join_secret.unwrap()).unwrap() {
-                    std::fs::remove_dir_all(directory).unwrap();
-                }
-            }
-            for node_id in node_ids {
-                cluster.start_node(node_id).await.unwrap();
-            }
-            wait_until_readable(&cluster).await;
-        };
-        restart_nodes(false).await;
-        update_rows(client, "older", "main", "id = 1").await;
-        let abandoned_id = get_id(&location.run_command(&cluster, "create").await);
-        restart_nodes(true).await;
+        let change_data = async || update_rows(client, "older", "main", "id = 1").await;
+        let abandoned_id = roll_back_changes(&cluster, &location, &[], change_data).await;
         for condition in conditions {
             update_rows(client, "older", "main", condition).await;
         }
@@ -156,4 +170,45 @@ pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
     let source_id = lose_backed_up_changes(&cluster, &location, NodeRole::Log, change_data).await;
     let error = location.capture_error(&cluster, "create").await;
     assert_contains(&error, &format!("would replace backup {source_id}"));
+}
+
+pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "older", 2).await;
+    let fetch_map_version = async || {
+        retry_until_success(
+            async || send_request(&cluster.client, &GetMapVersion).await,
+            TEST_TIMEOUT,
+        )
+        .await
+    };
+    let mut abandoned_version = 0;
+    let change_data = async || {
+        load_tenant(&cluster.client, "lost", 2).await;
+        abandoned_version = fetch_map_version().await;
+    };
+    roll_back_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
+    // A lower map version would reveal the rollback. Each failure of a node raises it.
+    let storage_id = cluster.list_node_ids(NodeRole::Storage)[0];
+    while fetch_map_version().await <= abandoned_version {
+        cluster.kill_node(storage_id).await;
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        cluster.restart_node(storage_id).await.unwrap();
+        cluster.wait_until_serving().await.unwrap();
+    }
+    let backup_id = get_id(&location.run_command(&cluster, "create").await);
+    location.backdate_roots(25);
+    assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id]));
+}
+
+pub async fn keep_the_grace_period_beside_a_root_with_a_future_mtime() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    for name in ["older", "purged"] {
+        load_tenant(&cluster.client, name, 2).await;
+    }
+    let source_id = get_id(&location.run_command(&cluster, "create").await);
+    let root = File::open(&location.list_files(&source_id)[0]).unwrap();
+    root.set_modified(SystemTime::now() + Duration::from_secs(48 * 3600)).unwrap();
+    cluster.client.delete_tenant("purged", true).await.unwrap();
+    assert_eq!(run_backup_job(&cluster, &location).await.1, json!([]));
 }

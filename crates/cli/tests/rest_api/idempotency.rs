@@ -253,3 +253,24 @@ async fn wait_for_the_log_instead_of_reporting_an_undeleted_tenant_missing() {
     node_ids.iter().for_each(|&id| cluster.resume_node(id).unwrap());
     assert_rejected(result, 503, "unavailable");
 }
+
+#[tokio::test]
+async fn replay_a_token_creation_whose_precondition_names_a_former_tenant() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    let precondition = format!("tenant_id={}", fixture.tenant.tenant.id);
+    let create_token = async || {
+        let headers = [
+            ("content-type", "application/json"),
+            ("idempotency-key", "key"),
+            ("pagefork-if", &precondition),
+        ];
+        let path = format!("{TENANT_PATH}/tokens");
+        let response = admin.send_raw(Method::POST, &path, &headers, r#"{"access":"read"}"#).await;
+        response.unwrap().check_status().unwrap().body
+    };
+    let expected_body = create_token().await;
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    create_tenant(admin, TENANT).await;
+    assert_eq!(create_token().await, expected_body);
+}

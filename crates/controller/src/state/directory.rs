@@ -167,6 +167,11 @@ impl Directory {
         stable_ids.map(|id| (id, live_ids.contains(&id))).collect()
     }
 
+    /// Visits every live tenant.
+    pub fn find_live_entry(&self, tenant_id: TenantId) -> Option<&DirectoryEntry> {
+        self.live_tenants.values().find(|entry| entry.id == tenant_id)
+    }
+
     pub fn is_request_key_used(&self, request_key: DirectoryRequestKey) -> bool {
         self.outcomes.contains_key(&request_key)
     }

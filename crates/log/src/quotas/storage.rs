@@ -15,6 +15,8 @@ const MEASUREMENT_INTERVAL: Duration = Duration::from_secs(5);
 const ACTIVE_TENANT_ROUND_COUNT: u64 = 6;
 /// Bounds the ratio of stored to charged bytes, since a storage node can store a delta as an image.
 const MAX_EXPANSION_FACTOR: u64 = 128;
+/// A measurement always applies if it lowers the count by more than the quota divided by this.
+const MAX_OVERSTATEMENT_DIVISOR: u64 = 128;
 const MAX_CONCURRENT_MEASUREMENTS: usize = 16;
 
 pub(super) async fn run_measurements(partition: &Partition, cluster: &Cluster) {
@@ -62,6 +64,8 @@ async fn measure_storage(cluster: &Cluster, tenant: &Tenant) -> Option<UsageUpda
     }
     let written_bytes = tenant.get_usage().written_bytes;
     let is_near_quota = tenant.needs_storage_measurement() || physical_bytes > max_bytes / 2;
-    (is_near_quota && physical_bytes != tenant.get_measured_bytes())
+    let is_overstated = tenant.get_storage_bytes().saturating_sub(physical_bytes)
+        > max_bytes / MAX_OVERSTATEMENT_DIVISOR;
+    ((is_near_quota || is_overstated) && physical_bytes != tenant.get_measured_bytes())
         .then_some(UsageUpdate::Storage { physical_bytes, written_bytes })
 }

@@ -34,3 +34,19 @@ fn wait_for_the_clocks_to_reach_a_current_timestamp() {
         assert_eq!(open_snapshot(Duration::from_secs(60)).await, Err(ErrorCode::InvalidArgument));
     });
 }
+
+#[test]
+fn open_an_export_while_no_majority_of_clocks_agrees() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        cluster.log_nodes[0].host.set_clock_offset(5_000_000);
+        cluster.log_nodes[1].host.set_clock_offset(-5_000_000);
+        time::sleep(Duration::from_secs(5)).await;
+        tenant.fork_branch("refused").await.unwrap_err();
+        let address = tenant.get_main_address();
+        let snapshot = tenant.client.open_export_snapshot(&address, Position::Head).await.unwrap();
+        snapshot.read_page_uncached(0).await.unwrap();
+    });
+}

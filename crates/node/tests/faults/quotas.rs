@@ -241,3 +241,25 @@ fn stop_counting_history_once_it_is_collected() {
         println!("writable after {:?}", start.elapsed());
     });
 }
+
+#[test]
+fn free_collected_history_below_half_of_the_storage_quota() {
+    run_simulation(0, async |simulation| {
+        let mut fixture = Fixture::start(&simulation, "max_storage_bytes", 8 << 20).await;
+        let update = TenantSettingsUpdate { retention_seconds: Some(0), ..Default::default() };
+        let (tenant, record) = (&mut fixture.tenant, Record::UpdateTenant(update));
+        tenant
+            .client
+            .append_record(fixture.tenant_id, Principal::Admin, record, None)
+            .await
+            .unwrap();
+        for version in 1..=3 {
+            tenant.write_pages(0..256, version).await.unwrap();
+        }
+        for _ in 0..12 {
+            time::sleep(10 * SECOND).await;
+            tenant.verify_pages().await;
+        }
+        tenant.write_pages(256..1792, 1).await.unwrap();
+    });
+}

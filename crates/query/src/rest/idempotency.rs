@@ -7,6 +7,7 @@ use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
 use pagefork_auth::Access;
 use pagefork_protocol::{
+    directory::ListPredecessors,
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::Principal,
 };
@@ -68,7 +69,12 @@ pub(super) async fn find_outcome(
         let request = FindOutcome { partition_id, tenant_ids, principal, key_hash };
         state.cluster.query_partition(partition_id, &request).await
     };
-    let OutcomeLookup { mut outcome, mut predecessor_ids } = query_tenants(vec![tenant_id]).await?;
+    let OutcomeLookup { mut outcome, mut predecessor_ids, has_unknown_predecessors } =
+        query_tenants(vec![tenant_id]).await?;
+    if has_unknown_predecessors && outcome.is_none() && principal == Principal::Admin {
+        let request = ListPredecessors { tenant_id };
+        predecessor_ids.extend(Box::pin(state.cluster.query_controller(&request)).await?);
+    }
     while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
         && principal == Principal::Admin
         && let Some(partition_id) = predecessor_ids.last().map(|id| id.get_partition_id())

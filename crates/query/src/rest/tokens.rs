@@ -119,6 +119,12 @@ async fn resolve_outcome_once(
     if key.is_some() && is_final && !is_always_refused {
         let record = Record::StoreOutcome(result.into());
         result = append_record_once(&context.state, access, &record, key).await;
+    } else if let Some(key) = key.filter(|_| access.principal == Principal::Admin)
+        && result.as_ref().is_err_and(|error| error.code == ErrorCode::TenantNotFound)
+        && let Some(outcome) = find_outcome(&context.state, access, key.key_hash).await?
+    {
+        // A precondition can select a deleted tenant.
+        result = outcome.replay_result(key.request_hash);
     }
     Ok((result?, access.principal))
 }
