@@ -72,10 +72,10 @@ async fn report_usage(node: Arc<LogNode>, request: ReportUsage) -> Result<Vec<Op
         quota.write_bytes_per_second = write_limit.unwrap_or(quota.write_bytes_per_second).max(1);
         let is_rationed =
             delivery.is_some_and(|delivery| delivery.is_tenant_rationed(report.tenant_id, tenant));
-        let storage_state = match tenant.get_storage_state() {
-            StorageState::WithinQuota if is_rationed => StorageState::QuotaReached,
-            storage_state => storage_state,
-        };
+        // PostgreSQL cannot abandon a refused commit, so a `DELETE` or `VACUUM FULL` that used up the share
+        // for deletions would block `DROP` and `TRUNCATE`.
+        let storage_state =
+            if is_rationed { StorageState::ReserveExhausted } else { tenant.get_storage_state() };
         let account = (accounts.entry(report.tenant_id))
             .or_insert_with(|| Account::new(&quota, tenant.get_usage().counters, now).into());
         let grant =

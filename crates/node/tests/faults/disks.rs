@@ -358,7 +358,18 @@ fn stage_a_deletion_of_a_rationed_tenant() {
 /// PostgreSQL's deletions look like its inserts, so its query node refuses statements by the storage state.
 #[test]
 fn admit_deletions_of_a_rationed_postgres_tenant() {
-    run_simulation(1, async |simulation| {
+    check_rationed_postgres_tenant(false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the deletion of one page was refused")]
+fn expect_failure_postgres_tenant_cannot_delete_after_a_refused_commit() {
+    check_rationed_postgres_tenant(true);
+}
+
+fn check_rationed_postgres_tenant(deletes_after_refusal: bool) {
+    run_simulation(1, async move |simulation| {
         let cluster = TestCluster::start(&simulation).await;
         let mut other_tenant = TestTenant::create(&cluster, 1).await;
         let mut request = create_request(2, "shop");
@@ -385,6 +396,7 @@ fn admit_deletions_of_a_rationed_postgres_tenant() {
             commit_pages(start..start + 64).await.unwrap();
             time::sleep(Duration::from_secs(1)).await;
         }
+        assert_eq!(quota.get_storage_state(), StorageState::ReserveExhausted);
         commit_pages(0..1).await.unwrap();
 
         // The share for deletions is limited too.
@@ -396,6 +408,9 @@ fn admit_deletions_of_a_rationed_postgres_tenant() {
             time::sleep(Duration::from_secs(1)).await;
         }
         other_tenant.write_pages(0..PAGES_PER_COMMIT, 1).await.unwrap();
+        if deletes_after_refusal {
+            commit_pages(0..1).await.expect("the deletion of one page was refused");
+        }
     });
 }
 
