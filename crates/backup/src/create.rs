@@ -144,10 +144,7 @@ pub async fn create_backup(
         }
         let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
-        let deleted_tenant_ids = match selection.is_empty() {
-            true => job.list_deleted_tenants(&tenants).await?,
-            false => Default::default(),
-        };
+        let deleted_tenant_ids = job.list_deleted_tenants(&selection, &tenants).await?;
         lock.check_validity()?;
         let root = Root {
             created_at: pass.start_time,

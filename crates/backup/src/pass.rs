@@ -80,16 +80,17 @@ impl BackupJob {
         Ok(Pass { backup_number, start_time, map_version, summaries })
     }
 
-    /// Returns the deleted ones among the tenants that earlier backups of the cluster have and `entries` lack.
+    /// Returns the deleted ones among the tenants that earlier backups of `selection` have and `entries` lack.
     pub async fn list_deleted_tenants(
         &self,
+        selection: &[String],
         entries: &[TenantEntry],
     ) -> Result<BTreeSet<TenantId>> {
         let mut omitted_ids = BTreeSet::new();
         for id in self.repository.list_backup_ids().await? {
             // `--full` must work beside any root. The tenants of an unread one do not count as deleted.
             if let Ok(root) = self.repository.read_root(&id).await
-                && root.selection.is_empty()
+                && root.selection == selection
             {
                 omitted_ids.extend(root.tenants.iter().map(|tenant| tenant.key.id));
             }

@@ -258,7 +258,7 @@ fn expect_failure_expired_self_resets_block_forks() {
     let reset =
         Record::ResetBranch { name: "a".into(), source: "a".into(), position: Position::Head };
     for _ in 0..100_000 {
-        for record in [Record::Commit(fixture.create_commit("a", 0)), reset.clone()] {
+        for record in [Record::Commit(fixture.create_commit("a", 1)), reset.clone()] {
             // `Fixture::append_record` would encode a snapshot for each record.
             let command = pagefork_catalog::Command::Record(fixture.create_command(record));
             fixture.catalog.apply_command(command, &mut Default::default()).unwrap();

@@ -246,6 +246,7 @@ fn stop_counting_history_once_it_is_collected() {
 fn free_collected_history_below_half_of_the_storage_quota() {
     run_simulation(0, async |simulation| {
         let mut fixture = Fixture::start(&simulation, "max_storage_bytes", 8 << 20).await;
+        fixture.tenant.page_count = 1792;
         let update = TenantSettingsUpdate { retention_seconds: Some(0), ..Default::default() };
         let (tenant, record) = (&mut fixture.tenant, Record::UpdateTenant(update));
         tenant
