@@ -16,3 +16,5 @@ and a later one merges the layers that fit.
 **Cost.** A compaction may take seven eighths of the free space instead of all, and a cancelled one is wasted work.
 
 **Not covered.** A collection is not cancelled, because only it can free space.
+
+In one run with 4% of garbage in a segment of 190 MB, on disks of 460 MiB, no commit of another tenant was refused within 100 s. Whether a collection ran was not checked.

@@ -30,3 +30,5 @@ log nodes, a deleted tenant, or a snapshot that was opened in its grace period. 
 
 Collection resumes 10 s after an outage. An idle partition appends up to five more entries before an expiry. The catalog's rules have version 4.
 A query node that is itself paused, or cut off from a working log, still loses its leases: the log cannot tell it from a dead one, whose leases must end.
+
+`tests/known_issues/paused_query_node_loses_lease.py` shows the paused query node.

@@ -12,3 +12,5 @@
 Of the two promises, the one that protects data stays, and docs/guarantees.md now states the limit.
 
 **Test.** `tests/known_issues/one_storage_replica_stops_writes.py`.
+
+**The error.** Its message names the storage replicas, and excludes the quota settings. Its code stays `quota_exceeded`, by which clients recognize backpressure.

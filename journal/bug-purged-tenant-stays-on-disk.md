@@ -17,3 +17,5 @@ a tenant that moved away before its purge. After the upgrade, files of up to 64 
 
 **Not covered.** A purged *branch* is garbage like any other, and stays while its segment has under 2%: rewriting 256 MiB for each CI branch is too costly.
 The upgrade misses dead layers that are smaller than their file's padding of up to 4 KiB.
+
+docs/storage.md states the threshold of 2%, so that is no known issue.

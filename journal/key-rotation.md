@@ -70,3 +70,8 @@ it sends `POST /db/t/a/v2/pipeline`, which is also the correct request for `/db/
 request, and both were rejected. Refusing the URL of `a` while some `a/b` exists lets anyone who forks `main/x` stop production.
 Forbidding `a` beside `a/b`, as Git does, refuses a valid Git name whenever a deleted Git branch's database is still alive. The
 `url` that the server returns writes the slash as `~`, and is safe.
+
+## Removed log nodes
+
+A model tester suspected that removed log nodes which keep running confirm old keys to a query node with a stale map. In two runs, a query node was paused
+while all three were replaced and the admin token was rotated, and then reached only them. It answered the old token with 503.

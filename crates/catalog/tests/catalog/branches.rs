@@ -253,7 +253,13 @@ fn limit_restorable_until_by_the_ttl_of_a_renamed_branch() {
 #[test]
 #[should_panic(expected = "the tenant keeps 100000 deleted or replaced branches")]
 fn expect_failure_expired_self_resets_block_forks() {
+    use pagefork_protocol::{quota::Quota, tenant::TenantSettingsUpdate};
+
     let mut fixture = Fixture::new();
+    let quota = Quota::NAMES.map(|name| (name == "max_branches").then_some(10)).into();
+    fixture
+        .append_record(Record::UpdateTenant(TenantSettingsUpdate { quota, ..Default::default() }))
+        .unwrap();
     fixture.fork_branch("a", "main").unwrap();
     let reset =
         Record::ResetBranch { name: "a".into(), source: "a".into(), position: Position::Head };
@@ -263,6 +269,15 @@ fn expect_failure_expired_self_resets_block_forks() {
             let command = pagefork_catalog::Command::Record(fixture.create_command(record));
             fixture.catalog.apply_command(command, &mut Default::default()).unwrap();
         }
+        let points = fixture.get_tenant().list_segments().map(|(key, segment)| {
+            pagefork_catalog::TrimPoint {
+                segment: key,
+                epoch: segment.placement_epoch,
+                durable_lsn: segment.last_write_lsn,
+            }
+        });
+        let command = pagefork_catalog::Command::TrimBacklog(points.collect());
+        fixture.catalog.apply_command(command, &mut Default::default()).unwrap();
     }
     fixture.advance_time(2 * RETENTION);
     assert!(
