@@ -739,12 +739,13 @@ def roll_back_savepoint_after_empty_read() -> None:
 def roll_back_savepoint_after_reset() -> None:
     call_api("POST", BRANCHES_PATH, {"name": "dev", "parent": "main"})
     script = "SAVEPOINT work; CREATE TABLE discarded(a); ROLLBACK TO work; CREATE TABLE kept(a); RELEASE work"
-    connection = connect("dev")
-    connection.execute("CREATE TABLE t(a)")
-    call_api("POST", f"{BRANCHES_PATH}/dev/reset", {"source": "main"})
-    connection.executescript(script)
-    assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["kept"]]
-    assert query_hrana("PRAGMA integrity_check", "dev") == [["ok"]]
+    for first_sql in ["", "PRAGMA journal_mode = memory;"]:
+        connection = connect("dev")
+        connection.executescript("PRAGMA journal_mode = truncate; CREATE TABLE t(a)")
+        call_api("POST", f"{BRANCHES_PATH}/dev/reset", {"source": "main"})
+        connection.executescript(first_sql + script)
+        assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["kept"]], first_sql
+        assert query_hrana("PRAGMA integrity_check", "dev") == [["ok"]]
 
 
 def roll_back_savepoint_after_page_size_change() -> None:

@@ -59,7 +59,7 @@ unsafe extern "C" fn interrupt_until_rollback(
 }
 
 /// `statement` must be a prepared statement.
-unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -> bool {
+pub unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -> bool {
     // SAFETY: by this function's contract. The result is null or a C string.
     let sql = unsafe { copy_text((get_host().get_statement_sql)(statement)) }.unwrap_or_default();
     let mut text = sql.as_str();

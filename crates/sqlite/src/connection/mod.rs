@@ -146,9 +146,10 @@ impl Connection {
                            this one wrote to a temporary table";
             return Err(SqlError::from_result_code(ffi::SQLITE_BUSY, message));
         }
+        // Any statement on an empty snapshot may change the page count to or from zero.
+        let is_empty = transaction.get_info().attributes.page_count == 0;
+        self.has_page_count.take_if(|had_pages| is_empty || !*had_pages);
         self.get_context().file.borrow_mut().transaction = Some(transaction);
-        // The connection may have written to its empty snapshot.
-        self.has_page_count.take_if(|has_pages| !*has_pages);
         if has_new_schema {
             // The schema cookie cannot show this change, because siblings can have equal cookies.
             self.engine_tag = None;

@@ -288,3 +288,17 @@ async fn roll_back_to_the_outermost_savepoint_after_a_reset_to_an_empty_database
     let names = query(&mut store.open_session("test"), "SELECT name FROM sqlite_schema").await;
     assert_eq!(names, "kept");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keep_the_tables_after_an_idle_rollback_on_an_empty_database() {
+    let store = TestStore::start().await;
+    store.fork_branch("test", "main");
+    let session = &mut store.open_session("test");
+    run_script(session, "CREATE TEMP TABLE pin(a); CREATE TABLE t(a); SELECT * FROM t").await;
+    store.fork_branch("test", "main");
+    assert_eq!(get_error_code(session, "ROLLBACK").await, "SQLITE_ERROR");
+    run_script(&mut store.open_session("test"), "CREATE TABLE kept(a)").await;
+    run_script(session, "SAVEPOINT s; PRAGMA user_version = 2; ROLLBACK TO s; RELEASE s").await;
+    let names = query(&mut store.open_session("test"), "SELECT name FROM sqlite_schema").await;
+    assert_eq!(names, "kept");
+}
