@@ -15,3 +15,6 @@
 **Cost.** Meanwhile, the admin token's keyed requests to those tenants need the controller.
 
 **Not covered.** An earlier release discarded the outcomes of a tenant that it purged, so no retry of them can be recognized.
+
+A model tester of this fix showed its cost on a cluster: `tests/known_issues/fork_after_upgrade_needs_controller.py`. The fix stays, because a
+repeated purge is worse than a 503. Caching the controller's first answer was not tried.

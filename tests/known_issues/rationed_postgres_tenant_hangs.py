@@ -57,7 +57,8 @@ def main() -> None:
             error = get_statement_error(cluster, statement)
             free_mebibytes = [shutil.disk_usage(directory).free >> 20 for directory in directories]
             print(f"{statement}: {time.monotonic() - start_time:.1f} s, {error=}, {free_mebibytes=}")
-            check_promise(not error or statement.startswith("VACUUM"), f"{statement}: {error}")
+            is_refused_vacuum = statement.startswith("VACUUM") and "cannot execute" in error
+            check_promise(not error or is_refused_vacuum, f"{statement}: {error}")
 
 
 run_script(main, depends_on_timing=True)

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{StreamExt, stream};
 use pagefork_protocol::backup::{
     GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantSummary,
 };
@@ -24,6 +24,7 @@ use crate::{
 const TENANT_CHANGE_TIMEOUT: Duration = Duration::from_secs(3);
 const TENANT_POLL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_REQUESTS: usize = 16;
+const DELETION_LOOKUP_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(10);
 
 pub(crate) struct Pass {
     /// Exceeds the number of each backup that was complete before the tenants were listed.
@@ -98,15 +99,18 @@ impl BackupJob {
         for entry in entries {
             omitted_ids.remove(&entry.key.id);
         }
-        stream::iter(omitted_ids)
+        // An unconfirmed deletion only retains a backup, until a later one confirms it.
+        let deleted_ids = stream::iter(omitted_ids)
             .map(|tenant_id| async move {
-                let is_deleted = send_read(&self.client, &IsTenantDeleted { tenant_id }).await?;
-                Ok(is_deleted.then_some(tenant_id))
+                let request = IsTenantDeleted { tenant_id };
+                let lookup = send_read(&self.client, &request);
+                let is_deleted = tokio::time::timeout(DELETION_LOOKUP_TIMEOUT, lookup).await??;
+                anyhow::Ok(is_deleted.then_some(tenant_id))
             })
             .buffer_unordered(MAX_CONCURRENT_REQUESTS)
-            .try_filter_map(|tenant_id| std::future::ready(Ok(tenant_id)))
-            .try_collect()
-            .await
+            .take_while(|result| std::future::ready(result.is_ok()))
+            .filter_map(|result| std::future::ready(result.ok().flatten()));
+        Ok(deleted_ids.collect().await)
     }
 
     /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a

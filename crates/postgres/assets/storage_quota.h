@@ -77,7 +77,8 @@ static void check_storage_state(int state, bool may_use_reserve, const char *ope
     if (state == RESERVE_EXHAUSTED) {
         raise_error(DISK_FULL,
                     "cannot execute %s: the tenant has used up its quota max_storage_bytes and the "
-                    "reserve for deletions; DROP and TRUNCATE still work",
+                    "reserve for deletions, or its share of nearly full storage disks; DROP and "
+                    "TRUNCATE still work",
                     operation);
     } else if (state == QUOTA_REACHED && !may_use_reserve) {
         raise_error(DISK_FULL,

@@ -12,6 +12,7 @@ use pagefork_protocol::backup::GetMapVersion;
 use pagefork_sdk::Method;
 use pagefork_test_support::{
     NodeRole, TEST_TIMEOUT, TestCluster, assert_contains, retry_until_success, use_single_nodes,
+    wait_until,
 };
 use serde_json::{Value, json};
 
@@ -199,6 +200,38 @@ pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
     let backup_id = get_id(&location.run_command(&cluster, "create").await);
     location.backdate_roots(25);
     assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id]));
+}
+
+pub async fn back_up_without_the_partition_of_a_purged_tenant() {
+    let cluster = TestCluster::start_with_config(BINARY_PATH, |config| {
+        use_single_nodes(config);
+        config.log.node_count = Some(2);
+        config.controller.extra_arguments.push("--log-replicas=1".to_owned());
+    })
+    .await;
+    let (client, location) = (&cluster.client, Location::create_directory());
+    let has_separate_partitions = async || {
+        let status = client.get_cluster_status().await.unwrap();
+        let replicas = Vec::from_iter(status.partitions.iter().map(|it| &it.replicas[..]));
+        status.problems.is_empty() && matches!(replicas[..], [[first], [second]] if first != second)
+    };
+    wait_until(has_separate_partitions, TEST_TIMEOUT).await;
+    let mut replica_ids = Vec::new();
+    for name in ["older", "purged"] {
+        load_tenant(client, name, 2).await;
+        let partition_id = client.get_tenant(name).await.unwrap().id >> 32;
+        let partitions = client.get_cluster_status().await.unwrap().partitions;
+        let partition = partitions.into_iter().find(|it| u64::from(it.id) == partition_id);
+        replica_ids.push(partition.unwrap().replicas);
+    }
+    let source_id = get_id(&location.run_command(&cluster, "create").await);
+    client.delete_tenant("purged", true).await.unwrap();
+    cluster.kill_nodes(&replica_ids[1]).await;
+    wait_until_readable(&cluster).await;
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    run_backup_job(&cluster, &location).await;
+    location.run_command(&cluster, &format!("verify {source_id}")).await;
 }
 
 pub async fn keep_the_grace_period_beside_a_root_with_a_future_mtime() {
