@@ -176,6 +176,8 @@ pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
 pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
     let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
     load_tenant(&cluster.client, "older", 2).await;
+    // Later backups do not pin the unchanged tenant, so its pin history cannot reveal the rollback.
+    let first_id = get_id(&location.run_command(&cluster, "create").await);
     let fetch_map_version = async || {
         retry_until_success(
             async || send_request(&cluster.client, &GetMapVersion).await,
@@ -199,7 +201,7 @@ pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
     }
     let backup_id = get_id(&location.run_command(&cluster, "create").await);
     location.backdate_roots(25);
-    assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id]));
+    assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id, first_id]));
 }
 
 pub async fn back_up_without_the_partition_of_a_purged_tenant() {
