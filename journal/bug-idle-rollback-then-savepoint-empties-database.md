@@ -5,7 +5,10 @@
 | After a reset to an empty database | Effect of a later `ROLLBACK TO` | Cause | Fix |
 |---|---|---|---|
 | A Hrana stream with a temporary table sends `ROLLBACK` outside a transaction, and another client creates tables | It deleted them | That statement skips the read of the page count, but the engine's own queries then set the count to zero | Every empty snapshot makes the count unknown |
-| The extension's first access changes `journal_mode` from `truncate` | It undid nothing, or corrupted the branch | The pragma locks the file without reading the count, which the extension took for a read | The lock of a running `journal_mode` pragma does not count |
+| The extension's first access changes `journal_mode` from `truncate` | It undid nothing, or corrupted the branch | The pragma locks the file without reading the count, which the extension took for a read | After the lock of a running `journal_mode` pragma, the next transaction restarts its first write |
 
-**Tests.** `transactions::keep_the_tables_after_an_idle_rollback_on_an_empty_database` in the engine's tests, and the second case of
+The first version of the second fix ignored that lock instead. Another model tester showed that a pragma which only mentions `journal_mode` in a
+comment then deleted every table. Such a mistake now costs one restart.
+
+**Tests.** `transactions::keep_the_tables_after_an_idle_rollback_on_an_empty_database` in the engine's tests, and the later cases of
 `drivers::roll_back_savepoint_after_reset` in the extension tests.

@@ -747,6 +747,12 @@ def roll_back_savepoint_after_reset() -> None:
         assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["kept"]], first_sql
         assert query_hrana("PRAGMA integrity_check", "dev") == [["ok"]]
 
+    call_api("POST", f"{BRANCHES_PATH}/dev/reset", {"source": "main"})
+    connection.executescript("PRAGMA /* journal_mode */ user_version")
+    connect("dev").execute("CREATE TABLE t(a)")
+    connection.executescript("SAVEPOINT s; PRAGMA user_version = 2; ROLLBACK TO s; RELEASE s")
+    assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["t"]]
+
 
 def roll_back_savepoint_after_page_size_change() -> None:
     connection = connect()

@@ -50,8 +50,8 @@ pub struct BranchFile {
     /// Whether SQLite began this transaction with a page count of 0 although the file has pages, or the reverse.
     /// If its first access writes, `ROLLBACK TO` the outermost savepoint would delete all tables, or keep page 1.
     pub needs_statement_restart: bool,
-    /// Whether the last shared lock had an empty snapshot, and SQLite did not read its page count.
-    pub has_unread_empty_snapshot: bool,
+    /// Whether SQLite may have missed an empty snapshot, so that `has_page_count` is unreliable.
+    has_unread_empty_snapshot: bool,
     writer: Option<Writer>,
     /// By page number, for the roots of the indexes that the host's version of SQLite must not use.
     root_page_errors: HashMap<u64, FileError>,
@@ -168,12 +168,19 @@ impl BranchFile {
             self.file_id.replace(snapshot.file_id).is_some_and(|id| id != snapshot.file_id);
         self.cookie.needs_new_value |= is_new_file;
         self.is_pager_stale |= is_new_file || self.lsn != snapshot.lsn;
-        self.has_page_count &=
-            std::mem::take(&mut self.has_unread_empty_snapshot) || self.size_bytes > 0;
+        self.has_page_count &= self.size_bytes > 0;
         self.needs_statement_restart = self.has_page_count != (snapshot.size_bytes > 0);
         (self.lsn, self.size_bytes) = (snapshot.lsn, snapshot.size_bytes);
         (self.is_writable, self.has_snapshot) = (snapshot.is_writable, true);
         Ok(())
+    }
+
+    /// Follows [`Self::begin_read`] for SQLite's shared lock.
+    pub fn record_shared_lock(&mut self, may_skip_page_count: impl FnOnce() -> bool) {
+        let had_unread_snapshot = self.has_unread_empty_snapshot;
+        self.has_unread_empty_snapshot =
+            (had_unread_snapshot || self.size_bytes == 0) && may_skip_page_count();
+        self.needs_statement_restart |= had_unread_snapshot && !self.has_unread_empty_snapshot;
     }
 
     pub fn end_read(&mut self) {

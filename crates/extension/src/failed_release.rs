@@ -59,7 +59,13 @@ unsafe extern "C" fn interrupt_until_rollback(
 }
 
 /// `statement` must be a prepared statement.
-pub unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -> bool {
+unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -> bool {
+    // SAFETY: by this function's contract.
+    unsafe { read_normalized_sql(statement) }.starts_with(keyword)
+}
+
+/// Returns the SQL in lower case, from its first keyword on. `statement` must be a prepared statement.
+pub unsafe fn read_normalized_sql(statement: *mut sqlite3_stmt) -> String {
     // SAFETY: by this function's contract. The result is null or a C string.
     let sql = unsafe { copy_text((get_host().get_statement_sql)(statement)) }.unwrap_or_default();
     let mut text = sql.as_str();
@@ -68,11 +74,7 @@ pub unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -
         let terminator = match text.as_bytes() {
             [b'-', b'-', ..] => "\n",
             [b'/', b'*', ..] => "*/",
-            _ => {
-                return text
-                    .get(..keyword.len())
-                    .is_some_and(|it| it.eq_ignore_ascii_case(keyword));
-            }
+            _ => return text.to_ascii_lowercase(),
         };
         text = text[2..].split_once(terminator).unwrap_or_default().1;
     }

@@ -15,7 +15,7 @@ use crate::{
     busy_retry::BlockedStatements,
     commit_order::{CommitPhase, select_commit_phase},
     error::{FileError, Result},
-    failed_release::{abort_failed_release, starts_with_keyword},
+    failed_release::{abort_failed_release, read_normalized_sql},
     host::{copy_text, get_host},
     settings::{enable_secure_delete, restore_normal_locking, watch_statements},
 };
@@ -254,8 +254,9 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
                 ffi::SQLITE_LOCK_SHARED => {
                     branch.begin_read()?;
                     // SAFETY: the connection is open.
-                    branch.has_unread_empty_snapshot = branch.size_bytes == 0
-                        && caller.is_some_and(|it| unsafe { is_changing_journal_mode(it) });
+                    branch.record_shared_lock(|| unsafe {
+                        caller.is_some_and(|it| is_changing_journal_mode(it))
+                    });
                     Ok(ffi::SQLITE_OK)
                 }
                 // SQLite then repeats the statement, with the page count that it has now read.
@@ -287,12 +288,12 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
 /// That pragma locks the file in the pager, without updating the B-tree's page count. `database` must be open.
 unsafe fn is_changing_journal_mode(database: *mut ffi::sqlite3) -> bool {
     let host = get_host();
-    // SAFETY: by this function's contract. A statement's SQL is null or a C string.
+    // SAFETY: by this function's contract.
     unsafe {
         host.list_active_statements(database).into_iter().any(|statement| {
-            starts_with_keyword(statement, "pragma")
-                && copy_text((host.get_statement_sql)(statement))
-                    .is_some_and(|sql| sql.to_ascii_lowercase().contains("journal_mode"))
+            let sql = read_normalized_sql(statement);
+            sql.starts_with("pragma")
+                && sql.contains("journal_mode")
                 && (host.get_data_count)(statement) == 0
         })
     }
