@@ -739,11 +739,15 @@ def roll_back_savepoint_after_empty_read() -> None:
 def roll_back_savepoint_after_reset() -> None:
     call_api("POST", BRANCHES_PATH, {"name": "dev", "parent": "main"})
     script = "SAVEPOINT work; CREATE TABLE discarded(a); ROLLBACK TO work; CREATE TABLE kept(a); RELEASE work"
-    for first_sql in ["", "PRAGMA journal_mode = memory;"]:
+    for first_sql, pragma_sql in [
+        ("", ""),
+        ("PRAGMA journal_mode = memory;", ""),
+        ("PRAGMA journal_mode = delete;", "PRAGMA /* journal_mode */ user_version = 7;"),
+    ]:
         connection = connect("dev")
         connection.executescript("PRAGMA journal_mode = truncate; CREATE TABLE t(a)")
         call_api("POST", f"{BRANCHES_PATH}/dev/reset", {"source": "main"})
-        connection.executescript(first_sql + script)
+        connection.executescript(first_sql + script.replace(";", f"; {pragma_sql}", 1))
         assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["kept"]], first_sql
         assert query_hrana("PRAGMA integrity_check", "dev") == [["ok"]]
 

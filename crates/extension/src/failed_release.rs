@@ -64,18 +64,17 @@ unsafe fn starts_with_keyword(statement: *mut sqlite3_stmt, keyword: &str) -> bo
     unsafe { read_normalized_sql(statement) }.starts_with(keyword)
 }
 
-/// Returns the SQL in lower case, from its first keyword on. `statement` must be a prepared statement.
+/// Returns the SQL in lower case and without comments, from its first keyword on. `statement` must be a prepared statement.
 pub unsafe fn read_normalized_sql(statement: *mut sqlite3_stmt) -> String {
     // SAFETY: by this function's contract. The result is null or a C string.
     let sql = unsafe { copy_text((get_host().get_statement_sql)(statement)) }.unwrap_or_default();
-    let mut text = sql.as_str();
-    loop {
-        text = text.trim_start_matches(|it: char| it.is_whitespace() || ";\u{feff}".contains(it));
-        let terminator = match text.as_bytes() {
-            [b'-', b'-', ..] => "\n",
-            [b'/', b'*', ..] => "*/",
-            _ => return text.to_ascii_lowercase(),
-        };
-        text = text[2..].split_once(terminator).unwrap_or_default().1;
+    let (mut text, mut result) = (sql.as_str(), String::new());
+    while let Some(index) = text.as_bytes().windows(2).position(|it| it == b"--" || it == b"/*") {
+        let terminator = if text[index..].starts_with("--") { "\n" } else { "*/" };
+        result.extend([&text[..index], " "]);
+        text = text[index + 2..].split_once(terminator).unwrap_or_default().1;
     }
+    (result + text)
+        .trim_start_matches(|it: char| it.is_whitespace() || ";\u{feff}".contains(it))
+        .to_ascii_lowercase()
 }

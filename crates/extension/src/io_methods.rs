@@ -293,7 +293,9 @@ unsafe fn is_changing_journal_mode(database: *mut ffi::sqlite3) -> bool {
         host.list_active_statements(database).into_iter().any(|statement| {
             let sql = read_normalized_sql(statement);
             sql.starts_with("pragma")
-                && sql.contains("journal_mode")
+                && sql.split_once(['=', '(']).is_some_and(|(name, _)| {
+                    name.trim_end_matches(|it: char| !it.is_alphabetic()).ends_with("journal_mode")
+                })
                 && (host.get_data_count)(statement) == 0
         })
     }
