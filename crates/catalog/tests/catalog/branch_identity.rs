@@ -336,6 +336,22 @@ fn infer_the_parents_of_branches_from_version_1() {
     assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
 }
 
+/// A known issue: `RulesVersion::V1` recorded only the parent's name. So did backups before format 3.
+#[test]
+#[should_panic(expected = "the inferred parent is an unrelated branch")]
+fn expect_failure_upgrade_infers_the_parent_from_a_reused_name() {
+    let mut fixture = Fixture::with_rules(RulesVersion::V1);
+    let unrelated_id = fixture.fork_branch("a", "main").unwrap().id;
+    fixture.delete_branch("a", false).unwrap();
+    fixture.fork_branch("a", "main").unwrap();
+    fixture.fork_branch("child", "a").unwrap();
+    fixture.delete_branch("a", true).unwrap();
+    undelete_branch(&mut fixture, "a");
+    fixture.set_rules(RulesVersion::CURRENT);
+    let child = fixture.get_tenant().get_branch(fixture.principal, "child").unwrap();
+    assert_ne!(child.parent_id, Some(unrelated_id), "the inferred parent is an unrelated branch");
+}
+
 #[test]
 fn resolve_a_time_between_a_reset_and_its_timelines_undelete() {
     let mut fixture = Fixture::new();
