@@ -6,15 +6,16 @@
 
 **Cause.** Before rules V3, a creation recorded no predecessors.
 
-**Fix.** The upgrade marks the recently created and the undeleted tenants for ten minutes. A query node asks the controller for their predecessors.
+**Fix.** The upgrade marks the recently created and the undeleted tenants for ten minutes. A query node gets their predecessors from the controller.
+An earlier release discarded the outcomes of a tenant that it purged, so if a predecessor is purged, an admin's key without an outcome gets 503.
 
 **Rejected.** Records that the controller sends after the upgrade would race with the retry.
 
-**Test.** `report_unknown_predecessors_of_a_tenant_that_earlier_rules_created_recently` covers the catalog. Only the tester's script covered the query node.
+**Tests.** `report_unknown_predecessors_of_a_tenant_that_earlier_rules_created_recently` in the catalog's tests, and
+`refuse_keys_that_a_purge_before_an_upgrade_may_have_discarded` in the REST tests.
 
-**Cost.** Meanwhile, the admin token's keyed requests to those tenants need the controller.
+**Cost.** That refusal also applies to new keys, for those ten minutes. A query node must have [reached the controller](bug-fork-after-upgrade-needs-controller.md) once.
 
-**Not covered.** An earlier release discarded the outcomes of a tenant that it purged, so no retry of them can be recognized.
-
-A model tester of this fix showed its cost on a cluster: `tests/known_issues/fork_after_upgrade_needs_controller.py`. The fix stays, because a
-repeated purge is worse than a 503. Caching the controller's first answer was not tried.
+**Open.** If the purge precedes the upgrade and the creation follows it, the successor has no mark, and the retry applies:
+`tests/known_issues/retry_after_upgrade_reaches_new_tenant.py`. Neither the log nor the controller stores under which rules a tenant was purged, so a fix needs a new
+catalog rule. Refusing keys after every purge would break ordinary use.

@@ -10,3 +10,7 @@ Skipping the check whenever an outcome exists lost: if that expired meanwhile, t
 **Test.** `keep_the_outcomes_of_requests_with_a_tenant_precondition` in the REST tests.
 
 **Cost.** Such a refusal appends a record. The administrator's revocation with a key takes one more lookup.
+
+**Token creations.** A model tester of this fix showed that their retries got 503, because the grant was resolved in the deleted tenant first. They now look up the key after
+that failure: `replay_a_token_creation_whose_precondition_names_a_former_tenant`. While no tenant has the name, a retry of any change within the tenant gets `tenant_not_found`,
+with or without a precondition. That copy applies nothing, and the stored outcome stays.

@@ -99,12 +99,12 @@ pub(crate) fn add_routes(controller: &Arc<Controller>, router: &mut Router) {
         controller.read_directory().await?;
         Ok(controller.state_machine.read_state().membership.get_map().version)
     });
-    router.add_route(controller.clone(), async |controller: Arc<Controller>, request| {
-        let ListPredecessors { tenant_id } = request;
-        let directory = controller.read_directory().await?;
-        let entry = directory.find_live_entry(tenant_id);
-        Ok(entry.map(|entry| directory.list_predecessors(entry)).unwrap_or_default())
-    });
+    router.add_route(
+        controller.clone(),
+        async |controller: Arc<Controller>, _: ListPredecessors| {
+            Ok(controller.read_directory().await?.list_all_predecessors())
+        },
+    );
     router.add_route(controller.clone(), Controller::watch_directory);
     router.add_route(controller.clone(), Controller::store_tenant_refusal);
 }

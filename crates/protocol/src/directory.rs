@@ -128,12 +128,17 @@ pub struct CheckTenantsAreLive {
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
 
-/// Returns the other tenants that have had the name of a live tenant within the last ten minutes.
+/// Returns the other tenants that have had the name of any live tenant within the last ten minutes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ListPredecessors {
-    pub tenant_id: TenantId,
+pub struct ListPredecessors;
+define_request!(129, ListPredecessors => Vec<TenantPredecessor>);
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct TenantPredecessor {
+    pub successor_id: TenantId,
+    pub id: TenantId,
+    pub is_purged: bool,
 }
-define_request!(129, ListPredecessors => Vec<TenantId>);
 
 /// Returns the names that changed after `known_version`, oldest change first, so that a query node
 /// can mirror the directory and resolve names while the controller is down. Waits for at most the

@@ -1,10 +1,15 @@
 use std::fmt::Debug;
 
+use pagefork_protocol::{
+    record::{AppendRecord, Fork, IdempotencyKey, Record},
+    tenant::{Position, Principal},
+};
 use pagefork_sdk::{
     ApiClient, ApiError, Branch, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest,
     CreatedTenant, Method, Statement, Token, TokenAccess,
 };
 use pagefork_test_support::{NodeRole, TestCluster};
+use pagefork_types::{TenantId, codec::encode};
 use serde_json::Value;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -142,12 +147,6 @@ pub fn assert_sql_rejected<T: Debug>(result: Result<T, ApiError>, expected_text:
 
 /// Forks `main` with the record, and the hashes of the `Idempotency-Key` `key`, that 0.1.0 used.
 pub async fn append_legacy_fork(fixture: &Fixture, name: &str, key: &str) {
-    use pagefork_protocol::{
-        record::{AppendRecord, Fork, IdempotencyKey, Record},
-        tenant::{Position, Principal},
-    };
-    use pagefork_types::{TenantId, codec::encode};
-
     let record = Record::LegacyFork(Fork {
         name: Some(name.into()),
         parent: "main".into(),
@@ -159,11 +158,22 @@ pub async fn append_legacy_fork(fixture: &Fixture, name: &str, key: &str) {
         let hash = aws_lc_rs::digest::digest(&aws_lc_rs::digest::SHA256, &bytes);
         u128::from_le_bytes(*hash.as_ref().first_chunk().unwrap())
     });
+    let key = IdempotencyKey { key_hash, request_hash: request_hash as u64 };
+    append_log_record(fixture, TenantId(fixture.tenant.tenant.id), record, Some(key)).await;
+}
+
+/// Sends `record` directly to the leader of the tenant's partition.
+pub async fn append_log_record(
+    fixture: &Fixture,
+    tenant_id: TenantId,
+    record: Record,
+    idempotency_key: Option<IdempotencyKey>,
+) {
     let request = AppendRecord {
-        tenant_id: TenantId(fixture.tenant.tenant.id),
+        tenant_id,
         principal: Principal::Admin,
         request_id: None,
-        idempotency_key: Some(IdempotencyKey { key_hash, request_hash: request_hash as u64 }),
+        idempotency_key,
         record,
         undelete_lsn: None,
         release_lock: None,

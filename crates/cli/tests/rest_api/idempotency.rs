@@ -1,9 +1,11 @@
 //! A request with an `Idempotency-Key` has one outcome, whatever happens before its repetition.
 
+use pagefork_protocol::record::Record;
 use pagefork_sdk::{
     ApiClient, CreateBranchRequest, CreateTenantRequest, CreateTokenRequest, Method, TokenAccess,
 };
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, TestCluster, wait_until};
+use pagefork_types::TenantId;
 use serde_json::Value;
 
 use crate::fixture::*;
@@ -273,4 +275,45 @@ async fn replay_a_token_creation_whose_precondition_names_a_former_tenant() {
     admin.delete_tenant(TENANT, false).await.unwrap();
     create_tenant(admin, TENANT).await;
     assert_eq!(create_token().await, expected_body);
+}
+
+/// Marks the tenants' predecessors as unknown and restarts the query nodes, as an upgrade from 0.1.0 does.
+async fn simulate_upgrade(fixture: &Fixture, tenant_names: &[&str]) {
+    for name in tenant_names {
+        let tenant_id = TenantId(fixture.admins[0].get_tenant(name).await.unwrap().id);
+        append_log_record(fixture, tenant_id, Record::AddPredecessors(vec![tenant_id]), None).await;
+    }
+    fixture.restart_caching_nodes().await;
+}
+
+#[tokio::test]
+async fn accept_keys_without_the_controller_after_an_upgrade() {
+    let fixture = Fixture::start().await;
+    simulate_upgrade(&fixture, &[TENANT]).await;
+    let fork_branch = async |name| {
+        let admin = fixture.admins[0].with_idempotency_key(name).unwrap();
+        admin.create_branch(TENANT, &CreateBranchRequest::new(name, "main")).await.unwrap();
+    };
+    fork_branch("before").await;
+    fixture.cluster.kill_nodes(&fixture.cluster.list_node_ids(NodeRole::Controller)).await;
+    fork_branch("after").await;
+}
+
+#[tokio::test]
+async fn refuse_keys_that_a_purge_before_an_upgrade_may_have_discarded() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    create_tenant(admin, "restorable").await;
+    admin.delete_tenant("restorable", false).await.unwrap();
+    create_tenant(admin, "restorable").await;
+    admin.delete_tenant(TENANT, true).await.unwrap();
+    let owner = admin.with_token(&create_tenant(admin, TENANT).await.token).unwrap();
+    simulate_upgrade(&fixture, &[TENANT, "restorable"]).await;
+    let fork_branch = async |client: &ApiClient, tenant| {
+        let client = client.with_idempotency_key("key").unwrap();
+        client.create_branch(tenant, &CreateBranchRequest::new("work", "main")).await
+    };
+    assert_rejected(fork_branch(admin, TENANT).await, 503, "unavailable");
+    fork_branch(admin, "restorable").await.unwrap();
+    fork_branch(&owner, TENANT).await.unwrap();
 }

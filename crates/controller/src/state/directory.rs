@@ -16,7 +16,9 @@ use std::{collections::BTreeSet, ops::Bound, time::Duration};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, check_tenant_id},
+    directory::{
+        DirectoryEntry, DirectoryRequestKey, ListTenants, TenantPredecessor, check_tenant_id,
+    },
     record::Record,
     tenant::{Engine, TenantSettings},
 };
@@ -167,11 +169,6 @@ impl Directory {
         stable_ids.map(|id| (id, live_ids.contains(&id))).collect()
     }
 
-    /// Visits every live tenant.
-    pub fn find_live_entry(&self, tenant_id: TenantId) -> Option<&DirectoryEntry> {
-        self.live_tenants.values().find(|entry| entry.id == tenant_id)
-    }
-
     pub fn is_request_key_used(&self, request_key: DirectoryRequestKey) -> bool {
         self.outcomes.contains_key(&request_key)
     }
@@ -189,6 +186,16 @@ impl Directory {
         let changed_entries = self.outcomes.values().flatten().flatten();
         let predecessors = changed_entries.filter(|it| it.name == entry.name && it.id != entry.id);
         BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
+    }
+
+    /// Returns [`Self::list_predecessors`] of every live tenant. Visits every outcome once.
+    pub fn list_all_predecessors(&self) -> Vec<TenantPredecessor> {
+        let predecessors = self.outcomes.values().flatten().flatten().filter_map(|entry| {
+            let successor = self.live_tenants.get(&entry.name).filter(|it| it.id != entry.id)?;
+            let is_purged = !self.is_live_or_restorable(&entry.name, entry.id);
+            Some(TenantPredecessor { successor_id: successor.id, id: entry.id, is_purged })
+        });
+        BTreeSet::from_iter(predecessors).into_iter().collect()
     }
 
     /// Returns the operations in progress whose ID is greater than `after_id`.

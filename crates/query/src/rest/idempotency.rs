@@ -7,7 +7,6 @@ use axum::http::HeaderMap;
 use pagefork_api::IDEMPOTENCY_KEY_HEADER;
 use pagefork_auth::Access;
 use pagefork_protocol::{
-    directory::ListPredecessors,
     record::{FindOutcome, IdempotencyKey, OutcomeLookup, Record, RecordOutcome, StoredOutcome},
     tenant::Principal,
 };
@@ -71,9 +70,15 @@ pub(super) async fn find_outcome(
     };
     let OutcomeLookup { mut outcome, mut predecessor_ids, has_unknown_predecessors } =
         query_tenants(vec![tenant_id]).await?;
+    let mut purged_predecessor_id = None;
     if has_unknown_predecessors && outcome.is_none() && principal == Principal::Admin {
-        let request = ListPredecessors { tenant_id };
-        predecessor_ids.extend(Box::pin(state.cluster.query_controller(&request)).await?);
+        let predecessors = state.legacy_predecessors.list_predecessors().await?;
+        for predecessor in predecessors.iter().filter(|it| it.successor_id == tenant_id) {
+            predecessor_ids.push(predecessor.id);
+            if predecessor.is_purged {
+                purged_predecessor_id = Some(predecessor.id);
+            }
+        }
     }
     while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)
         && principal == Principal::Admin
@@ -82,6 +87,16 @@ pub(super) async fn find_outcome(
         let tenant_ids =
             predecessor_ids.extract_if(.., |id| id.get_partition_id() == partition_id).collect();
         outcome = query_tenants(tenant_ids).await?.outcome.or(outcome);
+    }
+    // A purge under the catalog's rules before V3 discarded the tenant's outcomes.
+    if let Some(purged_id) = purged_predecessor_id {
+        ensure!(
+            outcome.is_some(),
+            Unavailable,
+            "this Idempotency-Key may have applied to tenant_id={purged_id}, which had this tenant's \
+             name before the upgrade and was purged; send new requests with a token of the tenant \
+             or without a key, or ten minutes after the upgrade"
+        );
     }
     Ok(outcome)
 }
