@@ -62,6 +62,31 @@ impl RowVisitor for Counter {
     }
 }
 
+/// Counts the rows of one query, and adds 1 to `started_count` at its first row on a background thread.
+struct QueryProgress {
+    rows: Counter,
+    started_count: Option<Counter>,
+}
+
+impl RowVisitor for QueryProgress {
+    fn visit_columns(&mut self, _columns: &[Column]) {}
+
+    async fn visit_row(&mut self, row: Row<'_>) -> SqlResult<()> {
+        if let Some(count) = self.started_count.take_if(|_| get_thread_name() == "sql-background") {
+            count.0.fetch_add(1, Relaxed);
+        }
+        self.rows.visit_row(row).await
+    }
+}
+
+/// The slice after the query's lookup runs on a foreground thread. The kernel divides the CPU between the two
+/// kinds of thread, so a comparison of rows begins only once `started_count` includes every query.
+async fn run_endless_query(mut session: Session, rows: Counter, started_count: Counter) {
+    spin_until_background().await;
+    let mut progress = QueryProgress { rows, started_count: Some(started_count) };
+    session.execute(ENDLESS_QUERY, Arguments::default(), &mut progress).await.unwrap();
+}
+
 #[tokio::test]
 async fn divide_cpu_by_tenant_and_not_by_statement() {
     const ROW_COUNT: u64 = 500_000;
@@ -70,14 +95,10 @@ async fn divide_cpu_by_tenant_and_not_by_statement() {
     let (row_counts, mut queries) = ([(); 2].map(|()| Counter::default()), JoinSet::new());
     let started_count = Counter::default();
     for tenant_id in [0; 500].into_iter().chain([1; 2]) {
-        let mut session = open_session(&engine, tenant_id);
-        let (mut rows, mut started) =
-            (row_counts[tenant_id as usize].clone(), started_count.clone());
-        queries.spawn(run_task(engine.clone(), tenant_id, async move {
-            spin_until_background().await;
-            session.execute("SELECT 1", Arguments::default(), &mut started).await?;
-            session.execute(ENDLESS_QUERY, Arguments::default(), &mut rows).await
-        }));
+        let rows = row_counts[tenant_id as usize].clone();
+        let query =
+            run_endless_query(open_session(&engine, tenant_id), rows, started_count.clone());
+        queries.spawn(run_task(engine.clone(), tenant_id, query));
     }
     wait_until(async || started_count.get_count() == 502, TEST_TIMEOUT).await;
     let initial_counts = row_counts.each_ref().map(Counter::get_count);
@@ -99,14 +120,10 @@ async fn prefer_a_protected_branch_to_the_other_branches_of_its_tenant() {
     let (row_counts, mut queries) = ([(); 2].map(|()| Counter::default()), JoinSet::new());
     let started_count = Counter::default();
     for index in [0; 200].into_iter().chain([1; 4]) {
-        let mut session =
+        let session =
             engine.open_session(create_address(["throwaway", "main"][index]), Position::Head);
-        let (mut rows, mut started) = (row_counts[index].clone(), started_count.clone());
-        queries.spawn(run_task(engine.clone(), 1, async move {
-            spin_until_background().await;
-            session.execute("SELECT 1", Arguments::default(), &mut started).await?;
-            session.execute(ENDLESS_QUERY, Arguments::default(), &mut rows).await
-        }));
+        let query = run_endless_query(session, row_counts[index].clone(), started_count.clone());
+        queries.spawn(run_task(engine.clone(), 1, query));
     }
     wait_until(async || started_count.get_count() == 204, TEST_TIMEOUT).await;
     let initial_counts = row_counts.each_ref().map(Counter::get_count);
