@@ -23,6 +23,8 @@ pub(crate) struct AppendEntries {
     pub target: ReplicaKey,
     pub generations: Generations,
     pub request: AppendEntriesRequest<RaftTypes>,
+    /// The voters with disk space are no quorum, so the entries may take the space reserved for a snapshot.
+    pub may_use_snapshot_reserve: bool,
 }
 define_request!(500, AppendEntries => (CheckedResponse<AppendResponse>, Timestamp, bool));
 

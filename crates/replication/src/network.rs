@@ -94,7 +94,9 @@ impl Peer {
             Err(error) => return Box::pin(std::future::ready(Err(convert_error(error)))),
         };
         let generation = generations.get_generation(self.target.replica_id);
-        let request = AppendEntries { target: self.target, generations, request };
+        let may_use_snapshot_reserve = !self.replica.has_quorum_with_space(Duration::ZERO);
+        let request =
+            AppendEntries { target: self.target, generations, request, may_use_snapshot_reserve };
         let sent_at = Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {

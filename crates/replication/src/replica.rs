@@ -262,6 +262,13 @@ impl Replica {
         self.snapshot_transient_bytes.store(self.get_transient_bytes(), Ordering::Relaxed);
     }
 
+    /// Returns the last snapshot's length, corrected by the change of the transient state since.
+    pub fn estimate_snapshot_bytes(&self) -> u64 {
+        let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);
+        length.saturating_sub(self.snapshot_transient_bytes.load(Ordering::Relaxed))
+            + self.get_transient_bytes()
+    }
+
     /// Returns whether a new snapshot would be smaller by half, and by at least a WAL segment.
     pub fn has_oversized_snapshot(&self) -> bool {
         let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);
