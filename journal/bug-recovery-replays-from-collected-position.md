@@ -27,3 +27,11 @@
 | Retain the bases of a former leader's last commits | It does not cover a follower, whose last entry no leader knows |
 
 An exact fix needs each storage node to store the log's term boundaries before it collects, and the recovery to wait for those nodes.
+
+**Why the log nodes alone cannot fix it.** The survivor's log ends in an unconfirmed commit C, and the other log disks are lost.
+
+1. C was committed, and its base was collected later. Only keeping C at its LSN gives a readable branch.
+2. C was superseded, and a later leader wrote another record at its LSN. Keeping C returns that record's pages, so it must be replayed or dropped.
+
+The survivor's disk is the same in both. Replaying gives an error in the first, and keeping gives wrong pages in the second. Storage nodes differ between the two, but
+store only the checksum of a segment's last record, which any later write replaces. A fix is therefore possible, with a new field in the manifest. It was not attempted.

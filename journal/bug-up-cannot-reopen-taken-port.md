@@ -16,3 +16,4 @@ A second node of a role is still an error, which also keeps a copy of the direct
 **Cost.** That run has one replica fewer.
 
 **Not covered.** After a reboot, log nodes and controllers wait for every member, so `up` times out after its warning. That is the known issue `rebooted_majority_waits_for_operator`.
+`tests/known_issues/up_after_reboot_needs_every_port.py` shows it. Forcing a recovery would lose the commits that only the omitted node and a rolled-back one held.

@@ -26,6 +26,12 @@ in `crates/node/tests/faults/upgrades.rs` failed before the fix.
 **Cost.** The cached map and the controller's snapshot have version 3, with decoders for versions 1 and 2. A storage or query node that returns to its own copy from
 before the upgrade must be emptied.
 
-**Not covered.** A former disk that is the first one on which a node runs this release. Its files are those that the cluster's own disk would have, had the tenant
-written the former rows, and a trimmed log does not record which rows it wrote. `tests/known_issues/upgrade_adopts_former_disk.py` shows it. Former disks on a majority of the
+**Not covered.** A former disk that is the first one on which a node runs this release. Take two executions under 0.1.0:
+
+1. Tenant 1 writes row X. The log trims the record and purges its entry. The cluster is upgraded on its own disks, and must return X.
+2. A former cluster did the same. It is rebuilt, and the new tenant 1 writes a row Y of the same size, which the log trims and purges too.
+   The cluster is upgraded with the former storage disks, and must not return X.
+
+The storage disks are the same in both. The logs and controllers hold neither the row nor a checksum of it, and share no random value with a storage disk.
+No rule can separate the two. `tests/known_issues/upgrade_adopts_former_disk.py` shows the second, although its WAL still has the entry. Former disks on a majority of the
 log nodes or controllers are accepted too, like other old copies on a majority; that case was read, not run.

@@ -546,3 +546,16 @@ async fn write_until_refused(
     }
     panic!("no write was refused");
 }
+
+/// A known issue: a device error can be transient, so a node does not treat the file as corrupt.
+#[test]
+#[should_panic(expected = "is unreadable")]
+fn expect_failure_unreadable_wal_prevents_start() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let disk = cluster.log_nodes[0].host.get_disk();
+        let mut paths = disk.list_files().into_iter().map(|(path, _)| path);
+        disk.mark_file_unreadable(&paths.find(|it| it.to_string_lossy().contains("wal-")).unwrap());
+        cluster.log_nodes[0].start_process().await.unwrap();
+    });
+}
