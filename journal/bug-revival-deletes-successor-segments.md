@@ -12,5 +12,4 @@
 
 **Cost.** One field in the request. A deletion waits for the next sweep while a partition moves.
 
-**Open.** Such nodes still accept the revived leader's records, so segments that were written during the revival diverge from the successors' log. From reading, they also
-obey its retention, and can adopt its map once that has a higher version. No fix was attempted.
+**Later.** Such nodes also [accepted the revived leader's records, retention and map](bug-revival-overwrites-successor-segments.md).

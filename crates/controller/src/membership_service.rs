@@ -182,9 +182,14 @@ impl Controller {
             self.group.propose(Command::ReadmitNode { node_id, descriptor, map_version }).await??;
         }
         let membership = self.state_machine.read_state().membership.clone();
+        let is_other_history = *founding_id == membership.get_map().founding_id
+            && request.newest_known_node.as_ref().is_some_and(|(node_id, address)| {
+                membership.contradicts_node_id(*node_id, address, *known_map_version)
+            });
         // Adopting such nodes would hand out partition and tenant IDs that already hold data.
         let is_known = membership.find_node(address).is_some()
-            && *known_map_version <= membership.get_map().version;
+            && *known_map_version <= membership.get_map().version
+            && !is_other_history;
         ensure!(
             is_known || *known_map_version == 0,
             Unavailable,

@@ -5,6 +5,7 @@ use std::{sync::Arc, time::Duration};
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
     backup::{DescribePin, GetFingerprint, GetRestoreSource, IsTenantDeleted, PinAction},
+    cluster::LeaderPartition,
     lookup::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
         RenewLock,
@@ -207,9 +208,13 @@ pub(crate) async fn append_record(
     Ok(AppendResponse { outcome, update, generation: state.catalog.get_session_generation() })
 }
 
-async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<Retention>> {
-    let Some((first_tenant_id, _)) = request.tenants.first() else { return Ok(Vec::new()) };
-    let partition = node.find_partition(first_tenant_id.get_partition_id())?;
+async fn get_retention(
+    node: Arc<LogNode>,
+    request: GetRetention,
+) -> Result<(Vec<Retention>, LeaderPartition)> {
+    let Some((first_tenant_id, _)) = request.tenants.first() else { return Ok(Default::default()) };
+    let partition_id = first_tenant_id.get_partition_id();
+    let partition = node.find_partition(partition_id)?;
     partition.group.confirm_leadership().await?;
     let catalog = partition.machine.0.read().catalog.clone();
     let describe_retention = move |(tenant_id, known_version)| match catalog.get_tenant(tenant_id) {
@@ -218,11 +223,9 @@ async fn get_retention(node: Arc<LogNode>, request: GetRetention) -> Result<Vec<
         None if catalog.is_purged(tenant_id) => Retention::TenantPurged,
         None => Retention::TenantUnknown,
     };
-    Ok(node
-        .context
-        .environment
-        .run_blocking(|| request.tenants.into_iter().map(describe_retention).collect())
-        .await)
+    let describe_tenants = || request.tenants.into_iter().map(describe_retention).collect();
+    let retentions = node.context.environment.run_blocking(describe_tenants).await;
+    Ok((retentions, node.context.cluster.get_map().get_partition(partition_id).cloned()))
 }
 
 async fn list_replaced_segments(

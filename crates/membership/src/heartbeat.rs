@@ -111,6 +111,8 @@ impl Heartbeat {
             founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
+            newest_known_node: (known_map.nodes.last())
+                .map(|node| (node.id, node.descriptor.address.clone())),
             known_controllers: (known_map.list_nodes(NodeRole::Controller))
                 .filter(|node| !node.assignment.is_draining && node.state != NodeState::Lost)
                 .map(|node| node.descriptor.address.clone())

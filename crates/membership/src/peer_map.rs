@@ -32,6 +32,7 @@ pub(crate) async fn wait_for_newer_map(
             if let Ok(Some(map)) = response
                 && map.version > known_map.version
                 && map.founding_id == known_map.founding_id
+                && map.can_follow(known_map)
                 && find_own_id(&map) == find_own_id(known_map)
             {
                 return ClusterMap::clone(&map);

@@ -94,6 +94,9 @@ impl PartitionInfo {
     }
 }
 
+/// The entry of a log leader's partition in that leader's map. See [`ClusterMap::check_log_leader`].
+pub type LeaderPartition = Option<PartitionInfo>;
+
 /// The controller's intended state. Every node caches it and converges on it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -232,6 +235,42 @@ impl ClusterMap {
         Ok(())
     }
 
+    /// Fails if this map shows that most replicas in `leader_partition` have left the partition. Old disks
+    /// have then revived that leader's group, or its map is about to be updated.
+    pub fn check_log_leader(&self, leader_partition: &LeaderPartition) -> Result<()> {
+        let Some(PartitionInfo { id, version, replicas, .. }) = leader_partition else {
+            return Ok(());
+        };
+        let Some(partition) = self.get_partition(*id) else { return Ok(()) };
+        let has_left = |node_id: &&NodeId| {
+            !partition.replicas.contains(node_id)
+                && (partition.version > *version || self.has_removed_node(**node_id))
+        };
+        ensure!(
+            2 * replicas.iter().filter(has_left).count() <= replicas.len(),
+            Unavailable,
+            "the leader of partition {id} lists replicas={replicas:?}, but the partition has moved \
+             to {:?}; old disks may have revived its former members",
+            partition.replicas
+        );
+        Ok(())
+    }
+
+    /// IDs are assigned in ascending order.
+    fn has_removed_node(&self, node_id: NodeId) -> bool {
+        self.get_node(node_id).is_none() && self.nodes.last().is_some_and(|node| node.id > node_id)
+    }
+
+    /// Returns whether `earlier_map` has every entry that last changed at or before its version. Otherwise
+    /// the maps belong to different histories of the controller.
+    pub fn can_follow(&self, earlier_map: &Self) -> bool {
+        let version = earlier_map.version;
+        (self.nodes.iter())
+            .all(|it| it.version > version || earlier_map.get_node(it.id) == Some(it))
+            && (self.partitions.iter())
+                .all(|it| it.version > version || earlier_map.get_partition(it.id) == Some(it))
+    }
+
     /// Grows with the cluster, so that the controller receives a bounded number of heartbeats a second.
     pub fn get_heartbeat_interval(&self) -> Duration {
         (HEARTBEAT_INTERVAL_PER_NODE * self.nodes.len() as u32).max(MIN_HEARTBEAT_INTERVAL)
@@ -252,6 +291,8 @@ pub struct SendHeartbeat {
     pub known_map_version: u64,
     /// The node's ID in that map.
     pub known_node_id: Option<NodeId>,
+    /// The highest node ID in that map, and that node's address.
+    pub newest_known_node: Option<(NodeId, String)>,
     /// The addresses of that map's controllers that are neither draining nor lost.
     pub known_controllers: Vec<String>,
     /// The replica addresses of one of the node's log partitions in that map. Empty for other roles.

@@ -7,7 +7,7 @@
 use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
-use crate::define_request;
+use crate::{cluster::LeaderPartition, define_request};
 
 /// A random number chosen by the holder of a lease.
 pub type LeaseId = u64;
@@ -37,7 +37,7 @@ pub struct GetRetention {
     /// Tenants of one partition, each with the `version` of the snapshot that the caller holds, or 0.
     pub tenants: Vec<(TenantId, u64)>,
 }
-define_request!(221, GetRetention => Vec<Retention>);
+define_request!(221, GetRetention => (Vec<Retention>, LeaderPartition));
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Retention {

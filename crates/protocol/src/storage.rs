@@ -8,7 +8,7 @@ use pagefork_types::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{define_request, retention::TimelineLink};
+use crate::{cluster::LeaderPartition, define_request, retention::TimelineLink};
 
 /// A forced recovery continues each tenant's LSNs from the time in microseconds, which exceeds this. A
 /// tenant with a lower LSN has had none, so its replicas hold no record that the log has lost.
@@ -83,6 +83,7 @@ pub type Incarnation = u64;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IngestRecords {
     pub records: Vec<SegmentRecord>,
+    pub leader_partition: LeaderPartition,
 }
 define_request!(300, IngestRecords => IngestResponse);
 
@@ -196,6 +197,7 @@ pub struct RepairSegment {
     pub sources: Vec<NodeId>,
     /// The node is the target of a move, and declines a copy that would take the last tenth of its space.
     pub is_move: bool,
+    pub leader_partition: LeaderPartition,
 }
 define_request!(302, RepairSegment => ());
 

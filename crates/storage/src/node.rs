@@ -13,7 +13,7 @@ use std::{
 use pagefork_layers::{Segment, SegmentGuard, Store};
 use pagefork_membership::{Cluster, NodeContext};
 use pagefork_platform::{AsyncReader, Environment};
-use pagefork_protocol::storage::{FenceSegments, Incarnation};
+use pagefork_protocol::storage::{FenceSegments, Incarnation, IngestRecords};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, SegmentKey};
 use parking_lot::Mutex;
@@ -168,7 +168,10 @@ pub async fn start_storage_node(
 }
 
 fn add_routes(node: &Arc<Node>, router: &mut Router) {
-    router.add_route(node.clone(), async |node, request| Ok(node.ingest_records(request).await));
+    router.add_route(node.clone(), async |node, request: IngestRecords| {
+        node.cluster.get_map().check_log_leader(&request.leader_partition)?;
+        Ok(node.ingest_records(request).await)
+    });
     router.add_route(node.clone(), async |node, request| Ok(node.get_segment_status(request)));
     router.add_route(node.clone(), async |node, request| node.start_repair(request));
     router.add_route(node.clone(), async |node, FenceSegments { segments }| {

@@ -93,7 +93,8 @@ impl Node {
     }
 
     pub fn start_repair(self: Arc<Self>, request: RepairSegment) -> Result<()> {
-        let RepairSegment { segment: key, min_lsn, sources, is_move } = request;
+        let RepairSegment { segment: key, min_lsn, sources, is_move, leader_partition } = request;
+        self.cluster.get_map().check_log_leader(&leader_partition)?;
         self.removal_candidates.keep_segments([key]);
         let mut active_segments = self.repairs.active_segments.lock();
         ensure!(

@@ -109,8 +109,9 @@ impl Node {
                 |id| self.retention.get_rules(id).map_or(0, |rules| rules.get_version());
             let tenants = tenant_ids.iter().map(|&id| (id, get_version(id))).collect();
             let partition_id = tenant_ids[0].get_partition_id();
-            let responses =
+            let (responses, leader_partition) =
                 self.cluster.query_partition(partition_id, &GetRetention { tenants }).await?;
+            self.cluster.get_map().check_log_leader(&leader_partition)?;
             ensure!(
                 responses.len() == tenant_ids.len(),
                 Internal,

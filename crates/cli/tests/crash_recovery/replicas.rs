@@ -82,7 +82,7 @@ async fn falsify_next_commit(cluster: &TestCluster, node_id: u32) {
         (SegmentKey { tenant_id, index: SegmentIndex(0) }, tenant_id.get_partition_id());
     let request = GetRetention { tenants: vec![(tenant_id, 0)] };
     let Retention::Changed(snapshot) =
-        peers.query_partition(partition_id, &request).await.unwrap().remove(0)
+        peers.query_partition(partition_id, &request).await.unwrap().0.remove(0)
     else {
         panic!("the tenant has no retention snapshot");
     };
@@ -101,7 +101,13 @@ async fn falsify_next_commit(cluster: &TestCluster, node_id: u32) {
         },
     };
     assert_eq!(
-        call_node(cluster, node_id, IngestRecords { records: vec![record] }).await.rejected,
+        call_node(
+            cluster,
+            node_id,
+            IngestRecords { records: vec![record], leader_partition: None }
+        )
+        .await
+        .rejected,
         []
     );
 }

@@ -181,6 +181,16 @@ impl Membership {
             && !self.was_removed(node_id)
     }
 
+    /// Returns whether a map of `map_version` that gives `node_id` to `address` belongs to another history.
+    /// A forced recovery accepts the maps that precede it.
+    pub fn contradicts_node_id(&self, node_id: NodeId, address: &str, map_version: u64) -> bool {
+        let may_precede_recovery =
+            self.has_forced_recovery() && map_version < self.min_delta_base_version;
+        let has_other_address =
+            self.map.get_node(node_id).is_some_and(|node| node.descriptor.address != address);
+        !may_precede_recovery && (node_id > self.last_node_id || has_other_address)
+    }
+
     /// Fails with a message that names what is missing.
     pub fn check_partitions_exist(&self) -> Result<()> {
         if !self.map.partitions.is_empty() {

@@ -9,6 +9,7 @@ use std::{
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     Request,
+    cluster::LeaderPartition,
     storage::{GetSegmentStatus, Incarnation, IngestRecords, RepairSegment},
 };
 use pagefork_types::{NodeId, Result, SegmentKey, error};
@@ -100,6 +101,10 @@ impl Sender {
             .map_err(|_| error!(Unavailable, "no response within {REQUEST_TIMEOUT:?}"))?
     }
 
+    fn get_leader_partition(&self, key: SegmentKey) -> LeaderPartition {
+        self.cluster.get_map().get_partition(key.tenant_id.get_partition_id()).cloned()
+    }
+
     /// Sends the next batch, or waits until there is one or a report is due.
     async fn send_batch(&mut self) -> Result<()> {
         self.is_delivering = self.is_delivering
@@ -116,7 +121,8 @@ impl Sender {
             let _ = time::timeout_at(self.next_status_time, self.queue.work_added.notified()).await;
             return Ok(());
         }
-        let request = IngestRecords { records };
+        let leader_partition = self.get_leader_partition(records[0].segment);
+        let request = IngestRecords { records, leader_partition };
         let response = self.call_node(&request).await?;
         self.observe_incarnation(response.incarnation);
         let batch_bytes: usize = request.records.iter().map(|record| record.get_size_bytes()).sum();
@@ -241,7 +247,13 @@ impl Sender {
             // The next report shows whether the repair succeeded.
             drop(self.cluster.send_to_node(
                 self.node_id,
-                &RepairSegment { segment: key, min_lsn: segment.trimmed_lsn, sources, is_move },
+                &RepairSegment {
+                    segment: key,
+                    min_lsn: segment.trimmed_lsn,
+                    sources,
+                    is_move,
+                    leader_partition: self.get_leader_partition(key),
+                },
             ));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, RemoveNode},
-    directory::ResolveTenant,
+    directory::{DeleteTenant, ResolveTenant},
 };
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_types::ErrorCode;
@@ -43,8 +43,12 @@ async fn replace_query_node(
     cluster.query_host = node.host;
 }
 
-async fn revive_former_machines(simulation: &Simulation) -> RevivedCluster {
-    let mut cluster = TestCluster::start(simulation).await;
+/// `shared_nodes` are members in both histories, and are stopped with the successors.
+async fn revive_former_machines(
+    simulation: &Simulation,
+    mut cluster: TestCluster,
+    shared_nodes: &[TestNode],
+) -> RevivedCluster {
     time::sleep(Duration::from_secs(5)).await;
     let [restored_nodes, dead_nodes, emptied_nodes] =
         [0, 1, 2].map(|index| list_machine_nodes(&cluster, index));
@@ -67,7 +71,7 @@ async fn revive_former_machines(simulation: &Simulation) -> RevivedCluster {
     tenant.write_pages(0..16, 1).await.unwrap();
     time::sleep(RECOVERY_TIMEOUT).await;
 
-    successors.iter().for_each(|node| node.host.get_disk().lose_power());
+    successors.iter().chain(shared_nodes).for_each(|node| node.host.get_disk().lose_power());
     cluster.query_host.pause_process();
     for (node, old_disk) in restored_nodes.iter().zip(&old_disks) {
         node.host.get_disk().restore_copy(old_disk);
@@ -83,10 +87,26 @@ async fn revive_former_machines(simulation: &Simulation) -> RevivedCluster {
     RevivedCluster { cluster, successors, tenant }
 }
 
+/// Follows the manual's steps.
+async fn return_to_successors(
+    simulation: &Simulation,
+    cluster: &mut TestCluster,
+    successors: &[TestNode],
+) {
+    let former_nodes = [0, 1, 2].map(|index| list_machine_nodes(cluster, index));
+    former_nodes.iter().flatten().for_each(|node| node.host.crash_process());
+    cluster.query_host.pause_process();
+    former_nodes[0].iter().for_each(TestNode::erase_and_restart);
+    successors.iter().for_each(|node| drop(node.start_process()));
+    replace_query_node(simulation, cluster, 2, &successors[0]).await;
+    time::sleep(RECOVERY_TIMEOUT).await;
+}
+
 #[test]
 fn reuse_no_tenant_id_in_a_revived_history() {
     run_simulation(0, async |simulation| {
-        let RevivedCluster { cluster, tenant, .. } = revive_former_machines(&simulation).await;
+        let RevivedCluster { cluster, tenant, .. } =
+            revive_former_machines(&simulation, TestCluster::start(&simulation).await, &[]).await;
         let entry = cluster.submit_request(&create_request(2, "bob")).await.unwrap();
         assert_ne!(entry.id, tenant.get_main_address().tenant_id);
     });
@@ -97,24 +117,74 @@ fn keep_the_data_of_successors_beside_a_revived_history() {
     for seed in 0..3 {
         run_simulation(seed, async |simulation| {
             let RevivedCluster { mut cluster, successors, mut tenant } =
-                revive_former_machines(&simulation).await;
+                revive_former_machines(&simulation, TestCluster::start(&simulation).await, &[])
+                    .await;
             successors.iter().for_each(|node| drop(node.start_process()));
             time::sleep(2 * RECOVERY_TIMEOUT).await;
 
-            // The manual's remedy.
-            let former_nodes = [0, 1, 2].map(|index| list_machine_nodes(&cluster, index));
-            former_nodes.iter().flatten().for_each(|node| node.host.crash_process());
-            cluster.query_host.pause_process();
-            former_nodes[0].iter().for_each(TestNode::erase_and_restart);
-            successors.iter().for_each(|node| drop(node.start_process()));
-            replace_query_node(&simulation, &mut cluster, 2, &successors[0]).await;
-            time::sleep(RECOVERY_TIMEOUT).await;
+            return_to_successors(&simulation, &mut cluster, &successors).await;
             let request = ResolveTenant { name: "tenant-1".to_owned() };
             let entry = cluster.submit_request(&request).await.unwrap();
             assert_eq!(entry.id, tenant.get_main_address().tenant_id);
             tenant.client = create_client(&cluster.query_host, cluster.cluster.clone());
             tenant.verify_pages().await;
             tenant.write_pages(0..1, 2).await.unwrap();
+        });
+    }
+}
+
+#[test]
+fn keep_the_segments_on_storage_nodes_of_both_histories() {
+    for (seed, purges_tenants, overtakes_map) in
+        [(0, false, false), (1, true, false), (2, false, true)]
+    {
+        run_simulation(seed, async move |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let shared_nodes =
+                [5, 6, 7].map(|index| TestNode::new(&simulation, NodeRole::Storage, index));
+            join_all(shared_nodes.iter().map(TestNode::start_process)).await;
+            time::sleep(Duration::from_secs(5)).await;
+            let mut tenants = Vec::new();
+            for index in 10..16 {
+                let mut tenant = TestTenant::create(&cluster, index).await;
+                tenant.write_pages(0..32, 1).await.unwrap();
+                tenants.push(tenant);
+            }
+            let RevivedCluster { mut cluster, mut successors, .. } =
+                revive_former_machines(&simulation, cluster, &shared_nodes).await;
+            let mut handles = join_all(shared_nodes.iter().map(TestNode::start_process)).await;
+            let shared_handle = handles.remove(0).unwrap();
+            let successor_map = shared_handle.get_map();
+            while overtakes_map && cluster.cluster.get_map().version <= successor_map.version + 20 {
+                let node_id = cluster.cluster.get_map().find_node("Query1:1").unwrap().id;
+                for is_draining in [true, false] {
+                    cluster.submit_request(&DrainNode { node_id, is_draining }).await.unwrap();
+                }
+            }
+            time::sleep(RECOVERY_TIMEOUT / 4).await;
+            assert_eq!(shared_handle.get_map().version, successor_map.version);
+
+            for (tenant, index) in tenants.iter_mut().zip(10..) {
+                if purges_tenants {
+                    let name = format!("tenant-{index}");
+                    let request = DeleteTenant { request_key: 100 + index, name, purge: true };
+                    cluster.submit_request(&request).await.unwrap();
+                } else {
+                    tenant.client = create_client(&cluster.query_host, cluster.cluster.clone());
+                    tenant.write_pages(0..32, 2).await.unwrap();
+                    tenant.set_versions(0..32, 1);
+                }
+            }
+            time::sleep(2 * RECOVERY_TIMEOUT).await;
+
+            successors.extend(shared_nodes);
+            return_to_successors(&simulation, &mut cluster, &successors).await;
+            for tenant in &mut tenants {
+                tenant.client = create_client(&cluster.query_host, cluster.cluster.clone());
+                tenant.verify_pages().await;
+                tenant.write_pages(0..16, 3).await.unwrap();
+                tenant.verify_pages().await;
+            }
         });
     }
 }

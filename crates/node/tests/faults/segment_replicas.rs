@@ -479,7 +479,10 @@ fn purge_a_deleted_tenant_after_a_recovery_only_if_no_undelete_was_lost() {
             let request = GetRetention { tenants: vec![(tenant_id, 0)] };
             let response =
                 fixture.nodes.cluster.query_partition(tenant_id.get_partition_id(), &request);
-            assert_eq!(matches!(response.await.unwrap()[0], Retention::TenantPurged), !is_restored);
+            assert_eq!(
+                matches!(response.await.unwrap().0[0], Retention::TenantPurged),
+                !is_restored
+            );
         });
     }
 }

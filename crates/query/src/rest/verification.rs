@@ -108,7 +108,7 @@ async fn verify_segment(cluster: &Cluster, key: SegmentKey) -> Result<Verificati
     };
     let request = GetRetention { tenants: vec![(key.tenant_id, 0)] };
     let retention =
-        cluster.query_partition(key.tenant_id.get_partition_id(), &request).await?.pop();
+        cluster.query_partition(key.tenant_id.get_partition_id(), &request).await?.0.pop();
     // The placement is read second, so that its `last_write_lsn` covers the snapshot's positions.
     let (Some(Retention::Changed(snapshot)), Some(placement)) =
         (retention, find_placement().await?)

@@ -129,7 +129,7 @@ fn create_log_router(log: &SharedLog) -> Router {
             snapshot if snapshot.version == version => Retention::Unchanged,
             snapshot => Retention::Changed(snapshot),
         };
-        Ok(tenants.into_iter().map(get_retention).collect())
+        Ok((tenants.into_iter().map(get_retention).collect(), None))
     });
     router.add_route(log.clone(), async |log, ListReplacedSegments { mut segments, .. }| {
         segments.retain(|key| log.lock().replaced_segments.contains(key));
@@ -265,7 +265,11 @@ impl TestCluster {
                 all_records.iter().filter(|record| record.lsn > status.applied_lsn).cloned(),
             );
         }
-        self.call(index, &IngestRecords { records }).await.unwrap().rejected.is_empty()
+        self.call(index, &IngestRecords { records, leader_partition: None })
+            .await
+            .unwrap()
+            .rejected
+            .is_empty()
     }
 
     pub async fn deliver_records(&self, index: usize, tenant: u64) {

@@ -101,7 +101,8 @@ fn refuse_gaps_and_malformed_requests() {
             (vec![records[0].clone(), records[0].clone(), records[2].clone()], positions[0].1),
             (vec![malformed_record], positions[0].1),
         ] {
-            let response = cluster.call(0, &IngestRecords { records }).await.unwrap();
+            let response =
+                cluster.call(0, &IngestRecords { records, leader_partition: None }).await.unwrap();
             assert_eq!(response.rejected, [(key, applied_lsn)]);
         }
 

@@ -42,8 +42,13 @@ fn copy_layers_stages_and_the_retained_set_from_a_peer() {
         cluster.deliver_records(0, 1).await;
 
         let segment = cluster.get_tenant(1).get_segment_key(SegmentIndex(0));
-        let request =
-            RepairSegment { segment, min_lsn, sources: STORAGE_NODE_IDS.into(), is_move: false };
+        let request = RepairSegment {
+            segment,
+            min_lsn,
+            sources: STORAGE_NODE_IDS.into(),
+            is_move: false,
+            leader_partition: None,
+        };
         cluster.call(1, &request).await.unwrap();
         wait_for_repair(&cluster, 1).await;
         cluster.restart_node(1).await;

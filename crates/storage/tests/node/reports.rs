@@ -147,7 +147,12 @@ fn reject_the_records_of_another_history_after_a_restart() {
             let position = write_to_both_nodes(&cluster).await;
             cluster.restart_node(0).await;
             let count_rejections = async |records| {
-                cluster.call(0, &IngestRecords { records }).await.unwrap().rejected.len()
+                cluster
+                    .call(0, &IngestRecords { records, leader_partition: None })
+                    .await
+                    .unwrap()
+                    .rejected
+                    .len()
             };
             let duplicates = cluster.get_tenant(1).records[&SegmentIndex(0)].clone();
             assert_eq!(count_rejections(duplicates).await, 0);
