@@ -47,7 +47,7 @@ core-second nearly doubles between those rates.
 
 ## The second round: fewer requests, and the same CPU time
 
-Quotas and fair scheduling landed during this round, so the comparisons include their cost.
+Quotas and fair scheduling landed between these changes, so the comparisons include their cost.
 
 The machine was saturated by compilers and lost up to 29% to its host. So each comparison ran its variants **at the same time**, as
 separate clusters at 250 to 400 jobs/s (200 tenants, 1 GB, 15 s). Two runs of one binary then differ by about 3%. At these rates
@@ -71,7 +71,7 @@ exceeds 5% of a profile.
 
 These are estimates from the profile's shares, for a cluster that is busy enough to batch.
 
-| Role | Work that the job requires | Floor | Measured at 1,000 jobs/s before this round |
+| Role | Work that the job requires | Floor | Measured at 1,000 jobs/s before these changes |
 |---|---|---|---|
 | Query | 33 HTTP requests at the load generator's cost | 2.0 ms | |
 | Query | SQLite: 28 statements, and for 30% of jobs three schema parses and 25 compilations | 1.8 ms | |

@@ -9,4 +9,4 @@ refused. The first mention of a session assignment while the setting has a local
 separate statement. Removing the reset lost: it would refuse ordinary dumps whose triggers set a local flag.
 
 `imports::match_psql` and `imports::leave_nothing_after_failure` have the cases.
-`tests/known_issues/import_misses_session_assignment.py` shows two that the scan still misses.
+The scan still missed two assignments, until [a later fix](bug-import-keeps-transaction-state.md) removed it.

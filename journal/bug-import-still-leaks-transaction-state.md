@@ -10,7 +10,7 @@
 | The mode of `SET CONSTRAINTS ALL` applies to later triggers, and no statement clears it | Creating a deferrable trigger after that transaction is refused |
 
 **Remaining.** A setting is not seen if its name appears in no such position, nor is a trigger that a function creates after
-`SET CONSTRAINTS ALL`. `tests/known_issues/import_keeps_transaction_state.py` shows the former.
+`SET CONSTRAINTS ALL`. [A later fix](bug-import-keeps-transaction-state.md) removed this emulation.
 
 **Cost.** The client tokenizes each `INSERT` once more.
 

@@ -5,5 +5,5 @@ A model tester of the tools found two refusals of a `GRANT` that is documented a
 It now omits the functions for which the role has the grant option, since they cause no warning. Parsing the
 signature lost, because `ALL FUNCTIONS` has none.
 
-`imports::match_psql` has both cases. Such a `GRANT` in a `DO` block is still refused, as
-`tests/known_issues/import_refuses_deferred_keys_and_grants.py` shows.
+`imports::match_psql` has both cases. Such a `GRANT` in a `DO` block was still refused, until
+[a later fix](bug-import-keeps-transaction-state.md).

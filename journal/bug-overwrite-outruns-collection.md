@@ -1,6 +1,6 @@
 # Sustained overwrites outran garbage collection
 
-**Found by** a model tester of the brief's promises.
+**Found by** a model tester of the guarantees.
 
 **Symptom.** Overwrites at 60 MB/s took 4.7 GB after 160 s, still rising, where about 1.1 GB was retained.
 
