@@ -22,6 +22,8 @@ pub struct ChangeScan {
     /// One for each range.
     changed_pages: Vec<RoaringBitmap>,
     stored_pages: RoaringBitmap,
+    /// The indexes of the ranges that contain a discard of the current page.
+    discard_range_indexes: Vec<usize>,
 }
 
 impl ChangeScan {
@@ -37,6 +39,7 @@ impl ChangeScan {
             changed_pages: vec![RoaringBitmap::new(); ranges.len()],
             ranges,
             stored_pages: RoaringBitmap::new(),
+            discard_range_indexes: Vec::new(),
         }
     }
 
@@ -52,27 +55,32 @@ impl ChangeScan {
     fn add_page(&mut self) {
         let page_number = self.history.runs[0].key.page_number;
         self.stored_pages.insert(page_number);
-        let mut add_change = |timeline_id: TimelineId, first_lsn: Lsn, lsn_span: u64| {
+        let ranges = &self.ranges;
+        let list_range_indexes = |timeline_id: TimelineId, first_lsn: Lsn, lsn_span: u64| {
             let last_lsn = Lsn(first_lsn.0.saturating_add(lsn_span));
-            let start = (self.ranges)
+            let start = ranges
                 .partition_point(|range| (range.timeline.id, range.lsn) < (timeline_id, first_lsn));
-            for (range, pages) in self.ranges[start..].iter().zip(&mut self.changed_pages[start..])
-            {
-                if range.timeline.id != timeline_id || range.base_lsn >= Some(last_lsn) {
-                    break;
-                }
-                pages.insert(page_number);
-            }
+            (start..ranges.len()).take_while(move |&index| {
+                ranges[index].timeline.id == timeline_id && ranges[index].base_lsn < Some(last_lsn)
+            })
         };
         for run in &self.history.runs {
             let lsn_span = match &run.content {
                 RunContent::Memory(_) => 0,
                 RunContent::File(entry) => entry.lsn_span,
             };
-            add_change(run.key.timeline_id, run.key.lsn, lsn_span);
+            for index in list_range_indexes(run.key.timeline_id, run.key.lsn, lsn_span) {
+                self.changed_pages[index].insert(page_number);
+            }
         }
-        for discard in &self.history.discards {
-            add_change(discard.timeline_id, discard.lsn, 0);
+        if self.history.has_changed_discards {
+            self.discard_range_indexes = (self.history.discards.iter())
+                .flat_map(|discard| list_range_indexes(discard.timeline_id, discard.lsn, 0))
+                .collect();
+            self.discard_range_indexes.dedup();
+        }
+        for &index in &self.discard_range_indexes {
+            self.changed_pages[index].insert(page_number);
         }
     }
 }
@@ -88,6 +96,7 @@ impl Job for ChangeScan {
             let is_finished = !scan.load_next_page(&mut self.history, None)?;
             if !is_finished {
                 self.add_page();
+                scan.discard_visit_count += self.discard_range_indexes.len() as u64;
             }
             let cost_bytes = scan.get_cost_bytes() - start_cost;
             if is_finished || cost_bytes >= self.files.options.step_bytes as u64 {

@@ -101,10 +101,9 @@ impl Job for GarbageScan {
         while scan.load_next_page(history, Some(rules))? {
             *ambiguous_bytes +=
                 add_page_garbage(history, rules, is_deep.then_some(scan), estimates)?;
-            visible_discards.extend(history.discards.iter().filter(|discard| {
-                let lifetime = history.get_lifetime(discard.timeline_id, discard.lsn, Lsn::MAX);
-                rules.get_rule(discard.timeline_id).is_needed(lifetime, &history.masks)
-            }));
+            if history.has_changed_discards {
+                visible_discards.extend(history.list_visible_discards(rules));
+            }
             let cost_bytes = scan.get_cost_bytes() - start_cost;
             if cost_bytes >= files.options.step_bytes as u64 {
                 return Ok(Progress { cost_bytes, is_finished: false });

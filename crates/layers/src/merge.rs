@@ -91,6 +91,8 @@ pub(crate) struct Merge {
     timeline_ids: FxHashSet<TimelineId>,
     /// The discards that mask a version in the output.
     masking_discards: BTreeSet<Discard>,
+    /// The visible discards of the current page that are not in `masking_discards`.
+    candidate_discards: Vec<Discard>,
     pub has_dropped_garbage: bool,
 }
 
@@ -123,6 +125,7 @@ impl Merge {
             page_buffer: vec![0; page_size as usize],
             timeline_ids: FxHashSet::default(),
             masking_discards: BTreeSet::new(),
+            candidate_discards: Vec::new(),
             has_dropped_garbage: false,
             collection_rules: rules.clone().filter(|_| is_collecting),
             lineage_rules: rules,
@@ -350,20 +353,26 @@ impl Merge {
     /// current page.
     fn find_masking_discards(&mut self, history: &PageHistory, rules: &RetentionRules) {
         let page_number = history.runs[0].key.page_number;
-        for discard @ &Discard { timeline_id, lsn, .. } in &history.discards {
-            let lifetime = history.get_lifetime(timeline_id, lsn, Lsn::MAX);
-            if self.writer.get_page_entries().is_empty()
-                || self.masking_discards.contains(discard)
-                || !rules.get_rule(timeline_id).is_needed(lifetime, &history.masks)
-            {
-                continue;
-            }
-            let key = VersionKey::new(page_number, timeline_id, lsn);
-            let ancestry = self.find_ancestry(timeline_id);
-            if ancestry.is_none_or(|ancestry| self.find_output_run(key, &ancestry).is_some()) {
-                self.masking_discards.insert(*discard);
-            }
+        if history.has_changed_discards {
+            self.candidate_discards = (history.list_visible_discards(rules))
+                .filter(|discard| !self.masking_discards.contains(discard))
+                .collect();
         }
+        if self.writer.get_page_entries().is_empty() {
+            return;
+        }
+        let mut candidates = std::mem::take(&mut self.candidate_discards);
+        self.scan.discard_visit_count += candidates.len() as u64;
+        candidates.retain(|&discard| {
+            let key = VersionKey::new(page_number, discard.timeline_id, discard.lsn);
+            let is_masking = (self.find_ancestry(discard.timeline_id))
+                .is_none_or(|ancestry| self.find_output_run(key, &ancestry).is_some());
+            if is_masking {
+                self.masking_discards.insert(discard);
+            }
+            !is_masking
+        });
+        self.candidate_discards = candidates;
     }
 
     fn is_discard_needed(&self, discard: &Discard) -> bool {

@@ -18,6 +18,8 @@ use crate::{
 
 /// The computation for one run, as bytes of disk transfer that take as long.
 const RUN_COST_BYTES: u64 = 64;
+/// The same for one visit of a discard.
+const DISCARD_COST_BYTES: u64 = 16;
 
 pub(crate) struct Run {
     pub key: VersionKey,
@@ -38,6 +40,13 @@ pub(crate) struct PageHistory {
     /// The discards that cover the page, sorted.
     pub discards: Vec<Discard>,
     pub masks: Vec<Mask>,
+    /// Whether `discards` or `masks` may differ from those of the previous page. Thousands of forks can
+    /// discard a whole segment, so what depends only on these must not be computed for every page.
+    pub has_changed_discards: bool,
+    /// The first page that one of `discards` does not cover.
+    min_discard_end: PageNumber,
+    /// The part of `masks` that comes from `runs`.
+    write_masks: Vec<Mask>,
 }
 
 impl PageHistory {
@@ -57,6 +66,14 @@ impl PageHistory {
     /// Returns the LSNs during which the version at `lsn` is current, given the next version's.
     pub fn get_lifetime(&self, timeline_id: TimelineId, lsn: Lsn, next_lsn: Lsn) -> Range<Lsn> {
         lsn..next_lsn.min(self.find_next_discard(timeline_id, lsn))
+    }
+
+    /// Returns the discards that are the page's last one at a retained position.
+    pub fn list_visible_discards(&self, rules: &RetentionRules) -> impl Iterator<Item = Discard> {
+        self.discards.iter().copied().filter(|discard| {
+            let lifetime = self.get_lifetime(discard.timeline_id, discard.lsn, Lsn::MAX);
+            rules.get_rule(discard.timeline_id).is_needed(lifetime, &self.masks)
+        })
     }
 }
 
@@ -84,6 +101,8 @@ pub(crate) struct PageScan {
     next_discard_index: usize,
     reader: BlockReader,
     run_count: u64,
+    /// A caller that visits discards at a page without `has_changed_discards` adds their number.
+    pub discard_visit_count: u64,
 }
 
 impl PageScan {
@@ -119,12 +138,15 @@ impl PageScan {
             next_discard_index: 0,
             reader,
             run_count: 0,
+            discard_visit_count: 0,
         })
     }
 
     /// Returns the cost of the scan so far.
     pub fn get_cost_bytes(&self) -> u64 {
-        self.reader.read_bytes + self.run_count * RUN_COST_BYTES
+        self.reader.read_bytes
+            + self.run_count * RUN_COST_BYTES
+            + self.discard_visit_count * DISCARD_COST_BYTES
     }
 
     /// Moves `history`, which holds the previous page, to the next page that has a version. Returns
@@ -153,21 +175,30 @@ impl PageScan {
 
         let remaining_discards = &self.discards[self.next_discard_index..];
         let new_count = remaining_discards.partition_point(|discard| discard.start <= page_number);
-        history.discards.extend_from_slice(&remaining_discards[..new_count]);
-        self.next_discard_index += new_count;
-        history.discards.retain(|discard| discard.end > page_number);
-        if new_count > 0 {
-            history.discards.sort();
+        let create_mask = |timeline_id, lsn| get_rule(rules, timeline_id).create_mask(lsn);
+        let write_masks: Vec<_> = (history.list_series())
+            .filter_map(|runs| create_mask(runs[0].key.timeline_id, runs[0].key.lsn))
+            .collect();
+        history.has_changed_discards = new_count > 0
+            || page_number >= history.min_discard_end
+            || write_masks != history.write_masks;
+        if !history.has_changed_discards {
+            return Ok(true);
         }
 
-        let mut masks = std::mem::take(&mut history.masks);
-        masks.clear();
-        let writes = history.list_series().map(|runs| (runs[0].key.timeline_id, runs[0].key.lsn));
-        let discards = history.discards.iter().map(|discard| (discard.timeline_id, discard.lsn));
-        let changes = writes.chain(discards);
-        masks.extend(changes.filter_map(|(id, lsn)| get_rule(rules, id).create_mask(lsn)));
+        let PageHistory { discards, masks, .. } = history;
+        discards.extend_from_slice(&remaining_discards[..new_count]);
+        self.next_discard_index += new_count;
+        self.discard_visit_count += discards.len() as u64;
+        discards.retain(|discard| discard.end > page_number);
+        if new_count > 0 {
+            discards.sort();
+        }
+        masks.clone_from(&write_masks);
+        masks.extend(discards.iter().filter_map(|it| create_mask(it.timeline_id, it.lsn)));
         masks.sort_unstable();
-        history.masks = masks;
+        history.min_discard_end = discards.iter().map(|it| it.end).min().unwrap_or(PageNumber::MAX);
+        history.write_masks = write_masks;
         Ok(true)
     }
 

@@ -8,7 +8,7 @@ use pagefork_types::{
 
 use super::replica::{Replica, run_job};
 use crate::{
-    DetachedMerge, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
+    ChangeScan, DetachedMerge, GarbageScan, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
     block_cache::CachedBlock,
     tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
@@ -159,6 +159,48 @@ fn read_positions_between_many_discards() {
     for &position in positions.iter().step_by(37) {
         replica.check_position(&model, position).unwrap();
     }
+}
+
+/// Returns the costs of a garbage scan, a change scan and a merge of 256 pages, after each of `fork_count`
+/// forks has truncated them to its index modulo `size_count`.
+fn measure_scan_costs(fork_count: u32, size_count: u32) -> [u64; 3] {
+    let (mut model, replica) = create_tenant(256);
+    for index in 0..fork_count {
+        let fork_id = fork_at_head(&mut model, ROOT_ID);
+        let discards = std::iter::once(index % size_count..256).collect();
+        model.apply_commit(fork_id, ModelCommit { discards, ..ModelCommit::default() });
+    }
+    replica.flush_all(&model).unwrap();
+    let (store, rules) = (replica.store.clone(), replica.create_rules(model.create_snapshot()));
+    let segment = store.list_segments().remove(0);
+    let jobs: [Box<dyn Job>; 3] = [
+        Box::new(GarbageScan::new(&segment, rules.clone())),
+        Box::new(ChangeScan::new(&segment, Vec::new())),
+        Box::new(DetachedMerge::new(store, segment, 0, Some(rules), true).unwrap()),
+    ];
+    jobs.map(|mut job| {
+        let mut cost_bytes = 0;
+        loop {
+            let progress = job.run_step().unwrap();
+            cost_bytes += progress.cost_bytes;
+            if progress.is_finished {
+                return cost_bytes;
+            }
+        }
+    })
+}
+
+#[test]
+fn charge_discards_only_at_pages_where_they_change() {
+    const FORK_COUNT: u32 = 2048;
+    let pair_count = 256 * u64::from(FORK_COUNT);
+    let [equal_size_costs, distinct_size_costs] =
+        [1, 256].map(|size_count| measure_scan_costs(FORK_COUNT, size_count));
+    assert!(equal_size_costs.iter().all(|&cost| cost < 2 * pair_count), "{equal_size_costs:?}");
+    assert!(
+        distinct_size_costs.iter().all(|&cost| cost > 2 * pair_count),
+        "{distinct_size_costs:?}"
+    );
 }
 
 /// An open bug: see journal/bug-truncations-slow-reads.md.
