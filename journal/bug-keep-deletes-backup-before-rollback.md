@@ -16,6 +16,4 @@ superseded one, and a history has 512 terms, so ordinary backups still expire. `
 **Cost.** Backup format 4. `create` reads every root, and needs the partitions of the omitted tenants. A backup is retained, with a warning, if 512 terms
 pinned one of its tenants before the next backup to its location.
 
-**Open.** A model tester of this fix showed that a deletion counts even if it precedes the backup, after a rollback has reverted the tenant's undelete:
-`tests/known_issues/keep_deletes_backup_of_reverted_undelete.py`. `create` could compare the deletion's time with that of the last backup that has the
-tenant. That was not built, and a purged tenant has no such time.
+A [reverted undelete](bug-keep-deletes-backup-of-reverted-undelete.md) needed a further rule.

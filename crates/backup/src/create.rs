@@ -144,7 +144,8 @@ pub async fn create_backup(
         }
         let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
-        let deleted_tenant_ids = job.list_deleted_tenants(&selection, &tenants).await?;
+        let mut deleted_tenant_ids = job.list_deleted_tenants(&selection, &tenants).await?;
+        deleted_tenant_ids.extend(job.list_undeleted_tenants(&tenants).await?);
         lock.check_validity()?;
         let root = Root {
             created_at: pass.start_time,

@@ -33,6 +33,8 @@ pub struct ExpiredBackups {
     pub superseded_ids: Vec<String>,
     /// No newer backup continues the history of their tenants, so they must stay.
     pub retained_ids: Vec<String>,
+    /// By retained ID, the name of a tenant that had been undeleted, and that no newer backup has.
+    pub undeleted_names: BTreeMap<String, String>,
     /// They stay until the grace period of a deleted tenant ends.
     pub deferred_ids: Vec<String>,
 }
@@ -52,6 +54,9 @@ pub async fn list_expired_backups(
         let root = repository.read_root(&id).await?;
         let (newer_keys, successor_id) =
             newer_by_selection.entry(root.selection.clone()).or_default();
+        let undeleted_tenant = root.tenants.iter().find(|tenant| {
+            root.deleted_tenant_ids.contains(&tenant.key.id) && !newer_keys.contains(&tenant.key)
+        });
         let newer_count = newer_keys.len();
         newer_keys.extend(root.tenants.iter().map(|tenant| tenant.key));
         // The selection's first backup without a tenant whose last backup is `root`, if it is recent.
@@ -79,6 +84,9 @@ pub async fn list_expired_backups(
                 continue;
             }
             expired.retained_ids.push(id.clone());
+            expired
+                .undeleted_names
+                .extend(undeleted_tenant.map(|it| (id.clone(), it.name.clone())));
         }
         kept_backups.push((id, root));
     }
@@ -160,7 +168,10 @@ async fn is_superseded(
     let is_directory_intact = (newer.map_version)
         .is_some_and(|version| is_directory_continued(older.map_version.unwrap_or(0), version));
     let is_lost = |key: TenantKey| {
-        let is_deleted = is_directory_intact && newer.deleted_tenant_ids.contains(&key.id);
+        // A deletion that preceded `older` may be the one that `newer` shows, after a rollback.
+        let is_deleted = is_directory_intact
+            && newer.deleted_tenant_ids.contains(&key.id)
+            && !older.deleted_tenant_ids.contains(&key.id);
         !is_deleted && !newer_entries.contains_key(&key)
     };
     if older.tenants.iter().any(|entry| is_lost(entry.key)) {

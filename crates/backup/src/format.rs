@@ -102,7 +102,8 @@ pub struct Root {
     /// The response to `GetMapVersion` when the tenants were listed.
     #[serde(deserialize_with = "codec::deserialize_since::<2, _, _>")]
     pub map_version: Option<u64>,
-    /// The tenants of the location's earlier backups whose deletion the log confirmed.
+    /// The tenants of the location's earlier backups whose deletion the log confirmed, and those of
+    /// `tenants` that had been deleted and undeleted.
     #[serde(deserialize_with = "codec::deserialize_since::<4, _, _>")]
     pub deleted_tenant_ids: BTreeSet<TenantId>,
 }

@@ -3,9 +3,10 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, ensure};
-use futures_util::{StreamExt, stream};
+use futures_util::{StreamExt, TryStreamExt, stream};
 use pagefork_protocol::backup::{
-    GetMapVersion, IsTenantDeleted, RestoreSource, SummarizeTenants, TenantSummary,
+    GetMapVersion, IsTenantDeleted, IsTenantUndeleted, RestoreSource, SummarizeTenants,
+    TenantSummary,
 };
 use pagefork_types::{TenantId, Timestamp};
 use rustc_hash::FxHashMap;
@@ -111,6 +112,20 @@ impl BackupJob {
             .take_while(|result| std::future::ready(result.is_ok()))
             .filter_map(|result| std::future::ready(result.ok().flatten()));
         Ok(deleted_ids.collect().await)
+    }
+
+    /// Returns the tenants of `entries` that are live after an undelete. A rollback can revive their deletion.
+    pub async fn list_undeleted_tenants(&self, entries: &[TenantEntry]) -> Result<Vec<TenantId>> {
+        stream::iter(Vec::from_iter(entries.iter().map(|entry| entry.key.id)))
+            .map(|tenant_id| async move {
+                let is_undeleted =
+                    send_read(&self.client, &IsTenantUndeleted { tenant_id }).await?;
+                Ok(is_undeleted.then_some(tenant_id))
+            })
+            .buffer_unordered(MAX_CONCURRENT_REQUESTS)
+            .try_filter_map(|tenant_id| std::future::ready(Ok(tenant_id)))
+            .try_collect()
+            .await
     }
 
     /// Maps each of `names` that a backup contains to the ID of the newest such backup. A name with a

@@ -74,6 +74,7 @@ fn fuzz_every_request_and_response() {
     fuzz_request::<backup::GetFingerprint>();
     fuzz_request::<backup::GetRestoreSource>();
     fuzz_request::<backup::IsTenantDeleted>();
+    fuzz_request::<backup::IsTenantUndeleted>();
     fuzz_request::<backup::ListVersions>();
     fuzz_request::<backup::SummarizeTenants>();
     fuzz_request::<backup::BeginRestore>();

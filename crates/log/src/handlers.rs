@@ -4,7 +4,10 @@ use std::{sync::Arc, time::Duration};
 
 use pagefork_catalog::{Command, RecordCommand, Tenant};
 use pagefork_protocol::{
-    backup::{DescribePin, GetFingerprint, GetRestoreSource, IsTenantDeleted, PinAction},
+    backup::{
+        DescribePin, GetFingerprint, GetRestoreSource, IsTenantDeleted, IsTenantUndeleted,
+        PinAction,
+    },
     cluster::LeaderPartition,
     lookup::{
         GetBranch, GetWrittenPages, IsTimelinePurged, MayHaveLegacyDescendants, ReleaseLock,
@@ -112,6 +115,11 @@ pub(crate) fn add_routes(node: &Arc<LogNode>, router: &mut Router) {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;
         partition.group.confirm_leadership().await?;
         Ok(partition.machine.0.read().catalog.is_deleted(request.tenant_id))
+    });
+    router.add_route(node.clone(), async |node: Arc<LogNode>, request: IsTenantUndeleted| {
+        let partition = node.find_partition(request.tenant_id.get_partition_id())?;
+        partition.group.confirm_leadership().await?;
+        Ok(partition.machine.0.read().catalog.is_undeleted(request.tenant_id))
     });
     router.add_route(node.clone(), async |node: Arc<LogNode>, request: GetAncestry| {
         let partition = node.find_partition(request.tenant_id.get_partition_id())?;

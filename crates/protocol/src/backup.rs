@@ -144,6 +144,13 @@ pub struct IsTenantDeleted {
 }
 define_request!(258, IsTenantDeleted => bool);
 
+/// Over HTTP, and to a log partition: a linearizable read of whether the tenant is live after an undelete.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsTenantUndeleted {
+    pub tenant_id: TenantId,
+}
+define_request!(265, IsTenantUndeleted => bool);
+
 impl TenantDescription {
     pub fn compute_fingerprint(&self) -> u64 {
         crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &codec::encode(self))

@@ -152,9 +152,16 @@ impl BackupCommand {
                 if let Some(kept_count) = keep {
                     let expired = list_expired_backups(&repository, kept_count.get()).await?;
                     for id in expired.retained_ids {
+                        let reason = match expired.undeleted_names.get(&id) {
+                            Some(name) => format!(
+                                "it is the last one of tenant {name:?}, whose undelete a rollback may \
+                                 have reverted"
+                            ),
+                            None => "no newer one continues the history of its tenants".to_owned(),
+                        };
                         eprintln!(
-                            "warning: backup {id} is kept, because no newer one continues the history \
-                             of its tenants; delete it by its ID once its data is no longer needed"
+                            "warning: backup {id} is kept, because {reason}; delete it by its ID once \
+                             its data is no longer needed"
                         );
                     }
                     for id in expired.deferred_ids {

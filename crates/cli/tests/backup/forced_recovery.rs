@@ -173,11 +173,12 @@ pub async fn refuse_to_omit_a_tenant_that_the_log_lost() {
     assert_contains(&error, &format!("would replace backup {source_id}"));
 }
 
-pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
-    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
-    load_tenant(&cluster.client, "older", 2).await;
-    // Later backups do not pin the unchanged tenant, so its pin history cannot reveal the rollback.
-    let first_id = get_id(&location.run_command(&cluster, "create").await);
+/// Like [`roll_back_changes`] with the controller. Afterwards, the map version exceeds the abandoned one.
+async fn roll_back_all_nodes(
+    cluster: &TestCluster,
+    location: &Location,
+    change_data: impl AsyncFnOnce(),
+) {
     let fetch_map_version = async || {
         retry_until_success(
             async || send_request(&cluster.client, &GetMapVersion).await,
@@ -187,10 +188,10 @@ pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
     };
     let mut abandoned_version = 0;
     let change_data = async || {
-        load_tenant(&cluster.client, "lost", 2).await;
+        change_data().await;
         abandoned_version = fetch_map_version().await;
     };
-    roll_back_changes(&cluster, &location, &[NodeRole::Controller], change_data).await;
+    roll_back_changes(cluster, location, &[NodeRole::Controller], change_data).await;
     // A lower map version would reveal the rollback. Each failure of a node raises it.
     let storage_id = cluster.list_node_ids(NodeRole::Storage)[0];
     while fetch_map_version().await <= abandoned_version {
@@ -199,9 +200,43 @@ pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
         cluster.restart_node(storage_id).await.unwrap();
         cluster.wait_until_serving().await.unwrap();
     }
+}
+
+pub async fn keep_the_last_backup_of_a_tenant_that_a_rollback_lost() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "older", 2).await;
+    // Later backups do not pin the unchanged tenant, so its pin history cannot reveal the rollback.
+    let first_id = get_id(&location.run_command(&cluster, "create").await);
+    let change_data = async || drop(load_tenant(&cluster.client, "lost", 2).await);
+    roll_back_all_nodes(&cluster, &location, change_data).await;
     let backup_id = get_id(&location.run_command(&cluster, "create").await);
     location.backdate_roots(25);
     assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id, first_id]));
+}
+
+pub async fn keep_the_last_backup_of_a_reverted_undelete() {
+    for is_purged in [false, true] {
+        let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+        let client = &cluster.client;
+        for name in ["older", "undeleted"] {
+            load_tenant(client, name, 2).await;
+        }
+        client.delete_tenant("undeleted", false).await.unwrap();
+        // Later backups do not pin the unchanged tenant, so its pin history cannot reveal the rollback.
+        let first_id = get_id(&location.run_command(&cluster, "create").await);
+        let change_data = async || {
+            client.undelete_tenant("undeleted", &Default::default()).await.unwrap();
+            update_rows(client, "undeleted", "main", "true").await;
+        };
+        roll_back_all_nodes(&cluster, &location, change_data).await;
+        if is_purged {
+            // Has the effect of the end of the retention period.
+            client.delete_tenant("undeleted", true).await.unwrap();
+        }
+        let backup_id = get_id(&location.run_command(&cluster, "create").await);
+        location.backdate_roots(25);
+        assert_eq!(run_backup_job(&cluster, &location).await.1, json!([backup_id, first_id]));
+    }
 }
 
 pub async fn back_up_without_the_partition_of_a_purged_tenant() {

@@ -51,6 +51,7 @@ fn main() -> ExitCode {
         create_trial!(forced_recovery::separate_the_histories_of_a_rolled_back_log),
         create_trial!(forced_recovery::refuse_to_omit_a_tenant_that_the_log_lost),
         create_trial!(forced_recovery::keep_the_last_backup_of_a_tenant_that_a_rollback_lost),
+        create_trial!(forced_recovery::keep_the_last_backup_of_a_reverted_undelete),
         create_trial!(forced_recovery::back_up_without_the_partition_of_a_purged_tenant),
         create_trial!(forced_recovery::keep_the_grace_period_beside_a_root_with_a_future_mtime),
         create_trial!(overlaps::back_up_during_a_restore_under_a_reused_name),

@@ -132,7 +132,9 @@ pub async fn omit_only_unnamed_tenants_that_stay_deleted() {
     call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
     location.run_command(&cluster, "create").await;
     let report = location.run_command(&cluster, "delete --keep 1 --yes").await;
-    assert_eq!(report["deleted_ids"].as_array().unwrap().len(), 2);
+    assert_eq!(report["deleted_ids"].as_array().unwrap().len(), 1);
+    // The last backup of a tenant that had been undeleted does not expire.
+    location.run_command(&cluster, "verify --tenant acme").await;
 }
 
 pub async fn keep_the_source_of_an_incomplete_restore() {

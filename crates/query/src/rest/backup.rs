@@ -18,8 +18,8 @@ use pagefork_protocol::{
     Request as Message,
     backup::{
         BeginRestore, DescribePin, GetFingerprint, GetMapVersion, GetRestoreSource,
-        HTTP_PATH_PREFIX, IsTenantDeleted, ListVersions, RestoreStep, SubmitRecord,
-        SummarizeTenants, TenantSummary,
+        HTTP_PATH_PREFIX, IsTenantDeleted, IsTenantUndeleted, ListVersions, RestoreStep,
+        SubmitRecord, SummarizeTenants, TenantSummary,
     },
     cluster::NodeState,
     directory::{CreateTenant, DirectoryEntry, ListTenants, ResolveTenant},
@@ -63,6 +63,9 @@ pub(super) fn create_routes(state: &RestState) -> Router<Arc<RestState>> {
             let partition_id = request.tenant_id.get_partition_id();
             Ok(!cluster.get_map().list_replica_addresses(partition_id).is_empty()
                 && cluster.query_partition(partition_id, &request).await?)
+        }))
+        .merge(create_route(&cluster, async |_, cluster: Cluster, request: IsTenantUndeleted| {
+            cluster.query_partition(request.tenant_id.get_partition_id(), &request).await
         }))
         .merge(create_route(&cluster, begin_restore))
         .merge(create_route(&cluster, submit_record))
