@@ -12,5 +12,5 @@
 
 **Cost.** Those entries are written once per window.
 
-**Not covered.** A follower that is low on space still appends until its disk is full, if its snapshots do not fit. It then needs more space or an empty directory.
-`expect_failure_follower_fills_its_disk_reserve` in `crates/node/tests/faults/log_disk_use.rs` shows it.
+**Not covered.** A follower that was low on space still appended until its disk was full, if its snapshots did not fit.
+That needed [a later fix](bug-backlog-fills-one-log-disk.md).

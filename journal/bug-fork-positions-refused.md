@@ -40,7 +40,7 @@ without that.
 
 ## A regression: refusing the positions under every name
 
-A model tester of the fixes to PostgreSQL found it as `fork_refuses_retained_position`. To make the answer independent of upgrades and of other names,
+A model tester of the fixes to PostgreSQL found it. To make the answer independent of upgrades and of other names,
 1704314 refused every position between a fork point and the fork's creation, and between a last commit and an undelete. It also changed the manual and the model.
 That broke the promise of retention in ordinary use, and `pagefork fault-test --duration 5` failed 5 of 5 runs. The rule above is restored, with two additions:
 

@@ -1,6 +1,6 @@
 # A nested statement changed the storage quota's exemption of the outer one
 
-**Found by** a model tester of the PostgreSQL fixes (`nested_drop_disables_storage_quota` and `truncate_with_trigger_fails_at_quota`).
+**Found by** a model tester of the PostgreSQL fixes.
 
 **Symptom.** An `INSERT` whose function dropped a temporary table stored 412 MB under a quota of 25 MB. A `TRUNCATE` whose `BEFORE` trigger ran a `DELETE` failed at the quota.
 

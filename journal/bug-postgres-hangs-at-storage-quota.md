@@ -1,6 +1,6 @@
 # A PostgreSQL tenant at its storage quota could neither read nor drop
 
-Found by model testers of tenant isolation and of PostgreSQL tenants (`quota_reserve_blocks_reads`).
+Found by model testers of tenant isolation and of PostgreSQL tenants.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # PostgreSQL requests waited for commits that were not durable
 
-**Found by** a model tester of the PostgreSQL fixes (`reads_wait_for_undurable_commits` and `commit_lock_wait_blocks_branch`).
+**Found by** a model tester of the PostgreSQL fixes.
 
 **Symptom.** Beside writers on a full disk, even `SELECT 1` hung. A `COMMIT` that waited for a lock blocked every request of its branch, including that of the lock's holder.
 

@@ -1,6 +1,6 @@
 # A forced recovery skipped the replay of a superseded commit
 
-**Found by** two model testers, of the storage fixes (`recovery_keeps_expired_superseded_commit`) and of the cluster fixes (`recovery_fences_tenant_with_kept_fork`).
+**Found by** two model testers, of the storage fixes and of the cluster fixes.
 
 **Symptom.** The survivor's last commit had been superseded. If it was older than the retention, or was written to a TTL branch with a permanent fork, the recovered tenant was corrupt or fenced.
 
