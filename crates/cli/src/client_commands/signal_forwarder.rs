@@ -1,10 +1,10 @@
-//! Delivers this process's SIGINT, SIGTERM and SIGHUP to a child process.
+//! Delivers this process's SIGINT, SIGQUIT, SIGTERM and SIGHUP to a child process.
 
 use std::{io, mem::MaybeUninit, process::ExitStatus, ptr};
 
 use anyhow::{Context, Result};
 use futures_util::StreamExt;
-use libc::{SI_KERNEL, SIG_IGN, SIGHUP, SIGINT, SIGTERM};
+use libc::{SI_KERNEL, SIG_IGN, SIGHUP, SIGINT, SIGQUIT, SIGTERM, c_int};
 use rustix::process::{Pid, Signal, kill_process};
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
 use signal_hook_tokio::SignalsInfo;
@@ -16,16 +16,16 @@ impl SignalForwarder {
     /// Call it before `command` is spawned, so that no signal ends this process while the child runs.
     pub fn install_handlers(command: &mut Command) -> io::Result<Self> {
         // `exec` keeps an ignored signal ignored, as `nohup` requires, but resets a handled one.
-        if is_hangup_ignored() {
+        for signal in [SIGHUP, SIGQUIT].into_iter().filter(|&signal| is_signal_ignored(signal)) {
             // SAFETY: `signal` is async-signal-safe.
             unsafe {
-                command.pre_exec(|| {
-                    libc::signal(SIGHUP, SIG_IGN);
+                command.pre_exec(move || {
+                    libc::signal(signal, SIG_IGN);
                     Ok(())
                 })
             };
         }
-        SignalsInfo::new([SIGINT, SIGTERM, SIGHUP]).map(Self)
+        SignalsInfo::new([SIGINT, SIGQUIT, SIGTERM, SIGHUP]).map(Self)
     }
 
     pub async fn forward_until_exit(mut self, mut child: Child) -> Result<ExitStatus> {
@@ -36,10 +36,10 @@ impl SignalForwarder {
                 status = child.wait() => return Ok(status?),
                 Some(information) = self.0.next() => information,
             };
-            // A terminal sends Ctrl-C to the whole process group, and many programs skip their cleanup
-            // on a second SIGINT.
-            let is_from_terminal =
-                information.si_signo == SIGINT && information.si_code == SI_KERNEL;
+            // A terminal sends Ctrl-C and Ctrl-\ to the whole process group, and many programs skip their
+            // cleanup on a second signal.
+            let is_from_terminal = matches!(information.si_signo, SIGINT | SIGQUIT)
+                && information.si_code == SI_KERNEL;
             if !is_from_terminal || !shares_process_group(pid) {
                 let signal = Signal::from_named_raw(information.si_signo);
                 kill_process(pid, signal.context("the signal has no name")?)?;
@@ -54,11 +54,11 @@ fn shares_process_group(pid: Pid) -> bool {
     unsafe { libc::getpgid(pid.as_raw_pid()) == libc::getpgrp() }
 }
 
-fn is_hangup_ignored() -> bool {
+fn is_signal_ignored(signal: c_int) -> bool {
     let mut action = MaybeUninit::<libc::sigaction>::zeroed();
     // SAFETY: A null action only reads the current one, and zeros are a valid `sigaction`.
     unsafe {
-        libc::sigaction(SIGHUP, ptr::null(), action.as_mut_ptr());
+        libc::sigaction(signal, ptr::null(), action.as_mut_ptr());
         action.assume_init().sa_sigaction == SIG_IGN
     }
 }

@@ -13,15 +13,17 @@ use crate::fixture::*;
 /// The script has the binary's path in `$0`.
 fn create_runner(fixture: &Fixture, token: &str, ttl: &str, script: &str) -> Command {
     let arguments = ["branch", "run", "acme", "--ttl", ttl, "--", "sh", "-c", script, BINARY_PATH];
-    // The tests themselves may run under `nohup`.
-    let mut command = fixture.create_command("env", token, &["--default-signal=HUP", BINARY_PATH]);
+    // The tests themselves may run under `nohup`, or in the background.
+    let mut command =
+        fixture.create_command("env", token, &["--default-signal=HUP,QUIT", BINARY_PATH]);
     command.args(arguments);
     command
 }
 
 /// Returns a runner whose command waits for the end of its input, and the name of its fork.
 async fn start_waiting_runner(fixture: &Fixture, token: &str, ttl: &str) -> (Child, String) {
-    let mut command = create_runner(fixture, token, ttl, "echo $PAGEFORK_BRANCH; exec cat");
+    let mut command =
+        create_runner(fixture, token, ttl, "ulimit -c 0; echo $PAGEFORK_BRANCH; exec cat");
     let mut runner = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
     let line = BufReader::new(runner.stdout.as_mut().unwrap()).lines().next_line().await;
     (runner, line.unwrap().unwrap())
@@ -67,7 +69,9 @@ async fn give_command_only_its_fork_and_return_its_status() {
 #[tokio::test]
 async fn forward_signals_and_delete_fork() {
     let fixture = Fixture::start().await;
-    for (signal, expected_code) in [(Signal::TERM, 143), (Signal::INT, 130), (Signal::HUP, 129)] {
+    for (signal, expected_code) in
+        [(Signal::TERM, 143), (Signal::INT, 130), (Signal::HUP, 129), (Signal::QUIT, 131)]
+    {
         let (mut runner, _) = start_waiting_runner(&fixture, &fixture.fork_token, "5m").await;
         let _open_input = runner.stdin.take();
         kill_process(Pid::from_raw(runner.id().unwrap() as i32).unwrap(), signal).unwrap();
@@ -79,12 +83,14 @@ async fn forward_signals_and_delete_fork() {
 #[tokio::test]
 async fn deliver_each_interrupt_once() {
     let fixture = Fixture::start().await;
-    let script = "trap 'echo INT' INT; trap 'echo TERM; exit' TERM
+    let script = "trap 'echo INT' INT; trap 'echo QUIT' QUIT; trap 'echo TERM; exit' TERM
         steps=$(seq 1000); echo ready; for _ in $steps; do sleep 0.1; done";
-    for uses_ctrl_c in [true, false] {
+    for (control_key, signal_name) in [(Some(0x03), "INT"), (Some(0x1c), "QUIT"), (None, "INT")] {
         let (terminal, mut master) = open_terminal();
-        let input = if uses_ctrl_c { "/dev/null" } else { "/dev/tty" };
-        let runner_script = format!(r#"exec "$0" branch run acme -- sh -c "$1" <{input}"#);
+        let input = if control_key.is_some() { "/dev/null" } else { "/dev/tty" };
+        let runner_script = format!(
+            r#"exec env --default-signal=QUIT "$0" branch run acme -- sh -c "$1" <{input}"#
+        );
         let arguments = ["--ctty", "sh", "-c", &runner_script, BINARY_PATH, script];
         let mut command = fixture.create_command("setsid", &fixture.fork_token, &arguments);
         let mut runner = command.stdin(terminal).stdout(Stdio::piped()).spawn().unwrap();
@@ -92,18 +98,18 @@ async fn deliver_each_interrupt_once() {
         let mut lines = BufReader::new(runner.stdout.take().unwrap()).lines();
         let mut read_line = async || lines.next_line().await.unwrap().unwrap_or_default();
         assert_eq!(read_line().await, "ready");
-        if uses_ctrl_c {
-            // Otherwise the kernel could merge a forwarded SIGINT with the terminal's.
+        if let Some(control_key) = control_key {
+            // Otherwise the kernel could merge a forwarded signal with the terminal's.
             kill_process(pid, Signal::STOP).unwrap();
             waitpid(Some(pid), WaitOptions::UNTRACED).unwrap();
-            master.write_all(b"\x03").unwrap();
+            master.write_all(&[control_key]).unwrap();
         } else {
             kill_process(pid, Signal::INT).unwrap();
         }
-        assert_eq!(read_line().await, "INT", "uses_ctrl_c={uses_ctrl_c}");
+        assert_eq!(read_line().await, signal_name, "control_key={control_key:?}");
         kill_process(pid, Signal::CONT).unwrap();
         kill_process(pid, Signal::TERM).unwrap();
-        assert_eq!(read_line().await, "TERM", "uses_ctrl_c={uses_ctrl_c}");
+        assert_eq!(read_line().await, "TERM", "control_key={control_key:?}");
         runner.wait().await.unwrap();
     }
     fixture.assert_no_change().await;
@@ -113,6 +119,14 @@ async fn deliver_each_interrupt_once() {
 async fn keep_hangup_ignored_under_nohup() {
     let fixture = Fixture::start().await;
     let script = "nohup pagefork branch run acme -- sh -c 'kill -HUP $PPID $$; echo running'";
+    assert_contains(&fixture.run_script(script).await.unwrap(), "running");
+}
+
+#[tokio::test]
+async fn keep_sigquit_ignored() {
+    let fixture = Fixture::start().await;
+    let script =
+        "trap '' QUIT; pagefork branch run acme -- sh -c 'kill -QUIT $PPID $$; echo running'";
     assert_contains(&fixture.run_script(script).await.unwrap(), "running");
 }
 
