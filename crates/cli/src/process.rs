@@ -18,8 +18,8 @@ use tracing_subscriber::EnvFilter;
 /// Logs to standard error in `PAGEFORK_LOG_FORMAT`, filtered by `PAGEFORK_LOG` or else at `default_level`.
 pub fn initialize_logging(default_level: &str) -> Result<()> {
     // openraft logs every failed request to a peer that is down as an error.
-    let filter =
-        env::var("PAGEFORK_LOG").unwrap_or_else(|_| format!("{default_level},openraft=off"));
+    let filter = (env::var("PAGEFORK_LOG").ok().filter(|filter| !filter.is_empty()))
+        .unwrap_or_else(|| format!("{default_level},openraft=off"));
     let filter = EnvFilter::try_new(&filter).context("invalid PAGEFORK_LOG")?;
     // Below this level, tungstenite logs the content of messages, tokens included.
     let filter = filter.add_directive("tungstenite=info".parse()?);

@@ -136,8 +136,8 @@ pub struct ClientOptions {
     /// Read the token from this file [default: the variable PAGEFORK_TOKEN]
     #[arg(long, global = true, value_name = "FILE")]
     token_file: Option<PathBuf>,
-    /// Trust these PEM certificates for an https URL [default: SSL_CERT_FILE, or the system's]
-    #[arg(long, global = true, env = "PAGEFORK_CA_FILE", value_name = "FILE")]
+    /// Trust these PEM certificates for an https URL [default: PAGEFORK_CA_FILE, SSL_CERT_FILE, or the system's]
+    #[arg(long, global = true, value_name = "FILE")]
     ca_file: Option<PathBuf>,
     /// Print one JSON document instead of a table.
     #[arg(long, global = true)]
@@ -171,8 +171,9 @@ impl ClientOptions {
              `pagefork up` writes to admin-token in its data directory"
         );
         let mut client = ApiClient::new(self.url.trim(), token)?;
-        if let Some(ca_file) = &self.ca_file {
-            client = client.with_ca_file(ca_file)?;
+        let default_ca_file = env::var_os("PAGEFORK_CA_FILE").filter(|path| !path.is_empty());
+        if let Some(ca_file) = self.ca_file.clone().or(default_ca_file.map(PathBuf::from)) {
+            client = client.with_ca_file(&ca_file)?;
         }
         Ok(client.with_generated_idempotency_keys())
     }

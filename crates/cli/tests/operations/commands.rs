@@ -168,3 +168,14 @@ async fn apply_an_answer_only_to_what_the_question_described() {
     assert_contains(&question, "cannot be undone");
     assert!(is_success);
 }
+
+#[tokio::test]
+async fn treat_empty_variables_as_unset() {
+    let fixture = Fixture::start().await;
+    let script = "export PAGEFORK_CA_FILE= PAGEFORK_LOG= PAGEFORK_LOG_FORMAT= PAGEFORK_SECRET_FILE= SSL_CERT_FILE=
+        pagefork branch run acme -- sh -c 'pagefork sql acme $PAGEFORK_BRANCH \"SELECT * FROM users\"'";
+    assert_contains(&fixture.run_script(script).await.unwrap(), "Ada");
+    // The default would send the token to another server.
+    let result = fixture.run_script("PAGEFORK_URL= pagefork tenant list").await;
+    assert_contains(&result.unwrap_err(), r#"url="" is invalid"#);
+}
