@@ -115,7 +115,14 @@ pub async fn match_psql(major_version: u8) -> TestResult {
 
 /// Each script leaves its outcome in the table `results`.
 pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
-    const SCRIPTS: [&[u8]; 18] = [
+    const SCRIPTS: [&[u8]; 19] = [
+        b"SET client_encoding = 'LATIN1';
+        COPY results /* \xfc */ FROM stdin WHERE (value <> 'x');\n\xe4\nx\n\\.\n
+        COPY results /* \xfc */ FROM stdin (FORMAT csv) WHERE value <> 'x';\n\xe4\n\\.\n
+        COPY results FROM stdin WITH (FORMAT csv) /* \xfc */;\n\xe4\n\\.\n
+        COPY results /* \xfc */ FROM stdin (\"encoding\" 'utf8');\n\xc3\xa4\n\\.\n
+        COPY results /* \xfc */ FROM stdin ENCODING E'utf8';\n\xc3\xa4\n\\.\n
+        COPY results /* \xfc */ FROM stdin ENCODING $$utf8$$;\n\xc3\xa4\n\\.\n",
         b"SET client_encoding = 'LATIN1'; ALTER TABLE results RENAME value TO encoding;
         COPY results /* \xfc */ FROM stdin (ENCODING utf8);\n\xc3\xa4\n\\.\n
         COPY results /* \xfc */ FROM stdin (FORMAT csv, FORCE_NULL (encoding));\n\xe4\n\\.\n",

@@ -215,25 +215,26 @@ async fn prepare_statement(client: &Client, sql: &str) -> Result<Statement> {
     }
 }
 
-fn add_encoding_option(copy_sql: &str, encoding: &str) -> String {
-    let sql = copy_sql.trim_end_matches(';').trim_end();
-    let options = list_tokens(sql).skip_while(|token| !token.eq_ignore_ascii_case("stdin"));
-    let options = Vec::from_iter(options.take_while(|token| !token.eq_ignore_ascii_case("where")));
+fn add_encoding_option(sql: &str, encoding: &str) -> String {
+    let options = list_tokens(sql).skip_while(|token| !token.eq_ignore_ascii_case("from"));
+    let options = Vec::from_iter(
+        options.take_while(|&token| token != ";" && !token.eq_ignore_ascii_case("where")),
+    );
+    let list_start = options.iter().find(|&&token| token == "(");
+    let is_name = |token: &str| token.eq_ignore_ascii_case("encoding") || token == "\"encoding\"";
     // Only a parenthesized option list accepts a value that is not a string literal.
     let is_value = |token: &str| {
-        token.starts_with('\'') || (options.ends_with(&[")"]) && !matches!(token, "," | ")"))
+        token.ends_with('\'')
+            || token.starts_with('$')
+            || (list_start.is_some() && !matches!(token, "," | ")"))
     };
-    if options.windows(2).any(|pair| pair[0].eq_ignore_ascii_case("encoding") && is_value(pair[1]))
-    {
-        return copy_sql.to_owned();
-    }
-    let has_condition = list_tokens(sql).any(|token| token.eq_ignore_ascii_case("where"));
-    match sql.strip_suffix(')') {
-        Some(prefix) if !has_condition && list_tokens(sql).last() == Some(")") => {
-            format!("{prefix}, ENCODING '{encoding}')")
-        }
-        _ => format!("{sql}\nENCODING '{encoding}'"),
-    }
+    let has_encoding = options.windows(2).any(|pair| is_name(pair[0]) && is_value(pair[1]));
+    let Some(token) = list_start.or(options.last()).filter(|_| !has_encoding) else {
+        return sql.to_owned();
+    };
+    let (prefix, suffix) = sql.split_at(token.as_ptr().addr() - sql.as_ptr().addr() + token.len());
+    let separator = if list_start.is_some() { "," } else { "" };
+    format!("{prefix} ENCODING '{encoding}'{separator}{suffix}")
 }
 
 /// Sends the lines up to `\.`, and returns their number.
