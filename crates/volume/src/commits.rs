@@ -8,13 +8,16 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering::Relaxed},
     },
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use pagefork_pagefs::{Changes, Domain};
 use pagefork_protocol::tenant::{PostgresTag, TimelineAttributes};
-use pagefork_types::{Error, Lsn, PageNumber, Result};
-use tokio::sync::{Notify, watch};
+use pagefork_types::{Error, ErrorCode, Lsn, PageNumber, Result};
+use tokio::{
+    sync::{Notify, watch},
+    time,
+};
 
 use crate::{
     branch::{Branch, BranchState, convert_file_error},
@@ -26,6 +29,10 @@ use crate::{
 const WAL_BATCH_BYTES: u64 = 768 << 10;
 /// With this much uncommitted WAL, a write waits.
 const MAX_DIRTY_WAL_BYTES: u64 = 8 << 20;
+/// A commit of this size may be staged in several records.
+const MIN_STAGED_BYTES: u64 = 1 << 20;
+/// Storage nodes need about this long to reclaim the space of an aborted stage.
+const RESTAGING_DELAY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Commits {
@@ -113,6 +120,23 @@ impl Commits {
     }
 }
 
+/// Each attempt stages its pages again, and the abort of its stage ends the tenant's refusal. Without a delay,
+/// the attempts would fill nearly full disks, which stops the commits of WAL and those of other tenants.
+async fn delay_restaging(
+    domain: Domain,
+    size_bytes: u64,
+    attempt: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let result = attempt.await;
+    if domain == Domain::Data
+        && size_bytes >= MIN_STAGED_BYTES
+        && result.as_ref().is_err_and(|error| error.code == ErrorCode::StorageFull)
+    {
+        time::sleep(RESTAGING_DELAY).await;
+    }
+    result
+}
+
 impl Branch {
     pub fn start_commit_tasks(self: &Arc<Self>) {
         for domain in [Domain::Wal, Domain::Data] {
@@ -192,7 +216,13 @@ impl Branch {
             } else {
                 // An attempt resends its record while the outcome is unknown. If it was applied and still
                 // fails, the next one fails with `HeadMoved`.
-                let commit = self.retry_or_fence(|| self.commit_changes(domain, &changes));
+                let commit = self.retry_or_fence(|| {
+                    delay_restaging(
+                        domain,
+                        changes.pages.get_size_bytes(),
+                        self.commit_changes(domain, &changes),
+                    )
+                });
                 let wal_commit_number = if domain == Domain::Wal { count } else { 0 };
                 self.run_while_authorized(wal_commit_number, commit).await?;
             }
@@ -248,5 +278,30 @@ impl Branch {
             state.head.wal_commit_count = self.commits.get_frozen_wal_count(state);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn delay_only_staged_data_that_full_disks_refuse() {
+        for (domain, size_bytes, error_code, is_delayed) in [
+            (Domain::Data, 32 << 20, Some(ErrorCode::StorageFull), true),
+            (Domain::Data, 32 << 20, Some(ErrorCode::Unavailable), false),
+            (Domain::Data, 32 << 20, None, false),
+            (Domain::Data, 8 << 10, Some(ErrorCode::StorageFull), false),
+            (Domain::Wal, 8 << 20, Some(ErrorCode::StorageFull), false),
+        ] {
+            let result = error_code.map_or(Ok(()), |code| Err(Error::new(code, "refused")));
+            let start_time = time::Instant::now();
+            assert_eq!(delay_restaging(domain, size_bytes, async { result.clone() }).await, result);
+            assert_eq!(
+                !start_time.elapsed().is_zero(),
+                is_delayed,
+                "size_bytes={size_bytes}, result={result:?}"
+            );
+        }
     }
 }
