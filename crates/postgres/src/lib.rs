@@ -54,7 +54,7 @@ use tokio_rustls::TlsAcceptor;
 
 use crate::{
     cancellation::CancelKeys, forwarding::ForwardedSessions, metrics::Metrics, registry::Registry,
-    runtime::Runtime, start_queue::StartQueue,
+    runtime::Runtime, start_queue::StartQueue, storage_probe::ProbeHistory,
 };
 pub use crate::{
     installation::{Installation, find_installations, select_installation},
@@ -105,6 +105,7 @@ struct Service {
     registry: Registry,
     cancel_keys: CancelKeys,
     forwarded_sessions: ForwardedSessions,
+    probe_history: ProbeHistory,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
     metrics: Metrics,
@@ -141,6 +142,7 @@ impl PostgresService {
             registry: Registry::default(),
             cancel_keys: CancelKeys::new(),
             forwarded_sessions: ForwardedSessions::default(),
+            probe_history: ProbeHistory::new(),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });

@@ -28,6 +28,7 @@ use crate::{
     registry::{InstanceLease, acquire_instance, create_stopping_error},
     relay::relay_session,
     server::{Login, Role},
+    storage_probe::check_own_reads,
     token_lease::TokenLease,
     wire::{Parameters, close_stream},
 };
@@ -185,6 +186,10 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
                 }
                 Err(error) => tracing::info!(owner.address, %error, "taking over a branch"),
             }
+        }
+        // Only another attachment releases a claim that still names this node.
+        if info.owner.as_ref().is_none_or(|owner| owner.address != service.address) {
+            check_own_reads(service, &request.branch, info.snapshot.timeline.id).await?;
         }
         let role = if info.snapshot.is_writable { Role::Owner } else { Role::Reader };
         let permit = service.client.get_tenant_quota(tenant_id).acquire_connection().await?;

@@ -3,6 +3,8 @@
 #[path = "../shared/process_sockets.rs"]
 mod process_sockets;
 
+use std::time::Duration;
+
 use futures_util::future::join_all;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
@@ -10,6 +12,7 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinSet, block_in_place},
+    time::timeout,
 };
 use tokio_postgres::NoTls;
 
@@ -101,22 +104,57 @@ pub async fn commit_while_the_owner_cannot_reach_a_log_node(major_version: u8) -
     Ok(())
 }
 
-/// The other node has written the table, so the owner has not cached it.
-pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> TestResult {
-    const COUNT_ROWS: &str = "SELECT count(*) FROM items";
-    let fixture = Fixture::start(major_version).await?;
-    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Storage).await;
+/// Creates `dev`. The second node writes its table, so the first has not cached it.
+async fn create_uncached_fork(fixture: &Fixture) {
     fixture.fork_branch("main", "parent", None).await;
     // Creating an unlogged sequence waits for a persist.
     let sql = "CREATE TABLE items AS SELECT generate_series(1, 100000); COMMIT; CHECKPOINT;
         CREATE UNLOGGED SEQUENCE barrier";
     run_query(&fixture.connect(1, "parent").await, sql).await;
     fixture.fork_branch("parent", "dev", None).await;
+}
+
+/// Each change of the owner moves the head.
+pub async fn take_no_ownership_while_storage_is_unreachable(major_version: u8) -> TestResult {
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Storage).await;
+    create_uncached_fork(&fixture).await;
+    cut_target.send_replace(targets[0].1.clone());
+    let get_head_lsn = async || fixture.admin.get_branch(TENANT, "dev").await.unwrap().head_lsn;
+    let mut head_lsns = vec![get_head_lsn().await];
+    for _ in 0..2 {
+        assert!(connect_url(&fixture.format_url(0, "dev"), &fixture.token).await.is_err());
+        head_lsns.push(get_head_lsn().await);
+    }
+    assert!(head_lsns[0] < head_lsns[1] && head_lsns[1] == head_lsns[2], "{head_lsns:?}");
+    cut_target.send_replace(String::new());
+    let can_connect =
+        async || connect_url(&fixture.format_url(0, "dev"), &fixture.token).await.is_ok();
+    wait_until(can_connect, TEST_TIMEOUT).await;
+    Ok(())
+}
+
+pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> TestResult {
+    check_takeover_after_storage_cut(major_version, Duration::MAX).await
+}
+
+pub async fn take_over_with_short_login_timeouts(major_version: u8) -> TestResult {
+    check_takeover_after_storage_cut(major_version, Duration::from_secs(8)).await
+}
+
+async fn check_takeover_after_storage_cut(
+    major_version: u8,
+    login_timeout: Duration,
+) -> TestResult {
+    const COUNT_ROWS: &str = "SELECT count(*) FROM items";
+    let fixture = Fixture::start(major_version).await?;
+    let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Storage).await;
+    create_uncached_fork(&fixture).await;
     let owner_session = fixture.connect(0, "dev").await;
     cut_target.send_replace(targets[0].1.clone());
     let owner_query = tokio::spawn(async move { owner_session.simple_query(COUNT_ROWS).await });
     let is_taken_over = async || {
-        fixture.connect(1, "dev").await;
+        let _ = timeout(login_timeout, fixture.connect(1, "dev")).await;
         owner_query.is_finished()
     };
     wait_until(is_taken_over, TEST_TIMEOUT).await;
