@@ -19,7 +19,7 @@ The rebuild is durable through WAL, but the file only when it is persisted. A cr
 pair new indexes with the old versions. So the file is first persisted with a value that matches nothing.
 
 A branch without the file is rebuilt only if PostgreSQL's record of ICU's version differs, so that forks of old positions
-do not copy their indexes. That [misses changes of glibc](bug-glibc-change-skips-unstarted-branch.md).
+do not copy their indexes. A verification of its B-trees [finds some changes of glibc](bug-glibc-change-skips-unstarted-branch.md).
 
 ## Partition bounds and constraints
 

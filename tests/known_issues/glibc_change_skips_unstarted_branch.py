@@ -1,4 +1,4 @@
-"""A branch of 0.1.0 keeps stale indexes if glibc changes before its first start under a later release.
+"""A branch of 0.1.0 keeps a stale index on its own function if glibc changes before its first start under a later release.
 
 glibc 2.39 replaces Debian 12's 2.36 in a private mount namespace. Only the former classifies U+11F04 as a letter.
 With --control, the branch starts once before that change.
@@ -21,9 +21,10 @@ from postgres_support import run_sql
 CLONE_NEWNS = 0x20000
 MS_BIND = 0x1000
 GLIBC_DIRECTORY = INSTALL_DIRECTORY / "glibc/x86_64-conda-linux-gnu/sysroot/lib64"
-SCHEMA = """CREATE TABLE users (name text); CREATE INDEX ON users (name) WHERE name ~ '[[:alpha:]]';
+SCHEMA = """CREATE FUNCTION has_letter(text) RETURNS bool IMMUTABLE RETURN $1 ~ '[[:alpha:]]';
+CREATE TABLE users (name text); CREATE INDEX ON users (name) WHERE has_letter(name);
 INSERT INTO users VALUES ('\U00011f04')"""
-COUNT_ROWS = "SELECT count(*) FROM users WHERE name ~ '[[:alpha:]]'"
+COUNT_ROWS = "SELECT count(*) FROM users WHERE has_letter(name)"
 
 
 def replace_glibc() -> None:

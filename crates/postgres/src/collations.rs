@@ -3,6 +3,8 @@
 //! Invariant: at every position of a branch, its versions file either names the libraries that ordered
 //! all its indexes, or matches no library. No session starts before it names this machine's.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use pagefork_types::{Result, error};
 
@@ -24,6 +26,8 @@ const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
 const DOMAIN_CHECK_PREFIX: &[u8] = b"/* domain */";
 /// The SQLSTATE classes with which a function fails if it needs another `search_path` or role.
 const NAME_RESOLUTION_CLASSES: [&str; 2] = ["3F", "42"];
+/// Bounds the delay of a start without recorded versions, for which usually no library has changed.
+const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// `versions` are those of the running server.
 pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
@@ -33,7 +37,16 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
         Some(bytes) => String::from_utf8_lossy(&bytes).into_owned(),
         // An earlier release has created the branch. A rebuild can fail although no library has changed.
         None if server.run_admin_sql(FIND_OUTDATED_COLLATION).await?.is_empty() => {
-            return volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await;
+            // The file is persisted first, so that even a crash of the server cannot affect the next start.
+            volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
+            volume.persist().await?;
+            let deadline = Instant::now() + VERIFICATION_TIMEOUT;
+            for database in server.run_admin_sql(LIST_DATABASES).await? {
+                if let Err(error) = rebuild_stale_indexes(server, &database, deadline).await {
+                    tracing::warn!(?database, ?error, "cannot verify a database's indexes on text");
+                }
+            }
+            return Ok(());
         }
         None => "another version of ICU".to_owned(),
     };
@@ -60,6 +73,29 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
     server.run_admin_sql(DROP_CHECKER_ROLE).await?;
     volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
     volume.persist().await.map(drop)
+}
+
+/// Changes only indexes that `amcheck` finds corrupt before `deadline`, and runs none of the tenant's code.
+async fn rebuild_stale_indexes(server: &Server, database: &Bytes, deadline: Instant) -> Result<()> {
+    let timeout_millis = deadline.saturating_duration_since(Instant::now()).as_millis();
+    if timeout_millis == 0 {
+        return Ok(());
+    }
+    let verify_indexes = include_str!("../assets/verify_indexes.sql");
+    let sql = format!("SET statement_timeout = {timeout_millis}; {verify_indexes}");
+    for index_id in server.run_sql(Role::Admin, database, sql).await? {
+        let index_id = String::from_utf8_lossy(&index_id);
+        tracing::warn!(?database, %index_id, "rebuilding an index on text that failed its verification");
+        // No query uses an invalid index.
+        let sql = format!(
+            "DO $$ BEGIN EXECUTE format('REINDEX INDEX %s', {index_id}::regclass);
+            EXCEPTION WHEN unique_violation THEN
+                UPDATE pg_index SET indisvalid = false WHERE indexrelid = {index_id};
+            END $$"
+        );
+        server.run_sql(Role::Admin, database, sql).await?;
+    }
+    Ok(())
 }
 
 async fn update_database(server: &Server, database: &Bytes, must_check: bool) -> Result<()> {

@@ -10,6 +10,20 @@ use crate::{
     storage::{STOP_AT_ONCE, find_versions_file, wait_until_stopped},
 };
 
+const LIST_INVALID_INDEXES: &str =
+    "SELECT ARRAY(SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid)";
+
+async fn exchange_relation_files(fixture: &Fixture, session: &Client, names: [&str; 2]) {
+    let find_path = async |relation| {
+        let sql = format!("SELECT pg_relation_filepath('{relation}')");
+        find_versions_file(fixture).with_file_name(run_query(session, &sql).await)
+    };
+    let paths = [find_path(names[0]).await, find_path(names[1]).await];
+    let [first_content, second_content] = paths.each_ref().map(|path| fs::read(path).unwrap());
+    fs::write(&paths[0], second_content).unwrap();
+    fs::write(&paths[1], first_content).unwrap();
+}
+
 /// `session` must be the first node's only one.
 async fn restart_with_other_libraries(
     fixture: &Fixture,
@@ -49,14 +63,7 @@ pub async fn check_every_kind_of_partition(major_version: u8) -> TestResult {
         run_query(&session, &sql).await;
         let session = restart_with_other_libraries(&fixture, strategy, session).await.unwrap();
         run_query(&session, "CHECKPOINT").await;
-        let find_path = async |table| {
-            let sql = format!("SELECT pg_relation_filepath('{table}')");
-            find_versions_file(&fixture).with_file_name(run_query(&session, &sql).await)
-        };
-        let paths = [find_path("first_words").await, find_path("second_words").await];
-        let [first_content, second_content] = paths.each_ref().map(|path| fs::read(path).unwrap());
-        fs::write(&paths[0], second_content).unwrap();
-        fs::write(&paths[1], first_content).unwrap();
+        exchange_relation_files(&fixture, &session, ["first_words", "second_words"]).await;
         let result = restart_with_other_libraries(&fixture, strategy, session).await;
         assert_contains(&describe_error(result), "_words violates its partition bound");
     }
@@ -353,8 +360,6 @@ pub async fn start_without_recorded_versions(major_version: u8) -> TestResult {
         CREATE FUNCTION get_name(text) RETURNS text IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN fold_case($1); END';
         CREATE TABLE users (name text); CREATE UNIQUE INDEX by_name ON users (get_name(name));
         SET search_path = app, public; INSERT INTO users VALUES ('Ann')";
-    const LIST_INVALID_INDEXES: &str =
-        "SELECT ARRAY(SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid)";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
@@ -373,5 +378,45 @@ pub async fn start_without_recorded_versions(major_version: u8) -> TestResult {
         run_query(&fixture.connect(0, "main").await, LIST_INVALID_INDEXES).await,
         "{by_key}"
     );
+    Ok(())
+}
+
+/// Exchanging two indexes' files simulates another glibc: both leave keys that this one would not store.
+pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> TestResult {
+    const SCHEMA: &str = r#"CREATE TABLE words AS SELECT unnest('{a,B}'::text[]) AS word;
+        CREATE INDEX unchanged ON words (length(word));
+        CREATE INDEX by_libc ON words (word); CREATE INDEX by_icu ON words (word COLLATE "und-x-icu");
+        CREATE INDEX by_lower ON words (lower(word)); CREATE INDEX by_upper ON words (upper(word));
+        CREATE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 1; CREATE INDEX by_key ON words (get_key(word));
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS int IMMUTABLE RETURN 2;
+        SET bytea_output = escape; CREATE INDEX by_setting ON words (lower(word::bytea::text));
+        CREATE TABLE users AS TABLE words; CREATE UNIQUE INDEX with_duplicates ON users (lower(word));
+        CREATE TABLE other_users AS SELECT unnest('{b,B}'::text[]) AS word"#;
+    const LIST_REBUILT_INDEXES: &str = "SELECT ARRAY(SELECT relname FROM pg_class
+        WHERE relnamespace = 'public'::regnamespace AND relfilenode <> oid ORDER BY 1)";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    for sql in [SCHEMA, "CREATE DATABASE closed ALLOW_CONNECTIONS false", "CHECKPOINT"] {
+        run_query(&session, sql).await;
+    }
+    for names in [["by_libc", "by_icu"], ["by_lower", "by_upper"], ["users", "other_users"]] {
+        exchange_relation_files(&fixture, &session, names).await;
+    }
+    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let expected_lsns = list_previous_lsns(&fixture).await;
+    let session = fixture.connect(0, "main").await;
+    assert_eq!(
+        run_query(&session, LIST_REBUILT_INDEXES).await,
+        "{by_icu,by_libc,by_lower,by_upper}"
+    );
+    assert_eq!(list_previous_lsns(&fixture).await, expected_lsns);
+    run_query(&session, "SET enable_seqscan = off").await;
+    assert_eq!(
+        run_query(&session, "SELECT count(*) FROM words WHERE lower(word) = 'b'").await,
+        "1"
+    );
+    assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{with_duplicates}");
     Ok(())
 }
