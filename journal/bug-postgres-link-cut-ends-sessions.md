@@ -12,3 +12,7 @@ The search counts towards the 2 s after which an owner is replaced.
 
 **Cost and limits.** At most one ping a second for each owner and partition. A session that was using the link when it was cut still ends.
 `tests/known_issues/postgres_link_cut_ends_sessions.py` shows it.
+
+A model tester also saw a takeover with a round trip of 250 ms to the log, and none at 190 ms. A relayed connection then misses its timeout, so the owner looks paused.
+The takeover empties unlogged tables, as a crash does. A longer timeout would only move that limit, and delay every failover.
+`tests/known_issues/slow_relay_empties_unlogged_tables.py` shows it.

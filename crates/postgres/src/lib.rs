@@ -35,7 +35,12 @@ mod token_lease;
 mod user_name;
 mod wire;
 
-use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    net::IpAddr,
+    path::PathBuf,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use pagefork_auth::Authenticator;
 use pagefork_client::{BranchAddress, Client};
@@ -47,7 +52,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
-use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
+use pagefork_types::{Lsn, MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
 use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
@@ -67,6 +72,7 @@ pub use crate::{
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
 const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
+const MAX_DECLINING_OWNERS: usize = 4096;
 
 pub struct PostgresConfig {
     pub options: PostgresOptions,
@@ -106,6 +112,8 @@ struct Service {
     cancel_keys: CancelKeys,
     forwarded_sessions: ForwardedSessions,
     probe_history: ProbeHistory,
+    /// Since when the owner with that epoch has declined every login that this node forwarded.
+    decline_times: Cache<(TenantId, Lsn), Instant>,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
     metrics: Metrics,
@@ -143,6 +151,7 @@ impl PostgresService {
             cancel_keys: CancelKeys::new(),
             forwarded_sessions: ForwardedSessions::default(),
             probe_history: ProbeHistory::new(),
+            decline_times: Cache::new(MAX_DECLINING_OWNERS),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });

@@ -72,11 +72,21 @@ async fn start_proxies(
 }
 
 pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> TestResult {
+    check_takeover_after_log_cut(major_version, Duration::MAX).await
+}
+
+pub async fn replace_a_declining_owner_with_short_login_timeouts(major_version: u8) -> TestResult {
+    check_takeover_after_log_cut(major_version, Duration::from_secs(9)).await
+}
+
+async fn check_takeover_after_log_cut(major_version: u8, login_timeout: Duration) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Log).await;
     let owner_session = fixture.connect(0, "main").await;
     run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
     cut_target.send_replace(targets[0].1.clone());
+    let can_connect = async || timeout(login_timeout, fixture.connect(1, "main")).await.is_ok();
+    wait_until(can_connect, TEST_TIMEOUT).await;
     let sql = "INSERT INTO items VALUES (2); SELECT count(*) FROM items";
     assert_eq!(run_query(&fixture.connect(1, "main").await, sql).await, "2");
     Ok(())

@@ -111,6 +111,7 @@ fn main() -> ExitCode {
         cut_link::read_while_the_owner_cannot_reach_storage: [15],
         cut_link::take_over_with_short_login_timeouts: [15],
         cut_link::take_no_ownership_while_storage_is_unreachable: [15],
+        cut_link::replace_a_declining_owner_with_short_login_timeouts: [15],
         cut_link::forward_and_cancel_without_a_link_to_the_owner: [15],
         database_copies::remove_the_copy_of_an_aborted_statement: [15, 18],
         database_copies::keep_file_copies_in_repeated_recoveries: [15, 18],
