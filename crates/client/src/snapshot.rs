@@ -268,21 +268,28 @@ impl Snapshot {
         client.0.cache.get(&(*tenant_id, resolution.position)).ok_or(resolution)
     }
 
-    /// Learns which pages the timelines wrote at which the resolution of `page_number` stops.
-    async fn fetch_written_pages(&self, page_number: PageNumber) -> Result<()> {
-        let SnapshotState { client, tenant_id, view, .. } = &*self.0;
-        let lock = view.read().written_pages_lock.clone();
-        let _guard = lock.lock().await;
-        if let Err(Resolution { position, needs_written_pages: true }) =
+    /// Learns which pages the timelines wrote at which the resolution of `page_number` stops. A request outlasts
+    /// the cancellation of this call, or every later miss would repeat one whose response is slow.
+    async fn fetch_written_pages(&self, page_number: PageNumber) {
+        let lock = self.0.view.read().written_pages_lock.clone();
+        let guard = lock.lock_owned().await;
+        let Err(Resolution { position, needs_written_pages: true }) =
             self.look_up_page(page_number)
-        {
-            let request =
-                GetWrittenPages { tenant_id: *tenant_id, timeline_id: position.timeline_id };
-            let timelines =
-                client.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await?;
-            client.0.views.add_written_pages(view, timelines);
-        }
-        Ok(())
+        else {
+            return;
+        };
+        let (client, tenant_id, view) =
+            (self.0.client.clone(), self.0.tenant_id, self.0.view.clone());
+        let task = self.0.client.0.runtime.spawn(async move {
+            let _guard = guard;
+            let request = GetWrittenPages { tenant_id, timeline_id: position.timeline_id };
+            if let Ok(timelines) =
+                client.0.cluster.query_partition(tenant_id.get_partition_id(), &request).await
+            {
+                client.0.views.add_written_pages(&view, timelines);
+            }
+        });
+        let _ = task.await;
     }
 
     /// Reads pages of one segment, none of which changed after `last_change_lsn`.

@@ -19,3 +19,4 @@ mod tenant;
 mod token_keys;
 mod upgrades;
 mod writers;
+mod written_pages;
