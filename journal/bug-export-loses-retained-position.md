@@ -21,7 +21,7 @@ If every lease outlived its branch, an idle transaction would keep purged data. 
 
 ## Tests
 
-`keep_a_purged_timeline_until_its_export_ends` in the catalog's tests.
+`keep_a_purged_timeline_until_its_export_ends` in the catalog's tests, and `read_an_export_after_the_purge_of_its_branch` in the node's fault tests.
 
 ## Cost
 

@@ -219,6 +219,19 @@ fn expect_failure_collection_during_a_branch_delays_its_release() {
     );
 }
 
+/// A known issue: a measurement does not tell whose small updates took more than their charge.
+#[test]
+#[should_panic(expected = "the purged branch still counts")]
+fn expect_failure_measured_excess_of_a_branch_delays_its_release() {
+    let mut fixture = Fixture::new();
+    fixture.fork_branch("job", "main").unwrap();
+    fixture.write_branch("job", 1).unwrap();
+    let charged_bytes = fixture.get_tenant().get_storage_bytes();
+    apply_measurement(&mut fixture, 2 * charged_bytes);
+    fixture.delete_branch("job", true).unwrap();
+    assert_eq!(fixture.get_tenant().get_storage_bytes(), 0, "the purged branch still counts");
+}
+
 #[test]
 fn count_the_stored_size_of_deltas() {
     for rules_version in [RulesVersion::V3, RulesVersion::CURRENT] {

@@ -891,3 +891,21 @@ fn approve_no_removal_for_a_node_that_knows_other_log_replicas() {
         assert_eq!(cluster.query_partition(partition_id, &request).await.unwrap(), []);
     });
 }
+
+#[test]
+fn read_an_export_after_the_purge_of_its_branch() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        tenant.write_pages(0..1, 1).await.unwrap();
+        tenant.fork_branch("exported").await.unwrap();
+        let mut address = tenant.get_main_address();
+        address.name = "exported".to_owned();
+        let base = tenant.client.open_snapshot(&address, Position::Head).await.unwrap();
+        tenant.commit_pages(base, 0..1, 2).await.unwrap();
+        let snapshot = tenant.client.open_export_snapshot(&address, Position::Head).await.unwrap();
+        tenant.delete_branch("exported").await.unwrap();
+        time::sleep(SETTLING_DURATION).await;
+        assert!(snapshot.read_page_uncached(0).await.unwrap() == generate_page(0, 2));
+    });
+}
