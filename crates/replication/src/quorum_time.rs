@@ -61,6 +61,11 @@ struct ClockReport {
 }
 
 impl ClockReport {
+    /// Returns the part of `MAX_CLOCK_OFFSET` that the drift since the report has not used up.
+    fn get_remaining_offset(&self, now: Instant) -> Option<Duration> {
+        MAX_CLOCK_OFFSET.checked_sub((now - self.received_at) / MAX_DRIFT_DIVISOR)
+    }
+
     /// Returns what the peer's clock shows at `now`.
     fn get_bounds(&self, now: Instant) -> TimeBounds {
         let age = now - self.received_at;
@@ -76,12 +81,16 @@ impl ClockReport {
 pub(crate) struct PeerClocks(Mutex<BTreeMap<ReplicaId, ClockReport>>);
 
 impl PeerClocks {
-    /// Keeps the previous report if it is more precise, and the new one does not contradict it.
+    /// Keeps the previous report if it is more precise, and the new one does not contradict it. One that is
+    /// too old to confirm a clock is replaced by any that can.
     fn record_time(&self, replica_id: ReplicaId, time: Timestamp, sent_at: Instant) {
         let (mut reports, now) = (self.0.lock(), Instant::now());
         let report = ClockReport { time, sent_at, received_at: now };
         let bounds = report.get_bounds(now);
-        let old_bounds = reports.get(&replica_id).map(|report| report.get_bounds(now));
+        let old_report = reports.get(&replica_id).filter(|old| {
+            old.get_remaining_offset(now).is_some() || bounds.get_uncertainty() > MAX_UNCERTAINTY
+        });
+        let old_bounds = old_report.map(|report| report.get_bounds(now));
         if old_bounds.is_none_or(|old| {
             old.get_uncertainty() >= bounds.get_uncertainty() || !old.overlaps(bounds)
         }) {
@@ -112,7 +121,10 @@ impl PeerClocks {
         };
         let confirms_own_time = |replica_id| {
             let bounds = get_bounds(replica_id);
-            bounds.get_uncertainty() <= MAX_UNCERTAINTY && bounds.overlaps(own_bounds)
+            let max_offset = reports.get(&replica_id).and_then(|it| it.get_remaining_offset(now));
+            replica_id == own_id
+                || (bounds.get_uncertainty() <= MAX_UNCERTAINTY
+                    && max_offset.is_some_and(|offset| bounds.is_within(own_bounds, offset)))
         };
         if is_quorum(membership, confirms_own_time) {
             return own_bounds;

@@ -50,3 +50,26 @@ fn open_an_export_while_no_majority_of_clocks_agrees() {
         snapshot.read_page_uncached(0).await.unwrap();
     });
 }
+
+#[test]
+fn confirm_no_wrong_clock_by_the_old_report_of_a_stopped_replica() {
+    for wrong_index in 0..2 {
+        run_simulation(0, async move |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            tenant.write_pages(0..1, 1).await.unwrap();
+            let expected_lsn = tenant.open_head().await.unwrap().get_info().lsn;
+            time::sleep(Duration::from_secs(5)).await;
+            cluster.log_nodes[2].host.crash_process();
+            time::sleep(Duration::from_secs(400)).await;
+            cluster.log_nodes[wrong_index].host.set_clock_offset(-80_000);
+            time::sleep(Duration::from_secs(4)).await;
+
+            let position = Position::Timestamp(cluster.query_host.get_time());
+            time::sleep(Duration::from_millis(40)).await;
+            tenant.write_pages(0..1, 2).await.unwrap();
+            let snapshot = tenant.client.open_snapshot(&tenant.get_main_address(), position).await;
+            assert_eq!(snapshot.unwrap().get_info().lsn, expected_lsn);
+        });
+    }
+}
