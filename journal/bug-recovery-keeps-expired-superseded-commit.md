@@ -16,3 +16,6 @@ A staged commit is replayed with its confirmed chunks while those are in the bac
 **Cost.** An unconfirmed commit that was not superseded is now replayed in those cases too, and its reads fail if the base has been collected.
 
 **Later.** A staged commit whose chunks have been trimmed is [dropped unless it is confirmed](bug-superseded-staged-commit-fences-its-tenant.md).
+
+**Test setup.** These tests imitate an uncommitted entry by rolling back every log disk, so they disable confirmations: a leader confirms only committed entries.
+`fence_only_the_tenant_whose_confirmed_commit_was_superseded` keeps the setup with confirmations. That exceeds the failure bounds, and must give an error for that tenant alone.

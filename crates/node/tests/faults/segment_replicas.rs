@@ -418,6 +418,31 @@ fn accept_commits_of_other_tenants_if_a_recovery_fences_a_segment() {
     });
 }
 
+/// Only old copies of every log disk can supersede a confirmed commit. The recovery trusts it, so it is not replayed.
+#[test]
+fn fence_only_the_tenant_whose_confirmed_commit_was_superseded() {
+    for ttl_seconds in [None, Some(3600)] {
+        run_simulation(1, async |simulation| {
+            let mut fixture = Fixture::start(&simulation).await;
+            let mut other_tenant = fixture.create_tenant_in_same_partition().await;
+            let common_disks = fixture.copy_log_disks();
+            fixture.nodes.storage_nodes.iter().for_each(|node| node.host.crash_process());
+            fixture.tenant.write_pages(0..1, 1).await.unwrap();
+            fixture.fork_branch("job", "main", ttl_seconds).await;
+            fixture.fork_branch("step", "job", ttl_seconds).await;
+            if ttl_seconds.is_none() {
+                fixture.tenant.delete_branch("job").await.unwrap();
+            }
+            fixture.recover_superseded_entries(&common_disks).await;
+            let snapshot = fixture.tenant.open_head().await.unwrap();
+            let error = snapshot.read_page_uncached(0).await.unwrap_err();
+            assert!(error.message.contains("diverged"), "{error}");
+            other_tenant.write_pages(0..1, 1).await.unwrap();
+            other_tenant.verify_pages().await;
+        });
+    }
+}
+
 #[test]
 fn drop_a_superseded_commit_whose_chunks_have_left_the_backlog() {
     run_simulation(1, async |simulation| {
