@@ -22,5 +22,9 @@ the partitions. With equal budgets and node counts, that changes nothing. A new 
 
 **Cost.** With less storage memory, the backlog is smaller, and so is the memory for the outcomes of idempotency keys, which is derived from it.
 
+A model tester of untested fixes then found that six tenants' backlogs of that size do not fit. A node refuses a heavy tenant before its memory is full, and the last commits
+cross the limit. The leader now uses 80% of the report, which is the margin that equal budgets have. That shrinks a backlog that storage memory limits by a fifth.
+`read_the_backlogs_of_all_partitions_on_full_storage_nodes` failed before.
+
 **Not covered.** The limit assumes an even spread. With more storage nodes than replicas, several partitions can fill their backlogs for the same nodes. A limit for the
 worst case would divide one node's memory among all partitions. `expect_failure_uneven_backlog_blocks_reads_on_full_disks` shows it.

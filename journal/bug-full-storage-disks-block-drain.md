@@ -14,3 +14,7 @@
 
 **Not covered.** Two draining nodes whose flushes fail despite free space still wait for each other. Stopping one of them makes it count as lost.
 `expect_failure_io_errors_on_two_nodes_block_their_drain` shows it.
+
+A full node that has not flushed a segment also blocks the drain of another node, as a model tester of untested fixes found. Draining both ends it.
+Treating the full node as draining was not built: a drain takes precedence over failure domains, so a full disk would move two replicas into one domain.
+`expect_failure_full_peer_blocks_drain` shows it.

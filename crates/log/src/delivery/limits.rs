@@ -7,6 +7,10 @@ use pagefork_types::TenantId;
 
 use super::Delivery;
 
+/// The rest of a storage node's capacity covers its reserve for light tenants, its limit per tenant, and the
+/// commits that cross a backlog's limit.
+const USABLE_CAPACITY_PERCENT: u64 = 80;
+
 impl Delivery {
     /// Returns the lowest rate, in bytes per second, to which a responding node limits the tenant.
     pub fn find_write_limit(&self, tenant_id: TenantId) -> Option<u64> {
@@ -21,7 +25,9 @@ impl Delivery {
     pub fn compute_backlog_capacity(&self, map: &ClusterMap) -> Option<u64> {
         let node_capacity_bytes = (self.queues.read().values())
             .filter_map(|queue| Some(queue.limits.lock().as_ref()?.backlog_capacity_bytes))
-            .min()?;
+            .min()?
+            .saturating_mul(USABLE_CAPACITY_PERCENT)
+            / 100;
         let nodes = (map.list_nodes(NodeRole::Storage))
             .filter(|node| node.state != NodeState::Lost && !node.assignment.is_draining);
         let replica_count = u64::from(map.storage_replica_count);

@@ -440,6 +440,59 @@ fn read_the_backlog_on_full_storage_nodes_with_less_memory_than_the_log() {
 }
 
 #[test]
+fn read_the_backlogs_of_all_partitions_on_full_storage_nodes() {
+    run_simulation(1, async |simulation| {
+        let mut cluster = TestCluster::start(&simulation).await;
+        for node in &mut cluster.storage_nodes {
+            node.config.memory_budget_bytes = 32 * MIB;
+            node.start_process().await.unwrap();
+        }
+        let mut tenants =
+            join_all((0..TENANT_COUNT).map(|index| TestTenant::create(&cluster, index))).await;
+        for tenant in &mut tenants {
+            tenant.write_pages(0..1, 0).await.unwrap();
+        }
+        time::sleep(Duration::from_secs(1)).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.pause_process());
+        join_all(
+            tenants.iter_mut().map(|tenant| {
+                write_until_refused(tenant, Duration::ZERO, ErrorCode::QuotaExceeded)
+            }),
+        )
+        .await;
+        for node in &cluster.storage_nodes {
+            node.host.get_disk().set_capacity(0);
+            node.host.resume_process();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        join_all(tenants.iter().map(TestTenant::verify_pages)).await;
+    });
+}
+
+/// A known issue: a move waits until every replica that stays is complete.
+#[test]
+#[should_panic(expected = "the drain has not ended")]
+fn expect_failure_full_peer_blocks_drain() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        for index in 0..TENANT_COUNT {
+            TestTenant::create(&cluster, index).await.write_pages(0..1, 1).await.unwrap();
+        }
+        cluster.storage_nodes[0].host.get_disk().set_capacity(0);
+        for index in 3..5 {
+            TestNode::new(&simulation, NodeRole::Storage, index).start_process().await.unwrap();
+        }
+        let address = &cluster.storage_nodes[1].config.descriptor.address;
+        let node_id = cluster.cluster.get_map().find_node(address).unwrap().id;
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(RECOVERY_TIMEOUT).await;
+        let health = ClusterHealth::collect(&cluster.cluster).await;
+        let node = health.map.get_node(node_id).unwrap();
+        assert_eq!(health.assess_node(node).replica_count, 0, "the drain has not ended");
+    });
+}
+
+#[test]
 fn drain_full_storage_nodes_that_have_never_flushed_a_segment() {
     for node_count in [2, 3] {
         check_drain(node_count, |node| node.host.get_disk().set_capacity(0));
