@@ -11,5 +11,4 @@ return fractions as real numbers. Counting every unknown function as real lost, 
 
 **Test.** `refuse_only_version_dependent_indexes` in the extension tests has these keys, and failed without the fix.
 
-**Still open.** A model tester found that a quotient of `round(v)`, `floor`, `ceil` or `mod` has a fraction too: `extension_index_formats_rounded_real.py` in
-`tests/known_issues`. Counting those results as real would refuse `name || floor(price)`, whose text is the same in each version. A separate rule for division was not tried.
+A quotient of a rounded number needed [a later fix](bug-extension-index-formats-rounded-real.md).

@@ -14,7 +14,6 @@
 | Fail the commit with `SQLITE_BUSY`, which keeps the transaction | It hides a full quota and an unknown outcome |
 | A commit hook or an authorizer | SQLite calls no hook for an empty transaction, and the application's authorizer may be a security boundary |
 
-**Cost.** That failure removes the application's trace and profile callbacks. A `ROLLBACK TO` of an inner savepoint also ends the interruptions, although the writes
-before it are gone too: SQLite does not list its savepoints.
+**Cost.** That failure removes the application's trace and profile callbacks. A `ROLLBACK TO` of an inner savepoint needed [a later fix](bug-extension-inner-rollback-loses-writes.md).
 
 **Test.** `drivers::abort_a_savepoint_transaction_whose_release_fails` in the extension tests failed without the fix.

@@ -16,9 +16,17 @@ file or dump. A `PUT` rebuilds a table that stores its content, and otherwise na
 
 **Cost.** One scan of the content for each column. It was not measured.
 
-**Not detected,** by reading. A tokenizer of the application; `trigram` without `detail=full`, which cannot match the text; a contentless table; a content view that itself
-converts the number to text; and in a `PUT`, an FTS3 or FTS4 column whose first 1,000 such numbers are not stale.
-`import_accepts_stale_fts5_index.py` in `tests/known_issues` shows the contentless table, whose file has no values to compare.
+`trigram` without `detail=full` accepts no phrase, so it gets a query for the set of trigrams. `refuse_only_stale_trigrams_of_an_index_without_positions` failed without it.
+
+| Still open | Reason |
+|---|---|
+| A contentless table | The file has no values to compare |
+| A tokenizer of the application | Neither the command nor a node can compute its tokens |
+| A content view that converts the number to text | The index equals one that lags a text column, which must be accepted |
+| Without `detail=full`, repeating digits whose old text has every trigram of the new one | The remaining trigram could belong to another column |
+| In a `PUT`, an FTS3 or FTS4 column whose first 1,000 such numbers are not stale | Each lookup reads a whole document list, so checking all rows takes quadratic time on a node |
+
+`import_accepts_stale_fts5_index.py` in `tests/known_issues` shows the first, and the `expect_failure_*` tests of the file below show the others.
 
 **Tests.** `refuse_only_stale_real_tokens_of_external_content` and `rebuild_stale_real_tokens_of_an_upload_with_stored_content` in
 `crates/cli/tests/transfer/full_text.rs`. Both failed without the fix.

@@ -10,7 +10,4 @@ Removing the callback lost, because a plain retry of `RELEASE` would again confi
 
 **Test.** `drivers::abort_a_savepoint_transaction_whose_release_fails` in the extension tests failed without the fix.
 
-| Still open, in `tests/known_issues` | Reason |
-|---|---|
-| `extension_inner_rollback_loses_writes.py`: a `ROLLBACK TO` of an inner or unknown savepoint ends the interruptions | SQLite does not list its savepoints, and `ROLLBACK TO` the outermost one must end them |
-| `extension_repeated_release_blocks_rollback.py`: a repeated `RELEASE` interrupts every statement until the open cursors are closed. By reading, a prepared write then enables autocommit | SQLite clears the flag only when no statement is active, and a trace callback has no other way to fail a statement |
+[An inner `ROLLBACK TO`](bug-extension-inner-rollback-loses-writes.md) and [an open cursor](bug-extension-repeated-release-blocks-rollback.md) needed later fixes.

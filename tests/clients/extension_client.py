@@ -470,6 +470,7 @@ def begin_read_of_large_branch(branch: str, parameters: str = "") -> sqlite3.Con
 
 def read_replaced_branches() -> None:
     connections = [begin_read_of_large_branch(branch) for branch in ("reset", "deleted")]
+    unchanged_connection = begin_read_of_large_branch("unchanged")
     query_hrana("CREATE TABLE t (value)")
     call_api("POST", f"{BRANCHES_PATH}/reset/reset", {"source": "main"})
     call_api("DELETE", f"{BRANCHES_PATH}/deleted")
@@ -482,6 +483,7 @@ def read_replaced_branches() -> None:
         insert_row = partial(connection.execute, "INSERT INTO t VALUES (1)")
         assert get_error_name(insert_row) == "SQLITE_IOERR_LOCK"
     assert query_hrana("SELECT * FROM t", "reset") == []
+    assert unchanged_connection.execute(COUNT_ROWS).fetchall() == [(5000,)]
 
 
 def read_with_revoked_token() -> None:
@@ -542,6 +544,10 @@ def use_expression_indexes() -> None:
         "(sqrt(length(name)) || '')",
         "(lower(julianday(name)))",
         "(name || pi())",
+        "(CAST(round(price) / 7 AS TEXT))",
+        "(name || (1 / abs(floor(price) + 1)))",
+        "(lower((ceil(price * 100) - 1) / 100))",
+        "((mod(length(name), 5) / 7) || '')",
         "(name) WHERE (price NOT LIKE '2%')",
         "(name) WHERE round(price, 1) > 0",
     ]
@@ -562,6 +568,8 @@ def use_expression_indexes() -> None:
         "(price COLLATE NOCASE, name || (price -1 > 0.5), name || 0x1e)",
         "(name || iif(price, 'paid', 'free'), name || likelihood(name, 0.5))",
         "(sqrt(price), iif(name LIKE 'a%', price, 0), name || floor(sqrt(price)))",
+        "(round(price) / 7, name || floor(price / 7), name || (round(price) * 7))",
+        "(name || (CAST(round(price) AS INTEGER) / 7), name || ((round(price) > 1) / 7))",
         "(name) WHERE price > 0.5 AND t.name LIKE 'a%'",
     ]
     insert = "INSERT INTO t(price) VALUES (1.005)"
@@ -705,6 +713,89 @@ def repeat_failed_release() -> None:
         assert connection.execute(COUNT_ROWS).fetchall() == [(0,)]
 
 
+def fail_outermost_release(connection: sqlite3.Connection) -> None:
+    for sql in ['SAVEPOINT "Ä--b"', "INSERT INTO t VALUES (0)", "SAVEPOINT savepoint_2"]:
+        connection.execute(sql)
+    connection.execute("INSERT INTO t VALUES (randomblob(400000))")
+    assert get_error_name(partial(connection.execute, "RELEASE [Ä--b]")) == "SQLITE_FULL"
+
+
+def open_limited_connections() -> list[sqlite3.Connection]:
+    query_hrana("CREATE TABLE t AS VALUES (1), (2), (3)")
+    call_api("PATCH", "/v1/tenants/acme", {"quota": {"max_storage_bytes": 300_000}})
+    return [connect(), open_databases(":memory:", format_branch_uri("main"))]
+
+
+def roll_back_after_failed_release() -> None:
+    partial_rollbacks = [
+        ["ROLLBACK TO savepoint_2", "ROLLBACK TO savepoint_2"],
+        ["SAVEPOINT [Ä--b]", "INSERT INTO t VALUES (0)", "ROLLBACK TO [Ä--b]"],
+        ["ROLLBACK TRANSACTION 'name' TO savepoint_2"],
+    ]
+    full_rollbacks = ["ROLLBACK TO'Ä--B';", "rollback transaction a/**/to savepoint [Ä--b] -- c"]
+    cases = product(open_limited_connections(), partial_rollbacks, full_rollbacks)
+    for value, (connection, statements, full_rollback) in enumerate(cases, 4):
+        fail_outermost_release(connection)
+        assert run_statement(connection, "ROLLBACK TO unknown") == "no such savepoint: unknown"
+        for sql in [*statements, "INSERT INTO t VALUES (0)"]:
+            connection.execute(sql)
+        for sql in ["RELEASE [Ä--b]", "COMMIT"]:
+            assert get_error_name(partial(connection.execute, sql)) == "SQLITE_INTERRUPT", (
+                statements
+            )
+        connection.execute("ROLLBACK TO savepoint_2")
+        connection.execute(full_rollback)
+        connection.execute("INSERT INTO t VALUES (?)", [value])
+        assert connection.in_transaction
+        connection.execute("RELEASE [Ä--b]")
+        assert query_hrana("SELECT * FROM t") == [[str(it + 1)] for it in range(value)]
+
+
+def repeat_failed_release_with_cursor() -> None:
+    for connection in open_limited_connections():
+        with closing(connection.execute("SELECT * FROM t")):
+            fail_outermost_release(connection)
+            assert run_statement(connection, "RELEASE [Ä--b]") == "interrupted"
+            connection.execute("ROLLBACK")
+
+        fail_outermost_release(connection)
+        cursor = connection.execute("SELECT * FROM t")
+        for sql in ["RELEASE [Ä--b]", "COMMIT", "END"]:
+            assert get_error_name(partial(connection.execute, sql)) == "SQLITE_INTERRUPT", sql
+            connection.execute("INSERT INTO t VALUES (0)")
+        connection.execute("ROLLBACK")
+        assert cursor.fetchall() == [(1,), (2,), (3,)]
+
+        fail_outermost_release(connection)
+        connection.set_progress_handler(lambda: 1, 10_000)
+        assert get_error_name(connection.commit) == "SQLITE_INTERRUPT"
+        connection.rollback()
+        long_query = f"{SERIES.format(100_000)} SELECT count(*) FROM n"
+        assert run_statement(connection, long_query) == "interrupted"
+        assert query_hrana(COUNT_ROWS) == [["3"]]
+
+
+def fail_release_in_other_database() -> None:
+    """A temporary file cannot grow, or the VFS refuses a super-journal."""
+    query_hrana("CREATE TABLE t(a)")
+    directory, limits = tempfile.TemporaryDirectory(), resource.getrlimit(resource.RLIMIT_FSIZE)
+    for paths in [["", ":memory:"], [f"{directory.name}/a.db", f"{directory.name}/b.db"]]:
+        connection = open_databases(format_branch_uri("main"), *paths)
+        connection.executescript(f"""
+            PRAGMA second.cache_size = 20; SAVEPOINT work; INSERT INTO t VALUES (1);
+            CREATE TABLE second.archive AS {SERIES.format(100)} SELECT zeroblob(3500) FROM n;
+            CREATE TABLE third.archive(a)
+        """)
+        release = partial(connection.execute, "RELEASE work")
+        resource.setrlimit(resource.RLIMIT_FSIZE, (4096, limits[1]))
+        error_name = get_error_name(release)
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert error_name, paths
+        assert get_error_name(release) == "SQLITE_INTERRUPT", (paths, error_name)
+        connection.rollback()
+        assert query_hrana(COUNT_ROWS) == [["0"]]
+
+
 def wait_for_attached_branch() -> None:
     query_hrana("CREATE TABLE t(a)")
     holder, waiter = connect(), open_databases(":memory:", format_branch_uri("main"))
@@ -756,6 +847,22 @@ def roll_back_savepoint_after_reset() -> None:
     connect("dev").execute("CREATE TABLE t(a)")
     connection.executescript("SAVEPOINT s; PRAGMA user_version = 2; ROLLBACK TO s; RELEASE s")
     assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["t"]]
+
+
+def roll_back_savepoint_in_quoted_schema() -> None:
+    fork_branch("dev")
+    for name in ['"a--b"', "[a/*b]", "`a(b`", "'a''=b'", '"journal_mode="']:
+        connection = open_databases(":memory:")
+        connection.execute(f"ATTACH ? AS {name}", [format_branch_uri("dev")])
+        connection.executescript(f"PRAGMA {name}.journal_mode = truncate; CREATE TABLE {name}.t(a)")
+        call_api("POST", f"{BRANCHES_PATH}/dev/reset", {"source": "main"})
+        connection.executescript(f"""
+            PRAGMA {name}."Journal_Mode"(delete); SAVEPOINT work; PRAGMA {name}.user_version = 7;
+            CREATE TABLE {name}.discarded(a); ROLLBACK TO work;
+            CREATE TABLE {name}.kept(a); RELEASE work
+        """)
+        assert query_hrana("SELECT name FROM sqlite_schema", "dev") == [["kept"]], name
+        assert query_hrana("PRAGMA integrity_check", "dev") == [["ok"]], name
 
 
 def roll_back_savepoint_after_page_size_change() -> None:

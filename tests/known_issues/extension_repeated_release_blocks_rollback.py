@@ -1,6 +1,6 @@
 """After a failed RELEASE through the extension is repeated while a cursor is open, ROLLBACK gets SQLITE_INTERRUPT.
 
-With --control, the cursor is closed before ROLLBACK.
+The program has replaced the extension's progress handler in between. With --control, the cursor is closed before ROLLBACK.
 """
 
 import sqlite3
@@ -22,6 +22,7 @@ def main() -> None:
         with suppress(sqlite3.OperationalError):
             connection.execute("RELEASE batch")
             raise RuntimeError("RELEASE succeeded above max_storage_bytes")
+        connection.set_progress_handler(lambda: 0, 1000)
         with suppress(sqlite3.OperationalError):
             connection.execute("RELEASE batch")
         if IS_CONTROL:

@@ -18,6 +18,7 @@ const INTERRUPT_INDEX: usize = 64;
 const VERSION_NUMBER_INDEX: usize = 67;
 const MPRINTF_INDEX: usize = 69;
 const PROFILE_INDEX: usize = 74;
+const PROGRESS_HANDLER_INDEX: usize = 75;
 const FILE_CONTROL_INDEX: usize = 127;
 const VFS_FIND_INDEX: usize = 141;
 const VFS_REGISTER_INDEX: usize = 142;
@@ -38,6 +39,7 @@ const MIN_ATTACH_VERSION: c_int = 3_039_000;
 type RowCallback = unsafe extern "C" fn(*mut c_void, c_int, *mut *mut c_char, *mut c_void) -> c_int;
 type EntryPoint = unsafe extern "C" fn(*mut sqlite3, *mut c_void, *const c_void) -> c_int;
 type CommitCallback = unsafe extern "C" fn(*mut c_void) -> c_int;
+type ProgressCallback = unsafe extern "C" fn(*mut c_void) -> c_int;
 type ProfileCallback = unsafe extern "C" fn(*mut c_void, *const c_char, u64);
 type TraceCallback = unsafe extern "C" fn(c_uint, *mut c_void, *mut c_void, *const c_char) -> c_int;
 
@@ -70,6 +72,9 @@ pub struct Host {
     /// Absent from a build with `SQLITE_OMIT_DEPRECATED`.
     pub profile:
         Option<unsafe extern "C" fn(*mut sqlite3, ProfileCallback, *mut c_void) -> *mut c_void>,
+    /// Absent from a build with `SQLITE_OMIT_PROGRESS_CALLBACK`.
+    pub progress_handler:
+        Option<unsafe extern "C" fn(*mut sqlite3, c_int, ProgressCallback, *mut c_void)>,
     pub trace:
         Option<unsafe extern "C" fn(*mut sqlite3, c_uint, TraceCallback, *mut c_void) -> c_int>,
     transaction_state: Option<unsafe extern "C" fn(*mut sqlite3, *const c_char) -> c_int>,
@@ -115,6 +120,7 @@ pub unsafe fn initialize_host(
             file_control: transmute_copy(&*api.add(FILE_CONTROL_INDEX)),
             commit_hook: transmute_copy(&*api.add(COMMIT_HOOK_INDEX)),
             profile: transmute_copy(&*api.add(PROFILE_INDEX)),
+            progress_handler: transmute_copy(&*api.add(PROGRESS_HANDLER_INDEX)),
             trace: transmute_copy(&get_recent_entry(TRACE_INDEX)),
             transaction_state: transmute_copy(&get_recent_entry(TRANSACTION_STATE_INDEX)),
             database_name: transmute_copy(&get_recent_entry(DATABASE_NAME_INDEX)),

@@ -15,9 +15,11 @@ use crate::{
     busy_retry::BlockedStatements,
     commit_order::{CommitPhase, select_commit_phase},
     error::{FileError, Result},
-    failed_release::{abort_failed_release, read_normalized_sql},
+    failed_release::abort_failed_release,
     host::{copy_text, get_host},
     settings::{enable_secure_delete, restore_normal_locking, watch_statements},
+    statement_text::{list_tokens, read_sql, starts_with_keyword},
+    vfs::IS_SUPER_JOURNAL_REFUSED,
 };
 
 pub enum FileContent {
@@ -218,6 +220,7 @@ unsafe extern "C" fn get_file_size(file: *mut sqlite3_file, size: *mut i64) -> c
 }
 
 unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
+    IS_SUPER_JOURNAL_REFUSED.set(false);
     // SAFETY: SQLite passes an open file.
     let open_file: &mut OpenFile = unsafe { &mut *file.cast() };
     let blocked_statements = open_file.blocked_statements.take();
@@ -291,10 +294,13 @@ unsafe fn is_changing_journal_mode(database: *mut ffi::sqlite3) -> bool {
     // SAFETY: by this function's contract.
     unsafe {
         host.list_active_statements(database).into_iter().any(|statement| {
-            let sql = read_normalized_sql(statement);
-            sql.starts_with("pragma")
-                && sql.split_once(['=', '(']).is_some_and(|(name, _)| {
-                    name.trim_end_matches(|it: char| !it.is_alphabetic()).ends_with("journal_mode")
+            let sql = read_sql(statement);
+            starts_with_keyword(&sql, "pragma")
+                && list_tokens(&sql).zip(list_tokens(&sql).skip(1)).any(|(name, operator)| {
+                    matches!(operator, "=" | "(")
+                        && name
+                            .trim_matches(['\'', '"', '`', '[', ']'])
+                            .eq_ignore_ascii_case("journal_mode")
                 })
                 && (host.get_data_count)(statement) == 0
         })
@@ -303,7 +309,16 @@ unsafe fn is_changing_journal_mode(database: *mut ffi::sqlite3) -> bool {
 
 unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
     // SAFETY: SQLite passes an open file.
-    if let FileContent::Branch(branch) = unsafe { &mut (*file.cast::<OpenFile>()).content } {
+    let file = unsafe { &mut *file.cast::<OpenFile>() };
+    if let FileContent::Branch(branch) = &mut file.content {
+        // A commit can also fail in another database, or at its super-journal.
+        if (IS_SUPER_JOURNAL_REFUSED.take() || branch.has_changes())
+            && !file.is_shared
+            && !file.database.is_null()
+        {
+            // SAFETY: the only connection of the file is calling it.
+            unsafe { abort_failed_release(file.database) };
+        }
         if level == ffi::SQLITE_LOCK_NONE { branch.end_read() } else { branch.end_write() }
     }
     ffi::SQLITE_OK

@@ -16,6 +16,7 @@ mod host;
 mod io_methods;
 mod local_file;
 mod settings;
+mod statement_text;
 mod vfs;
 
 use std::ffi::{c_char, c_int, c_void};

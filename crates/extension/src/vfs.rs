@@ -3,6 +3,7 @@
 //! A journal is an anonymous file, because it never outlives its transaction.
 
 use std::{
+    cell::Cell,
     env,
     ffi::{CStr, c_char, c_int},
     fs,
@@ -25,6 +26,11 @@ use crate::{
 };
 
 const MAX_JOURNAL_MEMORY_BYTES: usize = 4 << 20;
+
+thread_local! {
+    /// SQLite opens a super-journal without naming the connection. The rollback then unlocks its branch on this thread.
+    pub static IS_SUPER_JOURNAL_REFUSED: Cell<bool> = const { Cell::new(false) };
+}
 
 pub unsafe fn register_vfs(host: &Host) -> c_int {
     static RESULT_CODE: OnceLock<c_int> = OnceLock::new();
@@ -103,6 +109,7 @@ unsafe extern "C" fn open_file(
             }
             FileContent::Branch(Box::new(branch))
         } else if flags & ffi::SQLITE_OPEN_SUPER_JOURNAL != 0 {
+            IS_SUPER_JOURNAL_REFUSED.set(true);
             let message = "when the main database is a branch, a transaction can write to at most one \
                            attached database; use separate transactions";
             return report_error(

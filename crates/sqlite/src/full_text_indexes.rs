@@ -12,6 +12,7 @@ pub(crate) const FTS4_TABLE_QUERY: &str = "SELECT name FROM sqlite_schema
     WHERE type = 'table' AND rootpage = 0 AND name || '_segdir' IN (SELECT name FROM sqlite_schema)";
 /// FTS3 and FTS4 read a term's whole document list to match one row.
 const MAX_FTS4_LOOKUP_COUNT: i32 = 1000;
+const MAX_REAL_TEXT_LENGTH: usize = "-1.2345678901234567e-100".len();
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FullTextModule {
@@ -57,12 +58,19 @@ pub fn format_stale_row_queries(
             r#"replace(replace(replace(ltrim({text}, '-'), '.', '" "'), '-', '" "'), '+', '" "')"#
         ))
     };
+    // Without `detail=full`, the tokenizer `trigram` accepts only phrases of one token.
+    let format_trigrams = |text: &str| {
+        let format_trigram =
+            |start| format_phrase(&format!("substr({text}, min({start}, length({text}) - 2), 3)"));
+        Vec::from_iter((1..=MAX_REAL_TEXT_LENGTH - 2).map(format_trigram)).join(" || ' ' || ")
+    };
     match module {
         FullTextModule::Fts4 => vec![format_query(&format_phrase, MAX_FTS4_LOOKUP_COUNT)],
         FullTextModule::Fts5 => vec![
             format_query(&format_column_phrase, -1),
             format_query(&format_phrase, -1),
             format_query(&format_terms, -1),
+            format_query(&format_trigrams, -1),
         ],
     }
 }

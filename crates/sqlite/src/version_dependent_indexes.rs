@@ -63,6 +63,8 @@ const REAL_FUNCTIONS: &[&str] = &[
     "tan",
     "tanh",
 ];
+/// The functions that can return a real number without a fraction. Its text has no rounded digits, but a quotient's has.
+const INTEGRAL_REAL_FUNCTIONS: &[&str] = &["ceil", "ceiling", "floor", "mod", "round", "trunc"];
 /// The keywords of the operators that are not arithmetic, and the one that begins an index's condition.
 const OPERATOR_KEYWORDS: &[&str] = &[
     "and", "between", "case", "else", "glob", "in", "is", "isnull", "like", "not", "notnull", "or",
@@ -237,8 +239,11 @@ impl Columns {
                     group.finish_argument();
                     is_real_operand = group.has_real_result;
                     follows_text_operator = group.follows_text_operator;
+                    let is_integral_real = group.has_integral_real_result;
                     group = outer_groups.pop().unwrap_or_default();
+                    group.has_integral_real_operand |= is_integral_real;
                 }
+                "/" => group.has_division = true,
                 // The JSON operators `->` and `->>` are not comparisons.
                 "-" if next_token == ">" => while tokens.accept(&[">"]) {},
                 // A unary sign is part of the operand, so `follows_text_operator` keeps its value.
@@ -289,9 +294,13 @@ struct Group {
     conversion_types: Vec<char>,
     follows_text_operator: bool,
     has_real_result: bool,
+    has_integral_real_result: bool,
     argument_index: usize,
     /// Whether the current argument has an operand that is a real number.
     has_real_operand: bool,
+    /// Like `has_real_operand`, for a result of [`INTEGRAL_REAL_FUNCTIONS`].
+    has_integral_real_operand: bool,
+    has_division: bool,
     /// Whether the current argument has an operator other than `+`, `-`, `*`, `/`, `%`, `->` and `->>`.
     has_other_operator: bool,
 }
@@ -303,13 +312,15 @@ impl Group {
         if is_function_name(previous_name) {
             group.function_name = previous_name.to_owned();
             group.has_real_result = is_any(previous_name, REAL_FUNCTIONS);
+            group.has_integral_real_result = is_any(previous_name, INTEGRAL_REAL_FUNCTIONS);
             group.conversion_types = list_conversion_types(first_token);
         }
         group
     }
 
     fn is_real_argument(&self) -> bool {
-        self.has_real_operand && !self.has_other_operator
+        (self.has_real_operand || (self.has_integral_real_operand && self.has_division))
+            && !self.has_other_operator
     }
 
     /// Returns whether the function converts the current argument to text.
@@ -324,12 +335,17 @@ impl Group {
     }
 
     fn finish_argument(&mut self) {
-        self.has_real_result |= self.is_real_argument()
-            && (self.function_name.is_empty()
-                || (self.function_name == "likelihood" && self.argument_index == 0)
-                || is_any(&self.function_name, TYPE_PRESERVING_FUNCTIONS));
+        if self.function_name.is_empty()
+            || (self.function_name == "likelihood" && self.argument_index == 0)
+            || is_any(&self.function_name, TYPE_PRESERVING_FUNCTIONS)
+        {
+            self.has_real_result |= self.is_real_argument();
+            self.has_integral_real_result |=
+                self.has_integral_real_operand && !self.has_other_operator;
+        }
         self.argument_index += 1;
         (self.has_real_operand, self.has_other_operator) = (false, false);
+        (self.has_integral_real_operand, self.has_division) = (false, false);
     }
 }
 

@@ -169,6 +169,26 @@ async fn abort_a_savepoint_transaction_whose_release_fails() {
 }
 
 #[tokio::test]
+async fn commit_after_a_failed_release_only_after_a_full_rollback() {
+    run_python_scenario("roll_back_after_failed_release").await;
+}
+
+#[tokio::test]
+async fn roll_back_a_repeated_release_while_a_cursor_is_open() {
+    run_python_scenario("repeat_failed_release_with_cursor").await;
+}
+
+#[tokio::test]
+async fn abort_a_transaction_whose_release_fails_in_another_database() {
+    run_python_scenario("fail_release_in_other_database").await;
+}
+
+#[tokio::test]
+async fn roll_back_a_savepoint_in_a_schema_whose_name_has_delimiters() {
+    run_python_scenario("roll_back_savepoint_in_quoted_schema").await;
+}
+
+#[tokio::test]
 async fn end_the_busy_timeout_of_an_attached_branch() {
     run_python_scenario("wait_for_attached_branch").await;
 }

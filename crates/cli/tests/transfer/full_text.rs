@@ -64,6 +64,84 @@ async fn refuse_only_stale_real_tokens_of_external_content() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuse_only_stale_trigrams_of_an_index_without_positions() {
+    let fixture = Fixture::start().await;
+    for detail in ["column", "none"] {
+        let module =
+            format!(r#"fts5(name, rating, content="it's", tokenize=trigram, detail={detail})"#);
+        for (rating_text, is_stale) in [(OLD_TEXT, true), ("rating", false)] {
+            // Both texts of the second row have the same set of trigrams.
+            let sql = format!(
+                r#"UPDATE "it's" SET rating = 1.1 * 3 WHERE rowid = 3;
+                INSERT INTO search (rowid, name, rating)
+                SELECT rowid, name, {rating_text} FROM "it's" WHERE rowid = 3;"#
+            );
+            let name = format!("{detail}-{is_stale}");
+            create_sources(&fixture, &name, &module, rating_text, &sql);
+            for result in import_sources(&fixture, &name).await {
+                match is_stale {
+                    true => assert_contains(&result.expect_err(&name), "'rebuild'"),
+                    false => result.unwrap(),
+                }
+            }
+        }
+    }
+}
+
+/// For the open cases of journal/bug-import-accepts-stale-fts5-index.md. `final_sql` indexes a stale text.
+async fn assert_upload_is_refused(module: &str, final_sql: &str) {
+    let fixture = Fixture::start().await;
+    create_sources(&fixture, "app", module, "rating", final_sql);
+    upload_file(&fixture, "app").await.expect_err("the stale index was accepted");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the stale index was accepted")]
+async fn expect_failure_content_view_hides_stale_tokens() {
+    let sql = format!(
+        r#"CREATE VIEW labels AS SELECT rowid, name, rating || ' stars' AS rating FROM "it's";
+        INSERT INTO search (rowid, name, rating)
+        SELECT rowid, name, {OLD_TEXT} || ' stars' FROM "it's" WHERE rowid = 3;"#
+    );
+    assert_upload_is_refused("fts5(name, rating, content=labels)", &sql).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the stale index was accepted")]
+async fn expect_failure_repeating_digits_hide_stale_trigrams() {
+    let sql = format!(
+        r#"INSERT INTO search (rowid, name, rating)
+        SELECT rowid, name, {OLD_TEXT} FROM "it's" WHERE rowid = 3;"#
+    );
+    let module = r#"fts5(name, rating, content="it's", tokenize=trigram, detail=none)"#;
+    assert_upload_is_refused(module, &sql).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the stale index was accepted")]
+async fn expect_failure_application_tokenizer_hides_stale_tokens() {
+    let sql = format!(
+        r#"INSERT INTO search (rowid, name, rating)
+        SELECT rowid, name, {OLD_TEXT} FROM "it's" WHERE rowid = 3;
+        PRAGMA writable_schema = on;
+        UPDATE sqlite_schema SET sql = replace(sql, 'ascii', 'custom') WHERE name = 'search';"#
+    );
+    assert_upload_is_refused(r#"fts5(name, rating, content="it's", tokenize=ascii)"#, &sql).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the stale index was accepted")]
+async fn expect_failure_upload_misses_stale_fts4_tokens_after_the_lookup_limit() {
+    let sql = format!(
+        r#"WITH RECURSIVE ids (id) AS (VALUES (1) UNION ALL SELECT id + 1 FROM ids LIMIT 1000)
+        INSERT INTO "it's" (name, rating) SELECT 'chair', 1 / 7.0 FROM ids;
+        INSERT INTO search (rowid, name, rating)
+        SELECT rowid, name, iif(rowid = 1003, {OLD_TEXT}, rating) FROM "it's" WHERE rowid > 2;"#
+    );
+    assert_upload_is_refused(r#"fts4(name, rating, content="it's")"#, &sql).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn ignore_real_numbers_in_unindexed_columns() {
     let fixture = Fixture::start().await;
     let sql = r#"UPDATE "it's" SET name = 'cable 3.3 m', rating = 1.1 * 3;
