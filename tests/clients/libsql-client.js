@@ -38,6 +38,26 @@ const alternating = scheme === "http" ? openClient(PROXY_URL) : first;
 
 assert.deepEqual(await queryRows(first, "SELECT name FROM items"), [["inherited"]]);
 
+// The client cannot tell that a constraint has ended its transaction.
+await first.execute("CREATE TABLE codes (id UNIQUE ON CONFLICT ROLLBACK)");
+const [conflictingInsert, validInsert] = ["(1), (1)", "(2)"].map(
+  (rows) => `INSERT INTO codes VALUES ${rows}`,
+);
+for (const method of ["execute", "executeMultiple"]) {
+  const transaction = await alternating.transaction("write");
+  await transaction.execute("SELECT 1");
+  await Promise.all([
+    assert.rejects(transaction[method](conflictingInsert), /UNIQUE/),
+    assert.rejects(transaction[method](validInsert), { code: "TRANSACTION_ABORTED" }),
+  ]);
+  await transaction.rollback();
+}
+for (const method of ["batch", "migrate"]) {
+  await assert.rejects(first[method]([conflictingInsert, validInsert]), /UNIQUE/);
+}
+assert.deepEqual(await queryRows(first, "SELECT * FROM codes"), []);
+await first.execute("DROP TABLE codes");
+
 // Migrations run with foreign keys off, and everything else with them on.
 await first.migrate([
   "CREATE TABLE accounts (id INTEGER PRIMARY KEY, owner TEXT UNIQUE)",

@@ -1,6 +1,6 @@
 //! What the stock `libsql` clients assume about a stream. See journal/hrana-closing-pipelines.md.
 
-use axum::http::HeaderMap;
+use axum::http::request::Parts;
 use pagefork_sqlite::{ControlStatement, classify_control_statement};
 use serde::{Deserialize, Serialize};
 
@@ -17,13 +17,16 @@ pub enum ClientKind {
     /// Wraps the Rust client. `commit()` sends nothing if that result is true, and
     /// `Connection.executescript()` discards errors.
     Python,
+    /// Any other client of the `v2` endpoint, such as `@libsql/client`.
+    Hrana2,
 }
 
 impl ClientKind {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        match headers.get("x-libsql-client-version").and_then(|value| value.to_str().ok()) {
+    pub fn from_request(parts: &Parts) -> Self {
+        match parts.headers.get("x-libsql-client-version").and_then(|value| value.to_str().ok()) {
             Some(version) if version.contains("python") => Self::Python,
             Some(version) if version.starts_with("libsql-remote-") => Self::Rust,
+            _ if parts.uri.path().ends_with("/v2/pipeline") => Self::Hrana2,
             _ => Self::Other,
         }
     }

@@ -30,8 +30,8 @@ pub fn is_system_error(error: &SqlError, is_autocommit: bool) -> bool {
     }
 }
 
-/// Returns whether the client knows that `error` can end its transaction: `request_sql` asks for the
-/// rollback, as `INSERT OR ROLLBACK` does, or is a commit that has failed.
+/// Returns whether the client knows that `error` can end its transaction: `request_sql` is a rollback
+/// or a commit that has failed.
 pub fn is_expected_end(request_sql: &str, error: &SqlError) -> bool {
     matches!(
         classify_single_statement(request_sql),
@@ -40,8 +40,13 @@ pub fn is_expected_end(request_sql: &str, error: &SqlError) -> bool {
         SqlError::Store(error) => {
             error.code == ErrorCode::OutcomeUnknown && may_commit(request_sql)
         }
-        SqlError::Sql { code, .. } => get_primary_code(code) == "SQLITE_CONSTRAINT",
+        SqlError::Sql { .. } => false,
     }
+}
+
+/// Such an error ends a transaction only if the SQL asks for that, as `INSERT OR ROLLBACK` does.
+pub fn is_constraint_error(error: &SqlError) -> bool {
+    matches!(error, SqlError::Sql { code, .. } if get_primary_code(code) == "SQLITE_CONSTRAINT")
 }
 
 #[cfg(test)]

@@ -92,7 +92,7 @@ async fn serve_endpoint(
         body = read_body(body, &mut permit) => body?,
         error = target.token.renew_until_invalid() => return Err(error.into()),
     };
-    let client_kind = ClientKind::from_headers(&parts.headers);
+    let client_kind = ClientKind::from_request(parts);
     let request = HttpRequest { target, endpoint, client_kind, body, _permit: permit };
     let mut reply = serve_request(service, request).await?;
     if parts.version == Version::HTTP_10

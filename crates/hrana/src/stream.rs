@@ -23,7 +23,8 @@ use tokio_util::task::{TaskTracker, task_tracker::TaskTrackerToken};
 use crate::{
     Service, Target,
     control_statements::{
-        classify_single_statement, is_expected_end, is_prerequisite, is_system_error,
+        classify_single_statement, is_constraint_error, is_expected_end, is_prerequisite,
+        is_system_error,
     },
     limits::{LOCK_IDLE_TIMEOUT, Permit},
     output::{JsonBuffer, Output},
@@ -45,6 +46,8 @@ pub struct Stream {
     pub may_repeat_commit: bool,
     /// Set for an operation that must fail if it leaves a transaction open.
     pub expects_autocommit: bool,
+    /// Set for Hrana 1 and 2, whose clients cannot tell whether a constraint has ended their transaction.
+    pub lacks_get_autocommit: bool,
     admission: Admission,
     /// Of a prerequisite outside a transaction. The transport clears it once the client can know it.
     pub prerequisite_error: Option<SqlError>,
@@ -102,6 +105,7 @@ impl Stream {
             is_outcome_unknown: false,
             may_repeat_commit: false,
             expects_autocommit: false,
+            lacks_get_autocommit: false,
             admission: Admission::Admitted,
             prerequisite_error: None,
             last_failure: None,
@@ -517,6 +521,7 @@ impl Stream {
             && let Some(error) = error
             && self.session.is_autocommit()
             && !is_expected_end(request_sql, error)
+            && (self.lacks_get_autocommit || !is_constraint_error(error))
         {
             self.record_abort(format!("an earlier statement failed: {error}"));
         }

@@ -37,6 +37,7 @@ pub struct Dispatcher {
     streams: FxHashMap<i32, StreamHandle>,
     tasks: JoinSet<()>,
     round_trips: Arc<RoundTrips>,
+    lacks_get_autocommit: bool,
     _connection_permit: ConnectionPermit,
 }
 
@@ -57,6 +58,7 @@ impl Dispatcher {
         service: Arc<Service>,
         target: Arc<Target>,
         round_trips: Arc<RoundTrips>,
+        lacks_get_autocommit: bool,
     ) -> Result<Self> {
         Ok(Self {
             _connection_permit: target.quota.acquire_connection().await?,
@@ -67,6 +69,7 @@ impl Dispatcher {
             streams: FxHashMap::default(),
             tasks: JoinSet::new(),
             round_trips,
+            lacks_get_autocommit,
         })
     }
 
@@ -185,7 +188,8 @@ impl Dispatcher {
             QuotaExceeded,
             "a WebSocket can have at most {MAX_STREAMS_PER_SOCKET} open streams"
         );
-        let stream = Stream::open(&self.service, &self.target, SessionState::default(), None)?;
+        let mut stream = Stream::open(&self.service, &self.target, SessionState::default(), None)?;
+        stream.lacks_get_autocommit = self.lacks_get_autocommit;
         let (jobs, receiver) = mpsc::unbounded_channel();
         let queue = JobQueue::new(receiver, self.round_trips.clone());
         self.tasks.spawn(run_stream_jobs(self.service.clone(), stream, queue));

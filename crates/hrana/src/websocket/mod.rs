@@ -14,7 +14,10 @@ mod transport;
 
 use std::{io, sync::Arc};
 
-use axum::{http::request::Parts, response::Response};
+use axum::{
+    http::{header::SEC_WEBSOCKET_PROTOCOL, request::Parts},
+    response::Response,
+};
 use bytes::Bytes;
 use futures_util::{
     FutureExt, Sink, SinkExt, StreamExt,
@@ -74,13 +77,17 @@ struct Socket {
     slot: Arc<ConnectionSlot>,
     input_account: Arc<InputAccount>,
     round_trips: Arc<RoundTrips>,
+    lacks_get_autocommit: bool,
 }
 
 pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResult<Response> {
     if file::is_file_upgrade(parts) {
         return file::accept_file_upgrade(service, parts).await;
     }
-    let path = parse_database_path(parts.uri.path())?;
+    let uri = parts.uri.clone();
+    let path = parse_database_path(uri.path())?;
+    let (response, upgrade) = accept_handshake(parts, &SUBPROTOCOLS).await?;
+    let subprotocol = response.headers().get(SEC_WEBSOCKET_PROTOCOL);
     let socket = Socket {
         service,
         tenant_name: path.tenant_name.into_owned(),
@@ -89,8 +96,8 @@ pub async fn accept_upgrade(service: Arc<Service>, parts: &mut Parts) -> SqlResu
         slot: parts.extensions.remove().expect("the server adds the slot to an upgrade request"),
         input_account: Arc::default(),
         round_trips: Arc::default(),
+        lacks_get_autocommit: subprotocol.is_none_or(|name| name != "hrana3"),
     };
-    let (response, upgrade) = accept_handshake(parts, &SUBPROTOCOLS).await?;
     tokio::spawn(RequestScope::new(async move {
         if let Ok(connection) = upgrade.await {
             let web_socket = open_web_socket(connection, socket.input_account.clone()).await;
@@ -239,7 +246,15 @@ impl Socket {
             None => {
                 self.slot.set_owner(ConnectionOwner::Tenant(tenant_id));
                 let (service, round_trips) = (self.service.clone(), self.round_trips.clone());
-                *dispatcher = Some(Dispatcher::new(service, target.clone(), round_trips).await?);
+                *dispatcher = Some(
+                    Dispatcher::new(
+                        service,
+                        target.clone(),
+                        round_trips,
+                        self.lacks_get_autocommit,
+                    )
+                    .await?,
+                );
                 self.input_account
                     .set_permit(self.service.memory_limiter.create_empty_permit(tenant_id));
             }
