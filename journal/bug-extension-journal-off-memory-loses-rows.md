@@ -10,4 +10,7 @@ branch's first write, causes the same rollback. The pragma goes only to the file
 lacks. An authorizer could refuse it, but would replace the application's, and cannot see a pragma before `ATTACH`. The mode
 cannot be changed back from a lock method, because that pragma loads every schema, nor after the transaction has written.
 
+No refusal can precede the loss. Without the extension, SQLite 3.40.1 has no row left after `BEGIN; DELETE FROM queue; ROLLBACK` in such a database, and
+that `DELETE` calls no VFS. If it comes first, refusing the branch's write would lose the row in every such transaction, instead of only in one whose commit fails.
+
 **Test.** The known issue `extension_journal_off_memory_loses_rows`.

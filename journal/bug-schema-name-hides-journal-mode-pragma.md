@@ -7,4 +7,4 @@ empty database, `ROLLBACK TO` undid nothing after a change of the journal mode.
 
 **Fix.** It splits the statement into tokens, and matches the pragma's name as one.
 
-**Test.** `drivers::roll_back_a_savepoint_in_a_schema_whose_name_has_delimiters` in the extension tests.
+**Test.** `drivers::roll_back_a_savepoint_in_a_schema_whose_name_has_delimiters` in the extension tests failed without the fix.

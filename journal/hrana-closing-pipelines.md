@@ -5,7 +5,7 @@ Four rounds of fixes to single cases each caused the next bug. A fifth, e71b415,
 
 ## What the clients do
 
-`@libsql/client` opens a stream for each call or transaction, ignores the result of `close`, and remembers nothing. It needs no rule.
+`@libsql/client` opens a stream for each call or transaction, ignores the result of `close`, and remembers nothing. It needs no rule for `close`.
 
 The Rust client keeps a baton and a flag, the last result of `get_autocommit`. It counts the `BEGIN`, `COMMIT` and `ROLLBACK` statements of a call, but no
 `SAVEPOINT`. If it then expects no transaction, it sends a *closing pipeline*: the batch, `get_autocommit` and `close`. Otherwise it omits `close`.
@@ -58,7 +58,8 @@ In each row, two programs send identical requests and need different answers. Th
 | A write without `BEGIN`, after a cursor's `OR ROLLBACK` | Sends a script, which SQLite commits | Calls `execute()`, and needs a transaction. With `RETURNING`, that equals a write in autocommit | `returning_write_autocommits.py` |
 | `PRAGMA foreign_keys = OFF` as a script | Cannot see the refusal, and needs the pragma | Sees it, and needs the constraints | `refused_pragma_disables_foreign_keys.py` |
 
-An aborted transaction refuses every script, and `Connection.executescript()` hides that too. After a script with an open `SAVEPOINT`, the write of
+An aborted transaction refuses every script, and `Connection.executescript()` hides that too (`script_in_aborted_transaction_stores_nothing.py`),
+as it hides a refused `COMMIT` (`script_hides_refused_commit.py`). After a script with an open `SAVEPOINT`, the write of
 an `execute()` still runs in autocommit, as at c30446d: refusing requests that have a baton also refused the script of the fourth row.
 `open_savepoint_script_loses_writes.py` shows that.
 

@@ -88,10 +88,10 @@ fn is_unindexed_column(module: FullTextModule, table_sql: &str, column: &str) ->
     })
 }
 
-/// Returns the value of the `content` option in `sql`, which creates an FTS4 table.
-pub fn parse_content_option(sql: &str) -> Option<String> {
+/// Returns the value of `option` in `sql`, which creates a full-text table.
+pub fn parse_option(sql: &str, option: &str) -> Option<String> {
     let mut tokens = Tokens(sql);
-    while !(is_any(tokens.next()?, &["content"]) && tokens.accept(&["="])) {}
+    while !(is_any(tokens.next()?, &[option]) && tokens.accept(&["="])) {}
     // `Tokens` splits a quoted name at each doubled quote.
     Some(unquote_name(tokens.take_while(|token| !is_any(token, &[",", ")"])).collect()))
 }

@@ -52,8 +52,7 @@ pub use engine::{EngineConfig, SqliteEngine};
 pub use error::{SqlError, SqlResult};
 pub use file_session::FileSession;
 pub use full_text_indexes::{
-    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_content_option,
-    quote_identifier,
+    FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_option, quote_identifier,
 };
 pub use interrupt::Interrupt;
 pub use limiter::{Limit, Limiter, Permit};

@@ -14,6 +14,7 @@ use rusqlite::{
 };
 
 use crate::{
+    full_text::find_renumbered_fts5_table,
     integrity::rebuild_full_text_indexes,
     sql_splitter::{StatementSplitter, UNTERMINATED_STATEMENT_MESSAGE},
 };
@@ -25,10 +26,16 @@ const SETTINGS: &str = "PRAGMA foreign_keys = off; PRAGMA synchronous = off;
 /// Follows the `ROLLBACK;` of a failed `.dump`.
 const FAILED_DUMP_COMMENT: &[u8] = b" -- due to errors";
 const FOREIGN_DUMP_MARKERS: [&str; 3] = ["PostgreSQL database dump", "MySQL dump", "MariaDB dump"];
+/// A dump creates a virtual table with one of these, and copies its shadow tables.
+const VIRTUAL_TABLE_PREFIXES: [&str; 2] =
+    ["INSERT INTO sqlite_schema", "INSERT INTO sqlite_master"];
+/// A dump has one of these even if the last `AUTOINCREMENT` table was dropped, so that nothing creates `sqlite_sequence`.
+const SEQUENCE_DELETIONS: [&str; 2] =
+    ["DELETE FROM sqlite_sequence;", r#"DELETE FROM "sqlite_sequence";"#];
 
 const FILE_IMPORT_HINT: &str = "if the application defines it, import the database file instead";
 
-pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
+pub(crate) fn build_database(script: impl Read, path: &Path, checks_integrity: bool) -> Result<()> {
     let mut connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
     connection.authorizer(Some(|context: AuthContext<'_>| match context.action {
@@ -44,6 +51,7 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
     let (mut splitter, mut has_crlf) = (StatementSplitter::default(), None);
     let (mut chunk, mut is_first_chunk) = (Vec::new(), true);
     let (mut statement_count, called_collation) = (0_u64, Arc::default());
+    let (mut copies_virtual_table, mut preserves_rowids) = (false, false);
     loop {
         chunk.clear();
         script.by_ref().take(CHUNK_BYTES as u64).read_to_end(&mut chunk)?;
@@ -74,6 +82,9 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
                 format!("{prefix}line {}", statement.line_number)
             })?;
             statement_count += 1;
+            copies_virtual_table |= VIRTUAL_TABLE_PREFIXES.iter().any(|it| sql.starts_with(it));
+            preserves_rowids |= sql.starts_with("INSERT INTO ")
+                && sql.split_once(" VALUES(").is_some_and(|(target, _)| target.contains("(rowid,"));
             ensure!(!chunk.is_empty() || statement_count == 1, UNTERMINATED_STATEMENT_MESSAGE);
             ensure!(
                 sql != "ROLLBACK;"
@@ -97,6 +108,17 @@ pub(crate) fn build_database(script: impl Read, path: &Path) -> Result<()> {
     let connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
     rebuild_full_text_indexes(&connection)?;
+    if checks_integrity
+        && copies_virtual_table
+        && !preserves_rowids
+        && let Some(table) = find_renumbered_fts5_table(&connection)?
+    {
+        bail!(
+            "the full-text table {table:?} does not match its external content, whose rowids the dump omits; \
+             import the database file or the output of `.dump --preserve-rowids`, or run the table's \
+             'rebuild' command after an import with --skip-integrity-check"
+        );
+    }
     Ok(connection.close().map_err(|(_, error)| error)?)
 }
 
@@ -122,6 +144,9 @@ fn run_statement(
             Err(rusqlite::Error::SqlInputError { msg, .. }) => msg,
             Err(error) => error.to_string(),
         };
+        if message == "no such table: sqlite_sequence" && SEQUENCE_DELETIONS.contains(&sql) {
+            return Ok(());
+        }
         ensure!(!message.starts_with("no such function"), "{message:.200}; {FILE_IMPORT_HINT}");
         let Some(name) = message.strip_prefix("no such collation sequence: ") else {
             bail!("{message:.200}");

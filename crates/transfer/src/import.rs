@@ -64,7 +64,8 @@ impl Import {
         let (directory_path, task_progress) = (directory.path().to_owned(), progress.clone());
         let prepare = move || {
             let progress = &task_progress;
-            let reader = SourceReader { temporary_directory: &directory_path, progress };
+            let reader =
+                SourceReader { temporary_directory: &directory_path, progress, checks_integrity };
             let (mut file, lock) = match source {
                 ImportSource::Path(path) => reader.open_path(&path)?,
                 ImportSource::StandardInput => reader.open_standard_input()?,

@@ -66,6 +66,7 @@ pub(crate) struct SourceReader<'a> {
     /// An empty directory for copies.
     pub temporary_directory: &'a Path,
     pub progress: &'a ProgressBar,
+    pub checks_integrity: bool,
 }
 
 impl SourceReader<'_> {
@@ -101,7 +102,7 @@ impl SourceReader<'_> {
         begin_phase(self.progress, "Reading", size_bytes);
         let mut input = self.progress.wrap_read(prefix.as_slice().chain(input));
         if is_script(&prefix) {
-            build_database(input, &path)?;
+            build_database(input, &path, self.checks_integrity)?;
         } else {
             SqliteHeader::parse(&prefix)?.check_is_self_contained()?;
             io::copy(&mut input, &mut File::create(&path)?)
@@ -296,7 +297,7 @@ impl DatabaseLock {
             {
                 bail!(
                     "an index is corrupt, or was built by a SQLite whose functions differ from those of \
-                 version {}; import the output of `sqlite3 FILE .dump`, which rebuilds it, or, for a \
+                 version {}; import the output of `sqlite3 FILE '.dump --preserve-rowids'`, which rebuilds it, or, for a \
                  full-text table with external content, run its 'rebuild' command after an import with \
                  --skip-integrity-check: {text}",
                     rusqlite::version()
@@ -391,7 +392,11 @@ mod tests {
         let sql = "PRAGMA page_size = 4096; PRAGMA journal_mode = wal; CREATE TABLE items (body)";
         Connection::open(&path)?.execute_batch(sql)?;
         File::open(&path)?.set_modified(SystemTime::UNIX_EPOCH)?;
-        let reader = SourceReader { temporary_directory: directory.path(), progress: &progress };
+        let reader = SourceReader {
+            temporary_directory: directory.path(),
+            progress: &progress,
+            checks_integrity: true,
+        };
         let (file, lock) = reader.open_path(&path)?;
         Connection::open(&path)?
             .execute_batch("INSERT INTO items VALUES (zeroblob(20000)); PRAGMA wal_checkpoint")?;

@@ -109,3 +109,11 @@ pub fn list_files(directory: &Path) -> BTreeMap<PathBuf, (u64, SystemTime)> {
     };
     fs::read_dir(directory).unwrap().map(describe_entry).collect()
 }
+
+/// Returns the output of the `sqlite3` shell's `.dump` with `option`, for the database that `script` creates.
+pub fn create_dump(script: &str, option: &str) -> Vec<u8> {
+    let arguments = ["-bail", ":memory:", script, &format!(".dump {option}")];
+    let output = std::process::Command::new("sqlite3").args(arguments).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+    output.stdout
+}

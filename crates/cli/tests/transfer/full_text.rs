@@ -142,6 +142,41 @@ async fn expect_failure_upload_misses_stale_fts4_tokens_after_the_lookup_limit()
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn refuse_only_a_dump_that_renumbers_indexed_rows() {
+    let fixture = Fixture::start().await;
+    for (name, key_type, deleted_id, last_indexed_id, option, is_accepted) in [
+        ("renumbered", "TEXT", 1, 4, "", false),
+        ("renumbered-partial", "INT", 1, 2, "", false),
+        ("contiguous", "TEXT", 4, 4, "", true),
+        ("contiguous-partial", "TEXT", 3, 2, "", true),
+        ("preserved", "TEXT", 1, 4, "--preserve-rowids", true),
+        ("integer-key", "INTEGER", 1, 4, "", true),
+    ] {
+        let script = format!(
+            "CREATE TABLE notes (id {key_type} PRIMARY KEY, body);
+            INSERT INTO notes VALUES (1, 'apple'), (2, 'banana'), (3, 'cherry'), (4, 'date');
+            DELETE FROM notes WHERE rowid = {deleted_id};
+            CREATE VIRTUAL TABLE search USING fts5(body, content='notes');
+            INSERT INTO search (rowid, body) SELECT rowid, body FROM notes WHERE rowid <= {last_indexed_id};"
+        );
+        let dump = create_dump(&script, option);
+        fs::write(fixture.get_path(name), dump).unwrap();
+        let result = fixture.import_file(name, name).await;
+        if is_accepted {
+            result.expect(name);
+            let sql = "SELECT body FROM search WHERE search MATCH 'banana'";
+            assert_eq!(fixture.query_text(name, "main", sql).await, "banana");
+        } else {
+            assert_contains(&result.expect_err(name), "--preserve-rowids");
+            fixture
+                .run_pagefork(&["import", name, "main", name, "--skip-integrity-check"])
+                .await
+                .unwrap();
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn ignore_real_numbers_in_unindexed_columns() {
     let fixture = Fixture::start().await;
     let sql = r#"UPDATE "it's" SET name = 'cable 3.3 m', rating = 1.1 * 3;

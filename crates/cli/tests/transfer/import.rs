@@ -352,3 +352,13 @@ async fn refuse_a_stale_or_corrupt_fts4_index_of_external_content() {
         assert_contains(&fixture.import_file(name, name).await.unwrap_err(), "inverted index");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_a_dump_after_the_last_autoincrement_table_was_dropped() {
+    let fixture = Fixture::start().await;
+    let script = "CREATE TABLE dropped (id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TABLE dropped;
+        CREATE TABLE users AS SELECT 'ada' AS name";
+    fs::write(fixture.get_path("app.sql"), create_dump(script, "")).unwrap();
+    fixture.import_file("acme", "app.sql").await.unwrap();
+    assert_eq!(fixture.query_text("acme", "main", "SELECT name FROM users").await, "ada");
+}
