@@ -11,6 +11,8 @@ const MAX_FEED_BYTES: usize = 16 * 1024 * 1024;
 /// A tenant keeps this many events however old they are, so that busy tenants cannot displace them.
 const MIN_TENANT_EVENT_COUNT: usize = 16;
 const MAX_RESPONSE_EVENT_COUNT: usize = 4096;
+/// Each concurrent request of a query node that is behind gets its own copy of the events.
+const MAX_RESPONSE_PAGE_LIST_BYTES: usize = 256 * 1024;
 /// All cursors are dropped at this count, which only repeats events.
 const MAX_CURSOR_COUNT: usize = 50_000;
 
@@ -33,15 +35,18 @@ pub(crate) struct ChangeFeed {
     cursors: Mutex<FxHashMap<(u64, TenantId), [Lsn; 2]>>,
 }
 
+fn compute_page_list_bytes(event: &TimelineEvent) -> usize {
+    match event {
+        TimelineEvent::Committed { pages, ranges, .. } => {
+            size_of_val(&pages[..]) + size_of_val(&ranges[..])
+        }
+        TimelineEvent::Created(_) | TimelineEvent::Removed(_) => 0,
+    }
+}
+
 impl ChangeFeed {
     pub fn add_event(&mut self, tenant_id: TenantId, lsn: Lsn, event: TimelineEvent) {
-        let size_bytes = size_of::<(Lsn, TimelineEvent)>()
-            + match &event {
-                TimelineEvent::Committed { pages, ranges, .. } => {
-                    size_of_val(&pages[..]) + size_of_val(&ranges[..])
-                }
-                TimelineEvent::Created(_) | TimelineEvent::Removed(_) => 0,
-            };
+        let size_bytes = size_of::<(Lsn, TimelineEvent)>() + compute_page_list_bytes(&event);
         let events = self.tenant_events.entry(tenant_id).or_default();
         events.push_back((lsn, event));
         self.arrivals.push_back((tenant_id, size_bytes));
@@ -91,7 +96,36 @@ impl ChangeFeed {
         let end =
             events.iter().rposition(|(lsn, _)| lsn <= lsns.end()).map_or(0, |index| index + 1);
         let earlier_events = events.range(..end).rev().take(MAX_RESPONSE_EVENT_COUNT);
-        let event_count = earlier_events.take_while(|(lsn, _)| lsn >= lsns.start()).count();
+        let mut page_list_bytes = 0;
+        let event_count = earlier_events
+            .take_while(|(lsn, event)| {
+                page_list_bytes += compute_page_list_bytes(event);
+                lsn >= lsns.start() && page_list_bytes <= MAX_RESPONSE_PAGE_LIST_BYTES
+            })
+            .count();
         events.range(end - event_count..end).map(|(_, event)| event.clone()).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::{TimelineId, codec};
+
+    use super::*;
+
+    #[test]
+    fn limit_a_response_to_the_newest_large_events() {
+        let create_event = |lsn| TimelineEvent::Committed {
+            timeline_id: TimelineId(1),
+            base_lsn: Lsn(lsn - 1),
+            lsn: Lsn(lsn),
+            pages: (0..1000).map(|index| index * 60).collect(),
+            ranges: Vec::new(),
+        };
+        let mut feed = ChangeFeed::default();
+        (1..=4000).for_each(|lsn| feed.add_event(TenantId(1), Lsn(lsn), create_event(lsn)));
+        let events = feed.list_events(TenantId(1), Lsn(1)..=Lsn(4000));
+        assert!(codec::encode(&events).len() < 256 * 1024, "event_count={}", events.len());
+        assert!(events.ends_with(&Vec::from_iter((3950..=4000).map(create_event))));
     }
 }

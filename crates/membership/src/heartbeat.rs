@@ -36,23 +36,7 @@ pub async fn join_cluster(
     data_directory: &Path,
 ) -> Result<Cluster> {
     let map_path = data_directory.join(MAP_FILE_NAME);
-    let (file_system, path) = (environment.file_system.clone(), map_path.clone());
-    let read_map = move || {
-        let file_system = &*file_system;
-        if let Ok(Some(map)) = LEGACY_MAP_FORMAT.read_file::<LegacyClusterMap>(file_system, &path) {
-            return Ok(Some(ClusterMap::from(map)));
-        }
-        if let Ok(Some(map)) = MAP_FORMAT_V2.read_file::<ClusterMapV2>(file_system, &path) {
-            return Ok(Some(map.into()));
-        }
-        MAP_FORMAT.read_file(file_system, &path)
-    };
-    let cached_map = environment
-        .run_blocking(read_map)
-        .await
-        .inspect_err(|error| tracing::warn!(%error, "ignoring the cached cluster map"))
-        .unwrap_or_default()
-        .unwrap_or_default();
+    let cached_map = read_cached_map(environment, &map_path).await.unwrap_or_default();
     founding_id.adopt_id(cached_map.founding_id)?;
     let (map_sender, map_receiver) = watch::channel(Arc::new(cached_map));
     let rpc = RpcClient::new(environment.network.clone());
@@ -74,6 +58,13 @@ pub async fn join_cluster(
             }
             result => result?,
         }
+        // The first read may have failed, and the controllers may be waiting for this node's map.
+        if cluster.get_map().version == 0
+            && let Some(map) = read_cached_map(environment, &heartbeat.map_path).await
+        {
+            heartbeat.founding_id.adopt_id(map.founding_id)?;
+            heartbeat.map_sender.send_replace(Arc::new(map));
+        }
     }
     let address = heartbeat.descriptor.address.clone();
     tokio::spawn(keep_peers_alive(cluster.clone(), address.clone()));
@@ -87,6 +78,25 @@ pub async fn join_cluster(
     });
     cluster.0.heartbeat.get_or_init(|| (address, task.abort_handle()));
     Ok(cluster)
+}
+
+async fn read_cached_map(environment: &Environment, map_path: &Path) -> Option<ClusterMap> {
+    let (file_system, path) = (environment.file_system.clone(), map_path.to_owned());
+    let read_map = move || {
+        let file_system = &*file_system;
+        if let Ok(Some(map)) = LEGACY_MAP_FORMAT.read_file::<LegacyClusterMap>(file_system, &path) {
+            return Ok(Some(ClusterMap::from(map)));
+        }
+        if let Ok(Some(map)) = MAP_FORMAT_V2.read_file::<ClusterMapV2>(file_system, &path) {
+            return Ok(Some(map.into()));
+        }
+        MAP_FORMAT.read_file(file_system, &path)
+    };
+    environment
+        .run_blocking(read_map)
+        .await
+        .inspect_err(|error| tracing::warn!(%error, "ignoring the cached cluster map"))
+        .unwrap_or_default()
 }
 
 struct Heartbeat {

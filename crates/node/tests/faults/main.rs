@@ -3,6 +3,7 @@
 mod addresses;
 mod admission;
 mod bulk_load;
+mod cached_maps;
 mod clocks;
 mod cluster;
 mod controllers;
