@@ -8,6 +8,7 @@ between 295 and 675 MiB, it lost its leadership, and another tenant's commit too
 **Cause.** A response had up to 4,096 of the tenant's recent events, whatever their size: 6 MB for each of those requests.
 
 **Fix.** A response has only the newest events whose page lists fit in 256 KiB. Every kind of response takes its events from that one function.
+In the same run, the memory then grew to 151 MiB, and the leader stayed.
 
 **Cost.** A query node that is further behind reads the affected branches' pages from storage again, as it did after 4,096 events.
 
