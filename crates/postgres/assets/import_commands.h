@@ -55,6 +55,8 @@ extern void AtEOXact_GUC(bool is_commit, int nesting_level), AtStart_GUC(void);
 extern int GetCurrentTransactionNestLevel(void);
 extern void AtEOXact_Enum(void), ResetPlanCache(void);
 extern int geterrcode(void);
+extern uint32_t GetUserId(void), GetSessionUserId(void);
+extern bool IsAbortedTransactionBlockState(void);
 extern struct ErrorData *CopyErrorData(void);
 extern void FreeErrorData(struct ErrorData *error);
 extern int PrepareClientEncoding(int encoding), SetClientEncoding(int encoding);
@@ -72,6 +74,8 @@ static bool has_run_nested_command;
 /* Earlier transactions of the script may have left checks of keys, and a command may have failed on them. */
 static bool has_postponed_checks, has_failed_on_postponed_checks;
 static bool is_import, is_block_read_only;
+/* Since the last top-level utility statement, the session user has lacked a privilege of a superuser. */
+static bool has_privilege_error;
 /* USE_UTF8 is suspended from a call of pg_client_encoding() until the next top-level utility statement. */
 static enum { UTF8_DISABLED, UTF8_ENABLED, UTF8_SUSPENDED } utf8_state;
 static bool has_called_client_encoding;
@@ -97,6 +101,7 @@ static void reset_enum_changes(void) {
 
 /* Runs while an error propagates, before a function can handle it. */
 static void record_import_error(void) {
+    has_privilege_error |= is_import && geterrcode() == INSUFFICIENT_PRIVILEGE && GetUserId() == GetSessionUserId();
     if (has_postponed_checks && geterrcode() == OBJECT_IN_USE) {
         void *outer_context = CurrentMemoryContext;
         CurrentMemoryContext = TopTransactionContext;
@@ -207,6 +212,16 @@ static bool handle_session_command(const char *text) {
 /* Precedes every utility statement. Returns whether it was one of the import's commands. */
 static bool handle_import_command(void *statement, const char *text, int context) {
     bool is_top_level = context == PROCESS_UTILITY_TOPLEVEL;
+    if (is_top_level && has_privilege_error) {
+        has_privilege_error = false;
+        /* An error that has reached the client has aborted the transaction. */
+        if (!IsAbortedTransactionBlockState()) {
+            raise_error(FEATURE_NOT_SUPPORTED,
+                        "an exception handler has caught insufficient_privilege, which a superuser would not "
+                        "get; run that command as its own statement, or use %s",
+                        "psql");
+        }
+    }
     if (is_top_level && strcmp(text, END_TRANSACTION) == 0) {
         end_script_transaction(true);
         has_run_nested_command = false;

@@ -75,7 +75,7 @@ impl ApiClient {
     }
 }
 
-async fn run_connection(
+pub(crate) async fn run_connection(
     mut connection: Connection<
         impl AsyncRead + AsyncWrite + Unpin,
         impl AsyncRead + AsyncWrite + Unpin,

@@ -13,11 +13,12 @@ use tokio::{
 use tokio_postgres::{
     Client, NoTls,
     config::{Host, SslMode},
+    error::DbError,
     types::Type,
 };
 use tokio_util::{either::Either, io::InspectReader};
 
-use crate::ApiClient;
+use crate::{ApiClient, postgres::run_connection};
 
 const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
 const HEADER_BYTES: usize = 5;
@@ -77,10 +78,11 @@ impl ColumnTypeRecorder {
 }
 
 impl ApiClient {
-    /// Like [`Self::connect_postgres`]. It negotiates TLS itself, because the recorder needs plaintext.
+    /// Like [`Self::connect_postgres_with_notices`]. It negotiates TLS itself, because the recorder needs plaintext.
     pub async fn connect_postgres_with_column_types(
         &self,
         url: &str,
+        handle_notice: impl FnMut(DbError) + Send + 'static,
     ) -> io::Result<(Client, ColumnTypeRecorder)> {
         let mut config = self.parse_postgres_config(url).map_err(io::Error::other)?;
         let ([Host::Tcp(host)], &[port]) = (config.get_hosts(), config.get_ports()) else {
@@ -105,7 +107,7 @@ impl ApiClient {
         let stream = InspectReader::new(stream, move |input| scan.lock().add_input(input));
         let (client, connection) =
             config.connect_raw(stream, NoTls).await.map_err(io::Error::other)?;
-        tokio::spawn(connection);
+        tokio::spawn(run_connection(connection, handle_notice));
         Ok((client, recorder))
     }
 }

@@ -1,6 +1,9 @@
 //! `pagefork sql` on a branch of a PostgreSQL tenant.
 
-use std::pin::pin;
+use std::{
+    io::{self, Write},
+    pin::pin,
+};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::TryStreamExt;
@@ -8,11 +11,12 @@ use pagefork_sdk::{ApiClient, Column, ColumnTypeRecorder, Value};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio_postgres::{
     Client, SimpleQueryMessage,
-    error::{Severity, SqlState},
+    error::{DbError, Severity, SqlState},
     types::Type,
 };
 
 use super::{
+    output::escape_text,
     postgres_splitter::{EncodedStatement, PostgresSplitter},
     sql::INPUT_CHUNK_BYTES,
     sql_output::ResultPrinter,
@@ -32,7 +36,7 @@ pub async fn run_script(
     mut input: impl AsyncRead + Unpin,
     printer: &mut ResultPrinter<'_>,
 ) -> Result<()> {
-    let connection = api_client.connect_postgres_with_column_types(url).await;
+    let connection = api_client.connect_postgres_with_column_types(url, print_notice).await;
     let (client, recorder) = connection.context("cannot connect to the branch")?;
     let (mut splitter, mut chunk) = (PostgresSplitter::default(), vec![0; INPUT_CHUNK_BYTES]);
     let mut progress = ScriptProgress::default();
@@ -56,6 +60,11 @@ pub async fn run_script(
     let messages = client.simple_query(SELECT_IF_IN_TRANSACTION).await.map_err(convert_error);
     let is_row = |message: &_| matches!(message, SimpleQueryMessage::Row(_));
     progress.check_final_state(messages.map(|messages| !messages.iter().any(is_row)))
+}
+
+/// PostgreSQL reports a `GRANT` or `REVOKE` without effect only in a warning.
+fn print_notice(notice: DbError) {
+    let _ = writeln!(io::stderr(), "{}: {}", notice.severity(), escape_text(notice.message()));
 }
 
 /// Splits off the next statement by the session's `standard_conforming_strings` and `client_encoding`.

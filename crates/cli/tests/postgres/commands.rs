@@ -36,6 +36,12 @@ pub async fn run_sql_command(major_version: u8) -> TestResult {
     assert_eq!(results[6]["rows"], json!([["red", 2, "a'; b"]]));
     let error = run_sql(&["--json", "SET client_encoding = 'LATIN1'; SELECT chr(233)"]).await;
     assert_contains(&error.unwrap_err(), "its result is not UTF-8");
+    let sql = "REVOKE EXECUTE ON FUNCTION now() FROM PUBLIC";
+    let output = fixture.create_pagefork_command(&["sql", TENANT, "main", sql]).output().await;
+    assert_contains(
+        &String::from_utf8_lossy(&output.unwrap().stderr),
+        "WARNING: no privileges could be revoked",
+    );
     Ok(())
 }
 

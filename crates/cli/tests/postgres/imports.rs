@@ -115,7 +115,11 @@ pub async fn match_psql(major_version: u8) -> TestResult {
 
 /// Each script leaves its outcome in the table `results`.
 pub async fn match_psql_in_session_state(major_version: u8) -> TestResult {
-    const SCRIPTS: [&[u8]; 19] = [
+    const SCRIPTS: [&[u8]; 20] = [
+        b"ALTER DEFAULT PRIVILEGES GRANT EXECUTE ON FUNCTIONS TO pg_monitor; CREATE EXTENSION hstore;
+        ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; CREATE EXTENSION IF NOT EXISTS hstore;
+        CREATE ROLE app ROLE postgres; DO $$ BEGIN SET LOCAL ROLE app; DROP TABLE results;
+        EXCEPTION WHEN insufficient_privilege THEN INSERT INTO results VALUES ('denied'); END $$;",
         b"SET client_encoding = 'LATIN1';
         COPY results /* \xfc */ FROM stdin WHERE (value <> 'x');\n\xe4\nx\n\\.\n
         COPY results /* \xfc */ FROM stdin (FORMAT csv) WHERE value <> 'x';\n\xe4\n\\.\n
@@ -235,6 +239,14 @@ pub async fn leave_nothing_after_failure(major_version: u8) -> TestResult {
         ("CREATE TABLE later (begin atomic); COMMIT; END;", "multiple commands"),
         ("CREATE TEMP TABLE staged () ON COMMIT DELETE ROWS;", "not supported"),
         ("REVOKE ALL ON FUNCTION citext_eq FROM PUBLIC;", "cannot revoke"),
+        (
+            "CREATE ROLE app; DO $$ BEGIN ALTER TABLE items OWNER TO app; EXCEPTION WHEN others THEN NULL; END $$;",
+            "caught insufficient_privilege",
+        ),
+        (
+            "ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC; CREATE EXTENSION hstore;",
+            "does not apply to an extension",
+        ),
         ("SAVEPOINT outside_block;", "only be used in transaction blocks"),
         (
             "CREATE TABLE nodes (id integer PRIMARY KEY, parent_id integer REFERENCES nodes INITIALLY DEFERRED);

@@ -22,6 +22,12 @@ const RESTORE_SESSION_ROLE: &str = "SELECT pg_catalog.set_config('role',
 const RESET_OTHER_SETTINGS: &str = "DO $$
     DECLARE role_name pg_catalog.text := pg_catalog.current_setting('pagefork.session_role', true);
     BEGIN RESET ALL; PERFORM pg_catalog.set_config('pagefork.session_role', role_name, false); END $$";
+/// Also returns whether the session user's default privileges omit those of `PUBLIC` on functions or types.
+const COUNT_EXTENSIONS: &str = "SELECT pg_catalog.count(*), EXISTS (
+    SELECT FROM pg_catalog.pg_default_acl
+    WHERE pg_catalog.pg_get_userbyid(defaclrole) = SESSION_USER AND defaclnamespace = 0 AND defaclobjtype IN ('f', 'T')
+        AND NOT EXISTS (SELECT FROM pg_catalog.unnest(defaclacl) AS item WHERE item::pg_catalog.text LIKE '=%'))
+    FROM pg_catalog.pg_extension";
 /// The server's messages, in versions 15 to 18, up to the quoted name of the role.
 const MISSING_MEMBERSHIP_MESSAGES: [&str; 3] =
     ["must be member of role ", "must be able to SET ROLE ", "permission denied to set role "];
@@ -40,6 +46,32 @@ pub async fn check_syntax(client: &Client, sql: &str) -> Result<()> {
 
 /// `tokens` are those of `sql`.
 pub async fn run_with_roles(client: &Client, sql: &str, tokens: &[&str]) -> Result<()> {
+    let may_create_extension = match tokens {
+        ["create", "extension", ..] => true,
+        ["do", ..] => sql.to_ascii_lowercase().contains("extension"),
+        _ => false,
+    };
+    if !may_create_extension {
+        return run_adapted_statement(client, sql, tokens).await;
+    }
+    let count_extensions = async || -> Result<(i64, bool)> {
+        let row = client.query_typed_one(COUNT_EXTENSIONS, &[]).await;
+        let row = row.map_err(convert_error)?;
+        Ok((row.try_get(0)?, row.try_get(1)?))
+    };
+    let (previous_count, _) = count_extensions().await?;
+    run_adapted_statement(client, sql, tokens).await?;
+    let (extension_count, omits_public) = count_extensions().await?;
+    // An extension's script runs as the real superuser, with that role's default privileges.
+    ensure!(
+        !omits_public || extension_count <= previous_count,
+        "ALTER DEFAULT PRIVILEGES ... REVOKE ... FROM PUBLIC does not apply to an extension's objects; \
+         create the extension before that statement or before the import"
+    );
+    Ok(())
+}
+
+async fn run_adapted_statement(client: &Client, sql: &str, tokens: &[&str]) -> Result<()> {
     let final_sql = match tokens {
         ["reset", "session", "authorization"] | ["set", "session", "authorization", "default"] => {
             &format!("RESET ROLE; {RECORD_SESSION_ROLE}")
