@@ -1,11 +1,13 @@
 //! `pagefork branch run`: runs a command on a fork that lives exactly as long.
 //!
 //! Invariants:
-//! - The command never receives the caller's token.
+//! - The command receives the caller's token neither in `PAGEFORK_TOKEN` nor in `PGPASSWORD`.
 //! - The fork has a TTL from its creation on, so it expires if this process is killed.
 //! - No request affects another branch with the fork's name, or the fork while it has no TTL.
 
-use std::{ffi::OsString, io, os::unix::process::ExitStatusExt, process::ExitCode, time::Duration};
+use std::{
+    env, ffi::OsString, io, os::unix::process::ExitStatusExt, process::ExitCode, time::Duration,
+};
 
 use anyhow::{Context, Result};
 use pagefork_sdk::{
@@ -94,6 +96,9 @@ impl RunCommand {
         command.envs(client.get_absolute_ca_file().map(|path| ("PAGEFORK_CA_FILE", path)));
         if is_postgres_url(&fork.url) {
             client.set_libpq_certificates(command.env("PGPASSWORD", &token).as_std_mut());
+        } else if env::var("PGPASSWORD").is_ok_and(|it| it.trim().as_bytes() == client.get_token())
+        {
+            command.env_remove("PGPASSWORD");
         }
 
         let signal_forwarder = SignalForwarder::install_handlers(&mut command)?;

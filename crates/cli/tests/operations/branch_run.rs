@@ -67,6 +67,14 @@ async fn give_command_only_its_fork_and_return_its_status() {
 }
 
 #[tokio::test]
+async fn remove_only_the_callers_token_from_pgpassword() {
+    let fixture = Fixture::start().await;
+    let script = "for password in $PAGEFORK_TOKEN other; do
+        PGPASSWORD=$password pagefork branch run acme -- sh -c 'printf %s, ${PGPASSWORD-unset}'; done";
+    assert_contains(&fixture.run_script(script).await.unwrap(), "unset,other,");
+}
+
+#[tokio::test]
 async fn forward_signals_and_delete_fork() {
     let fixture = Fixture::start().await;
     for (signal, expected_code) in
