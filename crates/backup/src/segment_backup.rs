@@ -73,7 +73,10 @@ impl PinnedTenant {
                 .filter(|(_, position)| position.lsn.0 > position.link.id.0)
                 .map(|(index, position)| (index, (position.link.id, position.lsn)))
                 .unzip();
-        let mut request = ListVersions { segment, wait_lsn, pages: 0..0, interval_ends };
+        let timelines = (self.description.timelines.iter())
+            .map(|timeline| (timeline.link, timeline.branch.as_ref().map(|_| timeline.head_lsn)))
+            .collect();
+        let mut request = ListVersions { segment, wait_lsn, pages: 0..0, interval_ends, timelines };
         let mut ranges = vec![self.description.layout.get_segment_pages(segment.index)];
         let mut all_changes = BTreeMap::<_, IntervalChanges>::new();
         while let Some(pages) = ranges.pop() {
@@ -83,6 +86,12 @@ impl PinnedTenant {
                     let middle = pages.start.midpoint(pages.end);
                     ranges.extend([middle..pages.end, pages.start..middle]);
                     continue;
+                }
+                Err(error) if has_error_code(&error, "position_not_retained") => {
+                    return Err(error.context(
+                        "a branch is unreadable; after a forced recovery, delete the branches whose \
+                         reads give position_not_retained",
+                    ));
                 }
                 result => result?,
             };

@@ -4,7 +4,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use pagefork_protocol::storage::MIN_RECOVERED_LSN;
+use pagefork_protocol::{retention::TimelineLink, storage::MIN_RECOVERED_LSN};
 use pagefork_types::{Lsn, Result, TenantId, TimelineId, codec, ensure};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -53,6 +53,24 @@ impl RetainedSet {
             PositionNotRetained,
             "lsn={lsn} of timeline_id={timeline_id} is no longer retained"
         );
+        Ok(())
+    }
+
+    /// Applied to each of `ListVersions::timelines`, this is [`Self::check_read`] of every live head and
+    /// fork point.
+    pub fn check_timeline(&self, link: TimelineLink, head_lsn: Option<Lsn>) -> Result<()> {
+        let is_newer = |id: TimelineId| id.0 > self.lsn.0;
+        let parent_id = link.parent_id.filter(|_| head_lsn.is_some() || is_newer(link.id));
+        let positions =
+            [head_lsn.map(|lsn| (link.id, lsn)), parent_id.map(|id| (id, link.fork_lsn))];
+        for (id, lsn) in positions.into_iter().flatten() {
+            ensure!(
+                is_newer(id) || self.contains_position(id, lsn),
+                PositionNotRetained,
+                "timeline_id={} needs lsn={lsn} of timeline_id={id}, which is no longer retained",
+                link.id
+            );
+        }
         Ok(())
     }
 

@@ -9,14 +9,17 @@ use pagefork_types::{Lsn, Result, TimelineId, ensure};
 
 use crate::{
     Job, Progress, Segment,
+    block_reader::{BlockReader, ReadPurpose},
     data_file::DataFiles,
     lookup::Layer,
+    retained_set::StoredRetainedSet,
     scan::{PageHistory, PageScan, RunContent},
 };
 
 pub struct VersionScan {
     files: Arc<DataFiles>,
     layers: Vec<Layer>,
+    retained_set: Option<StoredRetainedSet>,
     scan: Option<PageScan>,
     history: PageHistory,
     request: ListVersions,
@@ -32,6 +35,7 @@ impl VersionScan {
         Self {
             files: segment.files.clone(),
             layers: state.stack.layers.clone(),
+            retained_set: state.stack.retained_set.clone(),
             scan: None,
             history: PageHistory::default(),
             request,
@@ -42,6 +46,15 @@ impl VersionScan {
 
     pub fn into_changes(self) -> Vec<(u32, IntervalChanges)> {
         self.changes.into_iter().collect()
+    }
+
+    /// A collected interval would look like one without changes.
+    fn check_retention(&self) -> Result<()> {
+        let Some(stored_set) = &self.retained_set else { return Ok(()) };
+        let mut reader = BlockReader::new(&self.files, ReadPurpose::Scan);
+        let set = stored_set.load_set(&self.files, self.request.segment.tenant_id, &mut reader)?;
+        (self.request.timelines.iter())
+            .try_for_each(|&(link, head_lsn)| set.check_timeline(link, head_lsn))
     }
 
     /// Returns the index and the end of the interval that contains the position.
@@ -110,7 +123,10 @@ impl Job for VersionScan {
     fn run_step(&mut self) -> Result<Progress> {
         let mut scan = match self.scan.take() {
             Some(scan) => scan,
-            None => PageScan::new(self.files.clone(), &self.layers)?,
+            None => {
+                self.check_retention()?;
+                PageScan::new(self.files.clone(), &self.layers)?
+            }
         };
         let start_cost = scan.get_cost_bytes();
         loop {

@@ -160,7 +160,7 @@ impl TenantDescription {
 pub const MAX_LISTED_VERSIONS: usize = 2 << 20;
 
 /// Lists what a replica stores, from its indexes. Fails with `TooLarge` if that is more than
-/// [`MAX_LISTED_VERSIONS`].
+/// [`MAX_LISTED_VERSIONS`], and with `PositionNotRetained` if a live one of `timelines` is unreadable.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListVersions {
     pub segment: SegmentKey,
@@ -168,6 +168,8 @@ pub struct ListVersions {
     pub pages: PageRange,
     /// Sorted. Each ends an interval of its timeline, which begins after the previous one.
     pub interval_ends: Vec<(TimelineId, Lsn)>,
+    /// The live timelines with their heads, and their other ancestors with `None`.
+    pub timelines: Vec<(TimelineLink, Option<Lsn>)>,
 }
 define_request!(330, ListVersions => Vec<(u32, IntervalChanges)>);
 

@@ -58,6 +58,7 @@ fn main() -> ExitCode {
         create_trial!(overlaps::keep_the_last_backup_of_a_purged_tenant_for_a_day),
         create_trial!(overlaps::detect_a_restore_that_begins_during_the_copy),
         create_trial!(overlaps::omit_a_tenant_that_is_deleted_after_its_listing),
+        create_trial!(overlaps::stop_retrying_the_reads_of_a_purged_tenant),
         create_trial!(overlaps::keep_later_commits_of_overlapping_backups),
         create_trial!(overlaps::omit_only_unnamed_tenants_that_stay_deleted),
         create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),

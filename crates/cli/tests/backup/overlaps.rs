@@ -266,3 +266,22 @@ pub async fn complete_a_backup_whose_release_was_applied_twice() {
     location.run_through_proxy(&cluster, "create", repeat_release).await.unwrap();
     location.run_command(&cluster, "verify --tenant acme").await;
 }
+
+pub async fn stop_retrying_the_reads_of_a_purged_tenant() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    for name in ["acme", "other"] {
+        load_tenant(&cluster.client, name, 2).await;
+    }
+    let (tenant_id, attempt_count) =
+        (cluster.client.get_tenant("acme").await.unwrap().id, Cell::new(0));
+    let purge_during_copy = async |request: &ProxiedRequest| {
+        if request.decode_body().is_some_and(|it: ListVersions| it.segment.tenant_id.0 == tenant_id)
+            && attempt_count.replace(attempt_count.get() + 1) == 0
+        {
+            cluster.client.delete_tenant("acme", true).await.unwrap();
+        }
+    };
+    location.run_through_proxy(&cluster, "create", purge_during_copy).await.unwrap();
+    // The retry timeout allows about 60 attempts.
+    assert!(attempt_count.get() < 20, "attempt_count={}", attempt_count.get());
+}

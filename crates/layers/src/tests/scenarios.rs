@@ -1,6 +1,10 @@
 //! Specific failures, and bounds on cost, at the default sizes.
 
-use pagefork_protocol::storage::{ForkPointPage, MIN_RECOVERED_LSN, ReadPages};
+use pagefork_protocol::{
+    backup::ListVersions,
+    retention::TimelineLink,
+    storage::{ForkPointPage, MIN_RECOVERED_LSN, ReadPages},
+};
 use pagefork_simulated_platform::DiskOperation;
 use pagefork_types::{
     ErrorCode, Lsn, PageNumber, SegmentIndex, TenantId, TenantLayout, TimelineId,
@@ -9,6 +13,7 @@ use pagefork_types::{
 use super::replica::{Replica, run_job};
 use crate::{
     ChangeScan, DetachedMerge, GarbageScan, Job, PageRead, Rewrite, RewriteRequest, StoreOptions,
+    VersionScan,
     block_cache::CachedBlock,
     tenant_model::{ModelCommit, Position, ROOT_TIMELINE_ID as ROOT_ID, TenantModel},
 };
@@ -549,5 +554,45 @@ fn refuse_collected_positions_that_a_forced_recovery_retains_again() {
         for timeline_id in [ROOT_ID, intact_id] {
             replica.check_position(&model, model.get_head(timeline_id)).unwrap();
         }
+    }
+}
+
+/// A forced recovery revives a purged branch as a fork of its former timeline.
+#[test]
+fn refuse_to_list_the_versions_of_a_collected_timeline() {
+    let (mut model, mut replica) = create_tenant(8);
+    let purged_id = fork_at_head(&mut model, ROOT_ID);
+    let (_, head_lsn) = model.edit_pages(purged_id, 0..8);
+    let timelines = model.create_snapshot().timelines;
+    let (root_link, purged_link) = (timelines[0].link, timelines[1].link);
+    replica.flush_all(&model).unwrap();
+    model.set_retained_from(purged_id, None);
+    replica.collect_all(&model).unwrap();
+    replica.restart_store(false).unwrap();
+    let segment = replica.store.list_segments().remove(0);
+    let create_link = |id, parent_id, fork_lsn| TimelineLink {
+        id: TimelineId(id),
+        parent_id: Some(parent_id),
+        fork_lsn,
+    };
+    let (root_lsn, revived_link) =
+        (model.get_head(ROOT_ID).1, create_link(100, purged_id, head_lsn));
+    let descendant = (create_link(101, revived_link.id, Lsn(100)), Some(Lsn(101)));
+    for (mut timelines, is_retained) in [
+        (vec![(create_link(100, ROOT_ID, root_lsn), Some(Lsn(100)))], true),
+        (vec![(purged_link, Some(head_lsn))], false),
+        (vec![(purged_link, None), (revived_link, Some(Lsn(100)))], false),
+        (vec![(purged_link, None), (revived_link, None), descendant], false),
+    ] {
+        timelines.insert(0, (root_link, Some(root_lsn)));
+        let request = ListVersions {
+            segment: segment.key,
+            wait_lsn: head_lsn,
+            pages: 0..8,
+            interval_ends: Vec::new(),
+            timelines,
+        };
+        let error_code = run_job(VersionScan::new(&segment, request)).err().map(|error| error.code);
+        assert_eq!(error_code, (!is_retained).then_some(ErrorCode::PositionNotRetained));
     }
 }

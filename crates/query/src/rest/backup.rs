@@ -206,6 +206,11 @@ async fn send_to_replica<M: Message>(
 ) -> Result<M::Response> {
     let partition_id = segment.tenant_id.get_partition_id();
     let mut replicas = cluster.query_partition(partition_id, &ListReplicas { segment }).await?;
+    if replicas.is_empty() {
+        let request = IsTenantDeleted { tenant_id: segment.tenant_id };
+        let is_deleted = cluster.query_partition(partition_id, &request).await?;
+        ensure!(!is_deleted, TenantNotFound, "the tenant of segment {segment} has been deleted");
+    }
     let map = cluster.get_map();
     let seed = mix_bits(segment.tenant_id.0 ^ u64::from(segment.index.0) << 32 ^ u64::from(stripe));
     replicas.sort_by_key(|&node_id| {
