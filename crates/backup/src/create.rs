@@ -107,7 +107,11 @@ pub async fn create_backup(
                 }
             }
         }
+        // A tenant can be undeleted before its copy, and deleted after it, so each is looked up twice.
+        let mut undeleted_ids = FxHashSet::default();
         for pass_number in 1.. {
+            let tenant_ids = pass.summaries.iter().map(|summary| summary.id).collect();
+            undeleted_ids.extend(job.list_undeleted_tenants(tenant_ids).await?);
             let deleted_keys =
                 job.update_entries(&pass.summaries, &mut entries, &mut changed_keys).await?;
             let may_repeat = pass_number < MAX_PASS_COUNT;
@@ -145,7 +149,9 @@ pub async fn create_backup(
         let mut tenants: Vec<_> = entries.into_values().collect();
         tenants.sort_by(|left, right| left.name.cmp(&right.name));
         let mut deleted_tenant_ids = job.list_deleted_tenants(&selection, &tenants).await?;
-        deleted_tenant_ids.extend(job.list_undeleted_tenants(&tenants).await?);
+        let tenant_ids = tenants.iter().map(|entry| entry.key.id);
+        undeleted_ids.extend(job.list_undeleted_tenants(tenant_ids.clone().collect()).await?);
+        deleted_tenant_ids.extend(tenant_ids.filter(|id| undeleted_ids.contains(id)));
         lock.check_validity()?;
         let root = Root {
             created_at: pass.start_time,

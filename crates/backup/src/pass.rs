@@ -114,9 +114,9 @@ impl BackupJob {
         Ok(deleted_ids.collect().await)
     }
 
-    /// Returns the tenants of `entries` that are live after an undelete. A rollback can revive their deletion.
-    pub async fn list_undeleted_tenants(&self, entries: &[TenantEntry]) -> Result<Vec<TenantId>> {
-        stream::iter(Vec::from_iter(entries.iter().map(|entry| entry.key.id)))
+    /// Returns those of `tenant_ids` that are live after an undelete. A rollback can revive their deletion.
+    pub async fn list_undeleted_tenants(&self, tenant_ids: Vec<TenantId>) -> Result<Vec<TenantId>> {
+        stream::iter(tenant_ids)
             .map(|tenant_id| async move {
                 let is_undeleted =
                     send_read(&self.client, &IsTenantUndeleted { tenant_id }).await?;

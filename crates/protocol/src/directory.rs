@@ -128,7 +128,7 @@ pub struct CheckTenantsAreLive {
 }
 define_request!(125, CheckTenantsAreLive => Vec<(TenantId, bool)>);
 
-/// Returns the other tenants that have had the name of any live tenant within the last ten minutes.
+/// Returns the other tenants that have had the name of any live or restorable tenant within the last ten minutes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListPredecessors;
 define_request!(129, ListPredecessors => Vec<TenantPredecessor>);

@@ -60,6 +60,9 @@ fn main() -> ExitCode {
         create_trial!(overlaps::omit_a_tenant_that_is_deleted_after_its_listing),
         create_trial!(overlaps::stop_retrying_the_reads_of_a_purged_tenant),
         create_trial!(overlaps::keep_later_commits_of_overlapping_backups),
+        create_trial!(
+            overlaps::keep_the_backup_of_an_undeleted_tenant_that_is_deleted_after_its_copy
+        ),
         create_trial!(overlaps::omit_only_unnamed_tenants_that_stay_deleted),
         create_trial!(overlaps::keep_the_source_of_an_incomplete_restore),
         create_trial!(overlaps::refuse_a_pin_that_lapsed_and_was_created_again),

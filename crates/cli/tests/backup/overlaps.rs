@@ -137,6 +137,28 @@ pub async fn omit_only_unnamed_tenants_that_stay_deleted() {
     location.run_command(&cluster, "verify --tenant acme").await;
 }
 
+pub async fn keep_the_backup_of_an_undeleted_tenant_that_is_deleted_after_its_copy() {
+    let (cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
+    load_tenant(&cluster.client, "acme", 2).await;
+    load_tenant(&cluster.client, "other", 2).await;
+    call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+    call_api(&cluster, Method::POST, "/v1/tenants/acme/undelete").await;
+    let has_copied = Cell::new(false);
+    let delete_after_copy = async |request: &ProxiedRequest| {
+        if request.decode_body::<ListVersions>().is_some() {
+            has_copied.set(true);
+        } else if request.decode_body::<SummarizeTenants>().is_some() && has_copied.take() {
+            call_api(&cluster, Method::DELETE, "/v1/tenants/acme").await;
+        }
+    };
+    location.run_through_proxy(&cluster, "create", delete_after_copy).await.unwrap();
+    location.run_command(&cluster, "create").await;
+    location.backdate_roots(25);
+    location.run_command(&cluster, "create").await;
+    location.run_command(&cluster, "delete --keep 1 --yes").await;
+    location.run_command(&cluster, "verify --tenant acme").await;
+}
+
 pub async fn keep_the_source_of_an_incomplete_restore() {
     let (lost_cluster, location) = (start_cluster("1MiB").await, Location::create_directory());
     load_tenant(&lost_cluster.client, "first", 2).await;

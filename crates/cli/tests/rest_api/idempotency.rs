@@ -317,3 +317,23 @@ async fn refuse_keys_that_a_purge_before_an_upgrade_may_have_discarded() {
     fork_branch(admin, "restorable").await.unwrap();
     fork_branch(&owner, TENANT).await.unwrap();
 }
+
+#[tokio::test]
+async fn refuse_keys_of_a_purged_tenant_whose_predecessor_is_undeleted_after_an_upgrade() {
+    let fixture = Fixture::start().await;
+    let admin = &fixture.admins[0];
+    simulate_upgrade(&fixture, &[TENANT]).await;
+    admin.delete_tenant(TENANT, false).await.unwrap();
+    create_tenant(admin, TENANT).await;
+    admin.delete_tenant(TENANT, true).await.unwrap();
+    create_tenant(admin, "other").await;
+    simulate_upgrade(&fixture, &["other"]).await;
+    let fork_branch = async |tenant| {
+        let admin = admin.with_idempotency_key("key").unwrap();
+        admin.create_branch(tenant, &CreateBranchRequest::new("work", "main")).await
+    };
+    // The query node has then cached the predecessors.
+    fork_branch("other").await.unwrap();
+    admin.undelete_tenant(TENANT, &Default::default()).await.unwrap();
+    assert_rejected(fork_branch(TENANT).await, 503, "unavailable");
+}

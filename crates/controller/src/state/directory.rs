@@ -188,12 +188,16 @@ impl Directory {
         BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
     }
 
-    /// Returns [`Self::list_predecessors`] of every live tenant. Visits every outcome once.
+    /// Returns [`Self::list_predecessors`] of every live or restorable tenant. Visits every outcome once.
     pub fn list_all_predecessors(&self) -> Vec<TenantPredecessor> {
-        let predecessors = self.outcomes.values().flatten().flatten().filter_map(|entry| {
-            let successor = self.live_tenants.get(&entry.name).filter(|it| it.id != entry.id)?;
-            let is_purged = !self.is_live_or_restorable(&entry.name, entry.id);
-            Some(TenantPredecessor { successor_id: successor.id, id: entry.id, is_purged })
+        let predecessors = self.outcomes.values().flatten().flatten().flat_map(|entry| {
+            let (id, name) = (entry.id, &entry.name);
+            let keys = (name.clone(), TenantId(0))..=(name.clone(), TenantId(u64::MAX));
+            let restorable_ids = self.deleted_tenants.range(keys).map(|((_, id), _)| *id);
+            let is_purged = !self.is_live_or_restorable(name, id);
+            (restorable_ids.chain(self.live_tenants.get(name).map(|it| it.id)))
+                .filter(move |&successor_id| successor_id != id)
+                .map(move |successor_id| TenantPredecessor { successor_id, id, is_purged })
         });
         BTreeSet::from_iter(predecessors).into_iter().collect()
     }
