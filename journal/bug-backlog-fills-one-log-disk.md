@@ -11,7 +11,7 @@ to send its small snapshot, and the follower had no space for that.
 **Fix.** A WAL with several segments creates no new one that would leave less than 16 MiB. When its last segment is full, a follower refuses entries. If it has accepted
 none for 20 s and a new snapshot would fit in 16 MiB, the leader builds one and purges the first entry that the follower lacks. Raft then sends the snapshot, which frees the WAL.
 
-Refusing entries and purging behind a snapshot are always safe in Raft. If the voters with space are no quorum, the leader lets the followers' WALs take the last
+Refusing entries and purging behind a snapshot are always safe in Raft. If the voters with space are no quorum, or [commits stall](bug-dead-voter-keeps-snapshot-reserve.md), the leader lets the followers' WALs take the last
 16 MiB too, because nothing else could commit the trim.
 
 | Other option (reasoned) | Why it lost |
@@ -24,5 +24,5 @@ Refusing entries and purging behind a snapshot are always safe in Raft. If the v
 
 **Cost.** Such a follower stops 16 to 32 MiB earlier. While it is stopped, the leader can write up to 16 MiB every 20 s. Appends carry one more flag.
 
-**Open.** A catalog of over 16 MiB without its backlog does not fit, and neither does any once another program has taken that space.
+**Open.** A catalog of over 16 MiB without its backlog does not fit, and neither does any once another program, or the WAL in such a stall, has taken that space.
 `expect_failure_follower_loses_its_snapshot_reserve` shows the latter.

@@ -262,9 +262,14 @@ impl ClusterMap {
     }
 
     /// Returns whether `earlier_map` has every entry that last changed at or before its version. Otherwise
-    /// the maps belong to different histories of the controller.
+    /// the maps belong to different histories of the controller. A forced recovery supersedes every history.
     pub fn can_follow(&self, earlier_map: &Self) -> bool {
+        /// A forced recovery raises the version to the time in microseconds.
+        const MIN_RECOVERY_VERSION_STEP: u64 = 1_000_000;
         let version = earlier_map.version;
+        if self.version.saturating_sub(version) >= MIN_RECOVERY_VERSION_STEP {
+            return true;
+        }
         (self.nodes.iter())
             .all(|it| it.version > version || earlier_map.get_node(it.id) == Some(it))
             && (self.partitions.iter())

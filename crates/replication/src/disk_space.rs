@@ -26,6 +26,8 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A peer's space can have returned for this long before its report arrives: a poll and a heartbeat.
 const MAX_REPORT_DELAY: Duration = Duration::from_millis(300);
+/// A group that commits nothing for this long needs its full follower.
+const COMMIT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The followers that last reported low space, and when each first did.
 #[derive(Default)]
@@ -70,8 +72,26 @@ impl Node {
 }
 
 impl Replica {
+    /// Returns whether the group cannot commit unless `follower_id` gives up its space for a snapshot.
+    pub fn needs_snapshot_reserve(&self, follower_id: ReplicaId) -> bool {
+        let is_space_low = self.low_space_peers.0.lock().contains_key(&follower_id);
+        is_space_low && (!self.has_quorum_with_space(Duration::ZERO) || self.detect_commit_stall())
+    }
+
+    fn detect_commit_stall(&self) -> bool {
+        let Ok(raft) = self.get_raft() else { return false };
+        let committed = raft.metrics().borrow_watched().local_committed;
+        let (term, has_pending_entry) =
+            (self.log.get_term(), self.log.get_last_log_id() > committed);
+        let mut pending_commit = self.pending_commit.lock();
+        pending_commit.take_if(|it| (it.0, it.1) != (term, committed));
+        has_pending_entry
+            && pending_commit.get_or_insert((term, committed, Instant::now())).2.elapsed()
+                >= COMMIT_STALL_TIMEOUT
+    }
+
     /// Counts a voter that has been low on space for less than `min_low_duration` as having space.
-    pub fn has_quorum_with_space(&self, min_low_duration: Duration) -> bool {
+    fn has_quorum_with_space(&self, min_low_duration: Duration) -> bool {
         let mut start_times = self.low_space_peers.0.lock().clone();
         start_times.extend(self.node.low_space_start_time.lock().map(|time| (self.id, time)));
         let has_space =

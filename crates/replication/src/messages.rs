@@ -23,7 +23,7 @@ pub(crate) struct AppendEntries {
     pub target: ReplicaKey,
     pub generations: Generations,
     pub request: AppendEntriesRequest<RaftTypes>,
-    /// The voters with disk space are no quorum, so the entries may take the space reserved for a snapshot.
+    /// The group cannot commit without this follower, so the entries may take the space reserved for a snapshot.
     pub may_use_snapshot_reserve: bool,
 }
 define_request!(500, AppendEntries => (CheckedResponse<AppendResponse>, Timestamp, bool));

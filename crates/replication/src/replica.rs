@@ -55,6 +55,8 @@ pub(crate) struct Replica {
     pub clock_source: Mutex<ClockSource>,
     pub clock_step_detector: Mutex<ClockStepDetector>,
     pub low_space_peers: LowSpacePeers,
+    /// A term and its last committed entry, and since when a later entry has been waiting.
+    pub pending_commit: Mutex<Option<(u64, Option<LogId>, tokio::time::Instant)>>,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
     pub term_generations: Mutex<TermGenerations>,
@@ -100,6 +102,7 @@ impl Replica {
             peer_clocks: PeerClocks::default(),
             clock_source: Mutex::default(),
             low_space_peers: LowSpacePeers::default(),
+            pending_commit: Mutex::default(),
             fence: Mutex::default(),
             term_generations: Mutex::default(),
             superseding_generation: SetOnce::new(),

@@ -103,6 +103,27 @@ fn restore_a_follower_whose_disk_a_backlog_has_filled() {
     }
 }
 
+#[test]
+fn use_the_snapshot_reserve_of_a_follower_that_the_quorum_needs() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_with_large_backlog_limit(&simulation).await;
+        cluster.log_nodes[0].host.get_disk().set_capacity(200 << 20);
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        // 180 MiB, which ends within the reserve.
+        for version in 0..360 {
+            tenant.write_pages(0..128, version).await.unwrap();
+        }
+        cluster.log_nodes[1].host.crash_process();
+        join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
+        time::sleep(2 * RECOVERY_TIMEOUT).await;
+        for version in 1000..1020 {
+            tenant.write_pages(0..128, version).await.unwrap();
+        }
+        tenant.verify_pages().await;
+    });
+}
+
 /// A known issue: the snapshot that would trim the follower's WAL exceeds its remaining space.
 #[test]
 #[should_panic(expected = "the full follower does not complete the quorum")]

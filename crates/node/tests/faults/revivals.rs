@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures_util::future::join_all;
+use pagefork_platform::Clock;
 use pagefork_protocol::{
     cluster::{DrainNode, NodeRole, RemoveNode},
     directory::{DeleteTenant, ResolveTenant},
@@ -187,4 +188,20 @@ fn keep_the_segments_on_storage_nodes_of_both_histories() {
             }
         });
     }
+}
+
+#[test]
+fn follow_a_map_of_another_history_only_after_a_forced_recovery() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        let mut surviving_map = (*cluster.cluster.get_map()).clone();
+        let node_id = surviving_map.find_node("Query0:1").unwrap().id;
+        cluster.submit_request(&DrainNode { node_id, is_draining: true }).await.unwrap();
+        time::sleep(Duration::from_secs(5)).await;
+        let lost_map = cluster.cluster.get_map();
+        surviving_map.version = lost_map.version + 1;
+        assert!(!surviving_map.can_follow(&lost_map));
+        surviving_map.version = cluster.query_host.get_time().0;
+        assert!(surviving_map.can_follow(&lost_map));
+    });
 }
