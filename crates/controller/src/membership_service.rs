@@ -183,13 +183,20 @@ impl Controller {
         }
         let membership = self.state_machine.read_state().membership.clone();
         let is_other_history = *founding_id == membership.get_map().founding_id
-            && request.newest_known_node.as_ref().is_some_and(|(node_id, address)| {
+            && request.newest_known_controller.as_ref().is_some_and(|(node_id, address)| {
                 membership.contradicts_node_id(*node_id, address, *known_map_version)
             });
+        ensure!(
+            !is_other_history,
+            Unavailable,
+            "controller {} did not issue the cluster map of node {address}, which lists a later \
+             controller: old disks have revived the controllers; keep this data directory, and \
+             see \"Diverged histories\" in docs/replication.md",
+            self.config.address
+        );
         // Adopting such nodes would hand out partition and tenant IDs that already hold data.
         let is_known = membership.find_node(address).is_some()
-            && *known_map_version <= membership.get_map().version
-            && !is_other_history;
+            && *known_map_version <= membership.get_map().version;
         ensure!(
             is_known || *known_map_version == 0,
             Unavailable,

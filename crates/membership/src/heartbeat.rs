@@ -121,7 +121,7 @@ impl Heartbeat {
             founding_id: self.founding_id.get_id(),
             known_map_version: known_map.version,
             known_node_id,
-            newest_known_node: (known_map.nodes.last())
+            newest_known_controller: (known_map.list_nodes(NodeRole::Controller).last())
                 .map(|node| (node.id, node.descriptor.address.clone())),
             known_controllers: (known_map.list_nodes(NodeRole::Controller))
                 .filter(|node| !node.assignment.is_draining && node.state != NodeState::Lost)

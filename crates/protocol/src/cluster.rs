@@ -296,8 +296,8 @@ pub struct SendHeartbeat {
     pub known_map_version: u64,
     /// The node's ID in that map.
     pub known_node_id: Option<NodeId>,
-    /// The highest node ID in that map, and that node's address.
-    pub newest_known_node: Option<(NodeId, String)>,
+    /// The highest ID of a controller in that map, and that controller's address.
+    pub newest_known_controller: Option<(NodeId, String)>,
     /// The addresses of that map's controllers that are neither draining nor lost.
     pub known_controllers: Vec<String>,
     /// The replica addresses of one of the node's log partitions in that map. Empty for other roles.

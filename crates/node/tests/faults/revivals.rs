@@ -205,3 +205,25 @@ fn follow_a_map_of_another_history_only_after_a_forced_recovery() {
         assert!(surviving_map.can_follow(&lost_map));
     });
 }
+
+#[test]
+fn accept_nodes_after_a_rollback_of_the_same_controllers() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(Duration::from_secs(5)).await;
+        let old_disks = Vec::from_iter(
+            cluster.controllers.iter().map(|node| node.host.get_disk().create_copy()),
+        );
+        TestNode::new(&simulation, NodeRole::Query, 1).start_process().await.unwrap();
+        time::sleep(Duration::from_secs(5)).await;
+        let lost_version = cluster.cluster.get_map().version;
+        for (node, old_disk) in cluster.controllers.iter().zip(&old_disks) {
+            node.host.get_disk().restore_copy(old_disk);
+            node.host.get_disk().lose_power();
+            node.start_process();
+        }
+        time::sleep(RECOVERY_TIMEOUT).await;
+        assert!(cluster.cluster.get_map().version > lost_version);
+        cluster.wait_until_serving().await;
+    });
+}

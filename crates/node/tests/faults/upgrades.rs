@@ -112,7 +112,7 @@ fn receive_the_founding_id_from_peers_while_the_controllers_are_down() {
             founding_id: FoundingId::Legacy,
             known_map_version: 0,
             known_node_id: None,
-            newest_known_node: None,
+            newest_known_controller: None,
             known_controllers: Vec::new(),
             known_partition_replicas: Vec::new(),
             stored_map_version: 0,
