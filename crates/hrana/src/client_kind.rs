@@ -19,14 +19,18 @@ pub enum ClientKind {
     Python,
     /// Any other client of the `v2` endpoint, such as `@libsql/client`.
     Hrana2,
+    /// Sends the Rust client's header prefix, but to the `v2` endpoint.
+    Go,
 }
 
 impl ClientKind {
     pub fn from_request(parts: &Parts) -> Self {
+        let is_hrana2 = parts.uri.path().ends_with("/v2/pipeline");
         match parts.headers.get("x-libsql-client-version").and_then(|value| value.to_str().ok()) {
             Some(version) if version.contains("python") => Self::Python,
+            Some(version) if version.starts_with("libsql-remote-") && is_hrana2 => Self::Go,
             Some(version) if version.starts_with("libsql-remote-") => Self::Rust,
-            _ if parts.uri.path().ends_with("/v2/pipeline") => Self::Hrana2,
+            _ if is_hrana2 => Self::Hrana2,
             _ => Self::Other,
         }
     }

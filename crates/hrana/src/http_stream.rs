@@ -154,7 +154,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     let may_commit = |store: &_| requests.iter().any(|request| request.may_commit(store));
     let is_new_stream = baton.is_none();
     let is_closing = is_closing_pipeline(&requests);
-    let is_libsql_client = matches!(request.client_kind, ClientKind::Rust | ClientKind::Python);
+    let is_libsql_client =
+        matches!(request.client_kind, ClientKind::Rust | ClientKind::Python | ClientKind::Go);
     let is_rollback = || (is_libsql_client || is_closing) && is_rollback_pipeline(&requests);
     let mut active = match resume_stream(service, request, baton, may_commit, is_rollback).await? {
         Ok(active) => active,
@@ -166,7 +167,8 @@ async fn serve_pipeline(service: &Service, request: &HttpRequest) -> SqlResult<R
     if is_python && is_new_stream && assumes_transaction(&requests, &active.store) {
         active.stream.abort_missing_transaction();
     }
-    active.stream.lacks_get_autocommit = request.client_kind == ClientKind::Hrana2;
+    active.stream.lacks_get_autocommit =
+        matches!(request.client_kind, ClientKind::Hrana2 | ClientKind::Go);
     active.stream.expects_autocommit = is_closing && is_libsql_client;
     let (was_autocommit, mut close_result) = (active.stream.is_autocommit(), Ok(()));
     output.json.write_raw(r#"{"results":["#);

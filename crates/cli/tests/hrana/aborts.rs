@@ -1,5 +1,6 @@
 //! A stream reports `TRANSACTION_ABORTED` exactly if its transaction was rolled back.
 
+use pagefork_sdk::Method;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use serde_json::{Value, json};
 
@@ -163,4 +164,26 @@ async fn restore_the_pragmas_that_preceded_an_aborted_transaction() {
             json!([["0", "0", "10", setup[setup.len() - 1..], "1"]])
         );
     }
+}
+
+#[tokio::test]
+async fn abort_a_go_client_transaction_that_a_constraint_rolls_back() {
+    let fixture = Fixture::start().await;
+    let path = format!("{MAIN_PATH}v2/pipeline");
+    let headers = [("x-libsql-client-version", "libsql-remote-go-unknown")];
+    let mut baton = json!(null);
+    for (sql, expected_type) in [
+        ("BEGIN", "ok"),
+        ("INSERT OR ROLLBACK INTO items (id) VALUES (1), (1)", "error"),
+        ("INSERT INTO items (id) VALUES (2)", "error"),
+        ("ROLLBACK", "ok"),
+        ("INSERT INTO items (id) VALUES (3)", "ok"),
+    ] {
+        let body = json!({"baton": baton, "requests": [create_execute(sql)]}).to_string();
+        let response = fixture.clients[0].send_raw(Method::POST, &path, &headers, body).await;
+        let mut body: Value = response.unwrap().parse_json().unwrap();
+        assert_eq!(body["results"][0]["type"], expected_type, "{sql}: {body}");
+        baton = body["baton"].take();
+    }
+    assert_eq!(fixture.query_rows("SELECT id FROM items").await, json!([["3"]]));
 }
