@@ -13,5 +13,6 @@ Otherwise the import is refused, and names `--preserve-rowids`. With a tokenizer
 | Rebuild the index | Rows that the application left out would become searchable |
 
 **Cost.** One more check of such a table. One that lags its content, or is partial with `columnsize=0`, needs `--preserve-rowids` although no rowid may have changed.
+[A later fix](bug-dump-with-partial-view-index-is-refused.md) narrowed this rule.
 
 **Test.** `full_text::refuse_only_a_dump_that_renumbers_indexed_rows` in the transfer tests failed without the fix.

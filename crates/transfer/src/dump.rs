@@ -105,13 +105,13 @@ pub(crate) fn build_database(script: impl Read, path: &Path, checks_integrity: b
     );
     connection.close().map_err(|(_, error)| error)?;
     // A dump inserts its virtual tables into `sqlite_schema`, where only a new connection finds them.
-    let connection = Connection::open(path)?;
+    let mut connection = Connection::open(path)?;
     connection.execute_batch(SETTINGS)?;
     rebuild_full_text_indexes(&connection)?;
     if checks_integrity
         && copies_virtual_table
         && !preserves_rowids
-        && let Some(table) = find_renumbered_fts5_table(&connection)?
+        && let Some(table) = find_renumbered_fts5_table(&mut connection)?
     {
         bail!(
             "the full-text table {table:?} does not match its external content, whose rowids the dump omits; \

@@ -1,18 +1,27 @@
 //! The checks of full-text indexes with external content, which `PRAGMA integrity_check` does not decide.
 
+use std::sync::mpsc;
+
 use pagefork_sqlite::{
     FTS5_TABLE_QUERY, FullTextModule, format_stale_row_queries, parse_option, quote_identifier,
 };
-use rusqlite::{Connection, Params, Result};
+use rusqlite::{
+    Connection, Params, Result,
+    hooks::{AuthAction, AuthContext, Authorization},
+};
 
 use crate::integrity::{is_corruption, is_sql_error};
 
-/// Selects a row if the column `?2` of the table or view `?1` can be a rowid that no column stores. Every primary key
-/// other than an `INTEGER PRIMARY KEY` has an index.
-const IMPLICIT_KEY_QUERY: &str = "SELECT name FROM sqlite_schema WHERE name = ?1 COLLATE NOCASE AND CASE type
-    WHEN 'view' THEN sql LIKE '%rowid%'
-    WHEN 'table' THEN rootpage > 0 AND NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(?1) WHERE name = ?2 COLLATE NOCASE
-        OR pk AND 'pk' NOT IN (SELECT origin FROM pragma_index_list(?1))) END";
+/// Selects a row if the terms of an indexed document are not all in its own row, but all in another one. A gap shifts
+/// every later rowid, so the last 100 such documents suffice.
+const MOVED_DOCUMENT_QUERY: &str = "SELECT '' FROM (
+        SELECT doc, max(term) AS term FROM temp.pagefork_dumped AS dumped
+        WHERE NOT EXISTS (SELECT 1 FROM temp.pagefork_rebuilt WHERE term = dumped.term AND doc = dumped.doc)
+        GROUP BY doc ORDER BY doc DESC LIMIT 100
+    ) AS mismatch CROSS JOIN temp.pagefork_rebuilt AS candidate USING (term)
+    WHERE NOT EXISTS (SELECT 1 FROM temp.pagefork_dumped AS dumped WHERE doc = mismatch.doc
+        AND NOT EXISTS (SELECT 1 FROM temp.pagefork_rebuilt WHERE term = dumped.term AND doc = candidate.doc))
+    LIMIT 1";
 
 /// Returns an FTS5 table that has an earlier SQLite's tokens for a real number. Skips a table that needs a
 /// tokenizer or a function of the application.
@@ -34,39 +43,76 @@ pub(crate) fn find_stale_fts5_table(connection: &Connection) -> Result<Option<St
     Ok(None)
 }
 
-/// Returns an FTS5 table that differs from the rows that it covers, if a dump can have renumbered those rows.
-pub(crate) fn find_renumbered_fts5_table(connection: &Connection) -> Result<Option<String>> {
+/// Returns an FTS5 table whose content has implicit rowids, and whose index refers to a missing or a different row.
+pub(crate) fn find_renumbered_fts5_table(connection: &mut Connection) -> Result<Option<String>> {
     for table in query_texts(connection, FTS5_TABLE_QUERY, [])? {
         let sql = read_table_sql(connection, &table)?;
-        let content_table = parse_option(&sql, "content").unwrap_or_default();
+        let Some(content_table) = parse_option(&sql, "content") else { continue };
         let key_column = parse_option(&sql, "content_rowid").unwrap_or("rowid".into());
-        if query_texts(connection, IMPLICIT_KEY_QUERY, [&content_table, &key_column])?.is_empty() {
+        let [sizes, content, key] = [&format!("{table}_docsize"), &content_table, &key_column]
+            .map(|it| quote_identifier(it));
+        let key_query = format!("SELECT content.{key} FROM {content} AS content");
+        if !reads_implicit_rowid(connection, &key_query)? {
             continue;
         }
-        let name = quote_identifier(&table);
-        let check = format!("INSERT INTO {name} ({name}, rank) VALUES ('integrity-check', 1)");
-        let is_intact = match connection.execute_batch(&check) {
-            Err(error) if is_corruption(&error) => is_intact_partial_index(connection, &table)?,
-            // Without the application's tokenizer, only a rowid that no longer exists is evidence.
-            Err(error) if is_sql_error(&error) => {
-                let [sizes, content, key] =
-                    [&format!("{table}_docsize"), &content_table, &key_column]
-                        .map(|it| quote_identifier(it));
-                let sql = format!(
-                    "SELECT '' FROM {sizes} WHERE id NOT IN (SELECT {key} FROM {content}) LIMIT 1"
-                );
-                ignore_sql_error(query_texts(connection, &sql, []))?.unwrap_or_default().is_empty()
-            }
-            result => result.map(|()| true)?,
-        };
-        if !is_intact {
+        let sql = format!("SELECT '' FROM {sizes} WHERE id NOT IN ({key_query}) LIMIT 1");
+        let missing_rows = ignore_sql_error(query_texts(connection, &sql, []))?.unwrap_or_default();
+        if !missing_rows.is_empty() || has_moved_document(connection, &table)? {
             return Ok(Some(table));
         }
     }
     Ok(None)
 }
 
-/// Returns whether `table` is a full-text table of external content whose index matches the rows that it covers.
+/// Returns whether `sql` reads a rowid that no column stores, also through views.
+fn reads_implicit_rowid(connection: &mut Connection, sql: &str) -> Result<bool> {
+    let (sender, tables) = mpsc::channel();
+    connection.authorizer(Some(move |context: AuthContext<'_>| {
+        // SQLite reports an `INTEGER PRIMARY KEY` by its column name.
+        if let AuthAction::Read { table_name, column_name: "ROWID" } = context.action {
+            let _ = sender.send(table_name.to_owned());
+        }
+        Authorization::Allow
+    }))?;
+    let result = connection.prepare(sql).map(drop);
+    connection.authorizer(None::<fn(AuthContext<'_>) -> Authorization>)?;
+    ignore_sql_error(result)?;
+    let sql = "SELECT name FROM sqlite_schema WHERE name = ?1 AND rootpage > 0
+        AND 'ROWID' NOT IN (SELECT name FROM pragma_table_xinfo(?1))";
+    for table in tables.try_iter() {
+        if !query_texts(connection, sql, [table])?.is_empty() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Runs [`MOVED_DOCUMENT_QUERY`] on the terms of `table` before and after a rebuild, which it rolls back. Returns `false`
+/// if `table` needs a tokenizer or a function of the application.
+fn has_moved_document(connection: &Connection, table: &str) -> Result<bool> {
+    let name = quote_identifier(table);
+    let check = format!("INSERT INTO {name} ({name}, rank) VALUES ('integrity-check', 1)");
+    match connection.execute_batch(&check) {
+        Err(error) if is_corruption(&error) => {}
+        result => return ignore_sql_error(result).map(|_| false),
+    }
+    connection.execute_batch("BEGIN")?;
+    let script = format!(
+        "CREATE VIRTUAL TABLE temp.pagefork_terms USING fts5vocab(main, {name}, instance);
+        CREATE TEMP TABLE pagefork_dumped (term, doc, PRIMARY KEY (doc, term)) WITHOUT ROWID;
+        CREATE TEMP TABLE pagefork_rebuilt (term, doc, PRIMARY KEY (term, doc)) WITHOUT ROWID;
+        INSERT OR IGNORE INTO temp.pagefork_dumped SELECT term, doc FROM temp.pagefork_terms ORDER BY doc;
+        INSERT INTO main.{name} ({name}) VALUES ('rebuild');
+        INSERT OR IGNORE INTO temp.pagefork_rebuilt SELECT term, doc FROM temp.pagefork_terms"
+    );
+    let rows = (connection.execute_batch(&script))
+        .and_then(|()| query_texts(connection, MOVED_DOCUMENT_QUERY, []));
+    let rows = ignore_sql_error(rows)?.unwrap_or_default();
+    connection.execute_batch("ROLLBACK")?;
+    Ok(!rows.is_empty())
+}
+
+/// Returns whether `table` is an FTS4 table of external content whose index matches the rows that it covers.
 ///
 /// SQLite checks a copy of the index in `temp`, beside a copy of only those rows.
 pub(crate) fn is_intact_partial_index(connection: &Connection, table: &str) -> Result<bool> {
@@ -88,22 +134,16 @@ pub(crate) fn is_intact_partial_index(connection: &Connection, table: &str) -> R
         format!(
             "INSERT INTO temp.{content_table} (_rowid_, {columns})
              SELECT rowid, * FROM main.{content_table}
-             WHERE rowid IN (SELECT rowid FROM main.{})",
+             WHERE rowid IN (SELECT docid FROM main.{})",
             format_name("_docsize")
         ),
         format!("CREATE VIRTUAL TABLE temp.{definition}"),
     ];
-    let is_fts5 = query_texts(connection, FTS5_TABLE_QUERY, [])?.iter().any(|name| name == table);
-    let (suffixes, check_arguments) = match is_fts5 {
-        true => {
-            (&["_data", "_idx", "_docsize", "_config"][..], ", rank) VALUES ('integrity-check', 1")
-        }
-        false => (&["_segments", "_segdir"][..], ") VALUES ('integrity-check'"),
-    };
-    for name in suffixes.iter().copied().map(format_name) {
-        statements.push(format!("REPLACE INTO temp.{name} SELECT * FROM main.{name}"));
+    for name in ["_segments", "_segdir"].map(format_name) {
+        statements.push(format!("INSERT INTO temp.{name} SELECT * FROM main.{name}"));
     }
-    statements.push(format!("INSERT INTO temp.{0} ({0}{check_arguments})", format_name("")));
+    statements
+        .push(format!("INSERT INTO temp.{0} ({0}) VALUES ('integrity-check')", format_name("")));
     connection.execute_batch("SAVEPOINT index_copy")?;
     let result = statements.iter().try_for_each(|sql| connection.execute(sql, []).map(drop));
     match result {

@@ -82,6 +82,7 @@ pub(crate) fn parse_index_mismatch(message: &str) -> Option<&str> {
         || message.strip_prefix("fts5: checksum mismatch for table \"")?.strip_suffix('"');
     (message.strip_prefix("malformed inverted index for FTS3 table main."))
         .or_else(|| message.strip_prefix("malformed inverted index for FTS4 table main."))
+        .or_else(|| message.strip_prefix("malformed inverted index for FTS5 table main."))
         .or_else(parse_fts5)
 }
 

@@ -176,6 +176,61 @@ async fn refuse_only_a_dump_that_renumbers_indexed_rows() {
     }
 }
 
+/// Returns a script that indexes `text` of two out of four rows through nested views, after deleting `deleted_id`.
+fn format_view_index_script(key_type: &str, deleted_id: u32, text: &str) -> String {
+    format!(
+        "CREATE TABLE notes (id {key_type} PRIMARY KEY, body);
+        INSERT INTO notes VALUES (1, 'red apple'), (2, 'ripe banana'), (3, 'red cherry'), (4, 'draft'), (5, 'draft');
+        DELETE FROM notes WHERE id = {deleted_id};
+        CREATE VIEW numbered_notes AS SELECT rowid AS number, body FROM notes;
+        CREATE VIEW documents AS SELECT * FROM numbered_notes;
+        CREATE VIRTUAL TABLE search USING fts5(body, content=documents, content_rowid=number);
+        INSERT INTO search (rowid, body) SELECT number, {text} FROM documents WHERE number IN (2, 3);"
+    )
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refuse_a_dump_that_renumbers_the_rows_of_a_nested_view() {
+    let fixture = Fixture::start().await;
+    for (name, text) in [("whole", "body"), ("suffix", "substr(body, 5)")] {
+        let dump = create_dump(&format_view_index_script("INT", 1, text), "");
+        fs::write(fixture.get_path(name), dump).unwrap();
+        assert_contains(
+            &fixture.import_file(name, name).await.expect_err(name),
+            "--preserve-rowids",
+        );
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn import_a_partial_index_of_a_view_whose_rowids_are_unchanged() {
+    let fixture = Fixture::start().await;
+    for (name, key_type, deleted_id, text, option) in [
+        ("integer-key", "INTEGER", 1, "body", "--preserve-rowids"),
+        ("contiguous", "INT", 5, "body", ""),
+        ("suffix", "INT", 5, "substr(body, 5)", ""),
+        ("normalized", "INT", 5, "replace(body, 'ripe', 'red')", ""),
+    ] {
+        let script = format_view_index_script(key_type, deleted_id, text)
+            .replace("content=documents", "content=numbered_notes");
+        fs::write(fixture.get_path(name), create_dump(&script, option)).unwrap();
+        fixture.import_file(name, name).await.expect(name);
+        let sql = "SELECT group_concat(body) FROM search WHERE search MATCH 'banana OR draft'";
+        assert_eq!(fixture.query_text(name, "main", sql).await, "ripe banana");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rebuild_a_trigram_index_with_another_text_of_a_real_number() {
+    let fixture = Fixture::start().await;
+    let script = "CREATE VIRTUAL TABLE search USING fts5(body, score, tokenize=trigram);
+        INSERT INTO search VALUES ('banana', '0.3'); UPDATE search_content SET c1 = 0.1 + 0.2;";
+    fs::write(fixture.get_path("app.sql"), script).unwrap();
+    fixture.import_file("acme", "app.sql").await.unwrap();
+    let sql = "SELECT body FROM search WHERE search MATCH '0004'";
+    assert_eq!(fixture.query_text("acme", "main", sql).await, "banana");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn ignore_real_numbers_in_unindexed_columns() {
     let fixture = Fixture::start().await;
