@@ -7,7 +7,7 @@ without the rows from before the inner savepoint.
 and not if the commit failed in a temporary file or at a refused super-journal.
 
 **Fix.** Before a `ROLLBACK TO` in that state, the trace callback rolls back to the savepoint, releases it, and creates it again. The interruptions end only if
-the connection was in autocommit in between. That release commits no row. They also begin when a `RELEASE` unlocks a branch that has uncommitted
+the connection was in autocommit in between. That release needed [a later fix](bug-extension-rollback-to-commits-rows.md). They also begin when a `RELEASE` unlocks a branch that has uncommitted
 pages, or whose super-journal was refused.
 
 | Option that lost | Reason |

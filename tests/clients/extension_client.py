@@ -705,7 +705,8 @@ def repeat_failed_release() -> None:
             connection.execute(sql).fetchall()
         assert get_error_name(partial(connection.execute, release)) == "SQLITE_FULL"
         connection.execute("PRAGMA pagefork_error").fetchall()
-        connection.execute("INSERT INTO t VALUES (1)")
+        if rollback_statements == ["ROLLBACK"]:
+            connection.execute("INSERT INTO t VALUES (1)")
         assert get_error_name(partial(connection.execute, next_sql)) == "SQLITE_INTERRUPT", next_sql
         for sql in rollback_statements:
             connection.execute(sql)
@@ -729,7 +730,7 @@ def open_limited_connections() -> list[sqlite3.Connection]:
 def roll_back_after_failed_release() -> None:
     partial_rollbacks = [
         ["ROLLBACK TO savepoint_2", "ROLLBACK TO savepoint_2"],
-        ["SAVEPOINT [Ä--b]", "INSERT INTO t VALUES (0)", "ROLLBACK TO [Ä--b]"],
+        ["SAVEPOINT [Ä--b]", "ROLLBACK TO [Ä--b]"],
         ["ROLLBACK TRANSACTION 'name' TO savepoint_2"],
     ]
     full_rollbacks = ["ROLLBACK TO'Ä--B';", "rollback transaction a/**/to savepoint [Ä--b] -- c"]
@@ -737,7 +738,7 @@ def roll_back_after_failed_release() -> None:
     for value, (connection, statements, full_rollback) in enumerate(cases, 4):
         fail_outermost_release(connection)
         assert run_statement(connection, "ROLLBACK TO unknown") == "no such savepoint: unknown"
-        for sql in [*statements, "INSERT INTO t VALUES (0)"]:
+        for sql in statements:
             connection.execute(sql)
         for sql in ["RELEASE [Ä--b]", "COMMIT"]:
             assert get_error_name(partial(connection.execute, sql)) == "SQLITE_INTERRUPT", (
@@ -749,6 +750,20 @@ def roll_back_after_failed_release() -> None:
         assert connection.in_transaction
         connection.execute("RELEASE [Ä--b]")
         assert query_hrana("SELECT * FROM t") == [[str(it + 1)] for it in range(value)]
+
+
+def write_after_failed_release() -> None:
+    for connection, journal_mode, savepoint in product(
+        open_limited_connections(), ["off", "delete"], ["[Ä--b]", "savepoint_2"]
+    ):
+        connection.execute(f"PRAGMA journal_mode = {journal_mode}").fetchall()
+        fail_outermost_release(connection)
+        connection.execute("DELETE FROM t")
+        connection.execute(f"ROLLBACK TO {savepoint}")
+        assert query_hrana(COUNT_ROWS) == [["3"]]
+        assert run_statement(connection, "RELEASE [Ä--b]") == "interrupted"
+        connection.execute("ROLLBACK")
+        assert connection.execute(COUNT_ROWS).fetchall() == [(3,)]
 
 
 def repeat_failed_release_with_cursor() -> None:
@@ -779,8 +794,13 @@ def fail_release_in_other_database() -> None:
     """A temporary file cannot grow, or the VFS refuses a super-journal."""
     query_hrana("CREATE TABLE t(a)")
     directory, limits = tempfile.TemporaryDirectory(), resource.getrlimit(resource.RLIMIT_FSIZE)
-    for paths in [["", ":memory:"], [f"{directory.name}/a.db", f"{directory.name}/b.db"]]:
-        connection = open_databases(format_branch_uri("main"), *paths)
+    branch_uri = format_branch_uri("main")
+    for paths in [
+        [branch_uri, "", ":memory:"],
+        [branch_uri, f"{directory.name}/a.db", f"{directory.name}/b.db"],
+        [":memory:", "", branch_uri],
+    ]:
+        connection = open_databases(*paths)
         connection.executescript(f"""
             PRAGMA second.cache_size = 20; SAVEPOINT work; INSERT INTO t VALUES (1);
             CREATE TABLE second.archive AS {SERIES.format(100)} SELECT zeroblob(3500) FROM n;

@@ -110,7 +110,8 @@ unsafe extern "C" fn interrupt_until_rollback(
 }
 
 /// Runs `ROLLBACK TO name`, and returns whether that savepoint began the transaction. SQLite does not list its
-/// savepoints, so this releases it while it is empty, and creates it again.
+/// savepoints, so this releases it and creates it again. That release could commit a write transaction, so in one
+/// this runs nothing and returns `false`.
 ///
 /// `database` must be open.
 unsafe fn roll_back_to(database: *mut sqlite3, name: &str) -> bool {
@@ -119,7 +120,9 @@ unsafe fn roll_back_to(database: *mut sqlite3, name: &str) -> bool {
     unsafe {
         let run_command =
             |command| host.query_text(database, &format!("{command} {name}")).is_some();
-        if !(run_command("ROLLBACK TO SAVEPOINT") && run_command("RELEASE SAVEPOINT")) {
+        if host.may_be_writing(database, None)
+            || !(run_command("ROLLBACK TO SAVEPOINT") && run_command("RELEASE SAVEPOINT"))
+        {
             return false;
         }
         let is_outermost = (host.get_autocommit)(database) != 0;

@@ -39,6 +39,8 @@ pub struct OpenFile {
     is_attached: bool,
     /// Whether a second connection has opened the file through SQLite's shared cache.
     is_shared: bool,
+    /// Set from a write lock until `SQLITE_FCNTL_COMMIT_PHASETWO` or the unlock.
+    has_write_transaction: bool,
     /// Set when a lock of an attached branch gets `SQLITE_BUSY`, until the next lock.
     blocked_statements: Option<BlockedStatements>,
 }
@@ -53,6 +55,7 @@ impl OpenFile {
             database: ptr::null_mut(),
             is_attached: false,
             is_shared: false,
+            has_write_transaction: false,
             blocked_statements: None,
         }
     }
@@ -280,8 +283,10 @@ unsafe extern "C" fn lock_file(file: *mut sqlite3_file, level: c_int) -> c_int {
         (*file.cast::<OpenFile>()).has_new_error = false;
         let result_code =
             run_method(file, |error| error.get_result_code(ffi::SQLITE_IOERR_LOCK), lock);
+        let open_file = &mut *file.cast::<OpenFile>();
+        open_file.has_write_transaction |=
+            level > ffi::SQLITE_LOCK_SHARED && result_code == ffi::SQLITE_OK;
         if is_attached && result_code == ffi::SQLITE_BUSY {
-            let open_file = &mut *file.cast::<OpenFile>();
             open_file.blocked_statements = BlockedStatements::mark_statements(open_file.database);
         }
         result_code
@@ -311,8 +316,9 @@ unsafe extern "C" fn unlock_file(file: *mut sqlite3_file, level: c_int) -> c_int
     // SAFETY: SQLite passes an open file.
     let file = unsafe { &mut *file.cast::<OpenFile>() };
     if let FileContent::Branch(branch) = &mut file.content {
+        let is_rollback = std::mem::take(&mut file.has_write_transaction);
         // A commit can also fail in another database, or at its super-journal.
-        if (IS_SUPER_JOURNAL_REFUSED.take() || branch.has_changes())
+        if (IS_SUPER_JOURNAL_REFUSED.take() || is_rollback || branch.has_changes())
             && !file.is_shared
             && !file.database.is_null()
         {
@@ -371,6 +377,7 @@ unsafe extern "C" fn control_file(
                 finish_commit_phase(file, CommitPhase::First, !argument.is_null())
             }
             ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
+                (*file.cast::<OpenFile>()).has_write_transaction = false;
                 finish_commit_phase(file, CommitPhase::Second, false)
             }
             ffi::SQLITE_FCNTL_PDB => {

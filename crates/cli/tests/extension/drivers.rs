@@ -174,6 +174,11 @@ async fn commit_after_a_failed_release_only_after_a_full_rollback() {
 }
 
 #[tokio::test]
+async fn commit_no_write_that_follows_a_failed_release() {
+    run_python_scenario("write_after_failed_release").await;
+}
+
+#[tokio::test]
 async fn roll_back_a_repeated_release_while_a_cursor_is_open() {
     run_python_scenario("repeat_failed_release_with_cursor").await;
 }
