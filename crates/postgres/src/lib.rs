@@ -35,12 +35,7 @@ mod token_lease;
 mod user_name;
 mod wire;
 
-use std::{
-    net::IpAddr,
-    path::PathBuf,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{net::IpAddr, path::PathBuf, sync::Arc, time::Duration};
 
 use pagefork_auth::Authenticator;
 use pagefork_client::{BranchAddress, Client};
@@ -52,7 +47,7 @@ use pagefork_protocol::{
 };
 use pagefork_rpc::Router;
 use pagefork_scheduler::Isolation;
-use pagefork_types::{Lsn, MAIN_BRANCH, RequestScope, Result, TenantId, error};
+use pagefork_types::{MAIN_BRANCH, RequestScope, Result, TenantId, error};
 use quick_cache::sync::Cache;
 use tokio::sync::OnceCell;
 use tokio_rustls::TlsAcceptor;
@@ -72,7 +67,6 @@ pub use crate::{
 pub const FIRST_BYTE: u8 = 0;
 pub const ALPN_PROTOCOL: &str = "postgresql";
 const MAX_KNOWN_SQLITE_TENANTS: usize = 200_000;
-const MAX_DECLINING_OWNERS: usize = 4096;
 
 pub struct PostgresConfig {
     pub options: PostgresOptions,
@@ -112,8 +106,6 @@ struct Service {
     cancel_keys: CancelKeys,
     forwarded_sessions: ForwardedSessions,
     probe_history: ProbeHistory,
-    /// Since when the owner with that epoch has declined every login that this node forwarded.
-    decline_times: Cache<(TenantId, Lsn), Instant>,
     /// Their forks need no preparation. A tenant's engine never changes.
     sqlite_tenants: Cache<TenantId, ()>,
     metrics: Metrics,
@@ -151,7 +143,6 @@ impl PostgresService {
             cancel_keys: CancelKeys::new(),
             forwarded_sessions: ForwardedSessions::default(),
             probe_history: ProbeHistory::new(),
-            decline_times: Cache::new(MAX_DECLINING_OWNERS),
             sqlite_tenants: Cache::new(MAX_KNOWN_SQLITE_TENANTS),
             metrics: Metrics::register(registry),
         });

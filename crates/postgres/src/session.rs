@@ -38,8 +38,6 @@ const MAX_ROUTING_ATTEMPTS: usize = 8;
 const MAX_FORWARD_COUNT: u8 = 3;
 /// A node that cannot reach the log for this long declines a forwarded session.
 const FORWARDED_LOOKUP_TIMEOUT: Duration = Duration::from_secs(5);
-/// For this long, a later login continues from a refusal whose own client has disconnected.
-const MAX_DECLINE_AGE: Duration = Duration::from_secs(60);
 
 /// Its buffer has one byte, which suffices to notice the end of the connection.
 type ClientStream = BufReader<Box<dyn Stream>>;
@@ -170,29 +168,16 @@ pub async fn route_session(service: &Arc<Service>, request: &SessionRequest) -> 
         "the branch's owner changed {MAX_FORWARD_COUNT} times during the connection attempt"
     );
     let (tenant_id, mut declining_epoch) = (request.branch.tenant_id, None);
-    let start_time = Instant::now();
     for _ in 0..MAX_ROUTING_ATTEMPTS {
         let info = find_owner(service, request).await?;
         crate::get_major_version(info.snapshot.engine)?;
         if let Some(owner) = info.owner.as_ref().filter(|owner| owner.address != service.address) {
             let timeline_id = info.snapshot.timeline.id;
             let claim = OwnershipClaim { tenant_id, timeline_id, epoch: owner.epoch };
-            let key = (tenant_id, owner.epoch);
-            let find_decline_time =
-                || service.decline_times.get(&key).filter(|time| time.elapsed() < MAX_DECLINE_AGE);
             match RemoteSession::open(service, &owner.address, claim, request).await {
-                Ok(Some(session)) => {
-                    service.decline_times.remove(&key);
-                    return Ok(Route::Remote(session));
-                }
+                Ok(Some(session)) => return Ok(Route::Remote(session)),
                 // The log may have failed for every node. The next lookup shows whether this one reaches it.
-                Ok(None)
-                    if declining_epoch != Some(owner.epoch)
-                        && find_decline_time().is_none_or(|time| time > start_time) =>
-                {
-                    service
-                        .decline_times
-                        .insert(key, find_decline_time().unwrap_or_else(Instant::now));
+                Ok(None) if declining_epoch != Some(owner.epoch) => {
                     declining_epoch = Some(owner.epoch);
                     continue;
                 }

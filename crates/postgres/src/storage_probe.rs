@@ -7,7 +7,7 @@ use futures_util::future::try_join_all;
 use pagefork_client::BranchAddress;
 use pagefork_protocol::{define_request, ownership::OwnershipClaim, tenant::Position};
 use pagefork_rpc::Router;
-use pagefork_types::{ErrorCode, Lsn, PageNumber, Result, TenantId, TimelineId, error};
+use pagefork_types::{ErrorCode, PageNumber, Result, TenantId, TimelineId, error};
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use tokio::time::{self, Instant};
@@ -18,25 +18,17 @@ pub const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// After an outage of storage, the owner has this long to complete its read.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(10);
-/// An owner repeats one read for at most this long.
-const MAX_PROBE_AGE: Duration = Duration::from_secs(120);
 const MAX_HISTORY_ENTRIES: usize = 4096;
 
 /// What one login leaves for the next.
 pub struct ProbeHistory {
-    /// When this node first read the pages of a failed read of the owner with that epoch. A client may
-    /// abandon each login before [`RECOVERY_TIMEOUT`].
-    first_read_times: Cache<(TenantId, Lsn, Vec<PageNumber>), Instant>,
     /// The timelines whose last attachment on this node failed with `Unavailable`.
     unavailable_timelines: Cache<(TenantId, TimelineId), ()>,
 }
 
 impl ProbeHistory {
     pub fn new() -> Self {
-        Self {
-            first_read_times: Cache::new(MAX_HISTORY_ENTRIES),
-            unavailable_timelines: Cache::new(MAX_HISTORY_ENTRIES),
-        }
+        Self { unavailable_timelines: Cache::new(MAX_HISTORY_ENTRIES) }
     }
 
     pub fn record_attachment<T>(&self, key: (TenantId, TimelineId), result: &Result<T>) {
@@ -73,12 +65,7 @@ pub async fn check_owner_reads(
     if !can_read_pages(service, branch, &page_numbers).await {
         return Ok(());
     }
-    let first_read_times = &service.probe_history.first_read_times;
-    let key = (claim.tenant_id, claim.epoch, page_numbers);
-    let read_time = first_read_times.get(&key).filter(|time| time.elapsed() < MAX_PROBE_AGE);
-    let read_time = read_time.unwrap_or_else(Instant::now);
-    first_read_times.insert(key, read_time);
-    let deadline = read_time + RECOVERY_TIMEOUT;
+    let deadline = Instant::now() + RECOVERY_TIMEOUT;
     while let Some(page_numbers) = find_failed_read().await {
         if Instant::now() >= deadline {
             return match can_read_pages(service, branch, &page_numbers).await {

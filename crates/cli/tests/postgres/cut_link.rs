@@ -3,8 +3,6 @@
 #[path = "../shared/process_sockets.rs"]
 mod process_sockets;
 
-use std::time::Duration;
-
 use futures_util::future::join_all;
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, wait_until};
 use tokio::{
@@ -12,7 +10,6 @@ use tokio::{
     net::{TcpListener, TcpStream},
     sync::watch,
     task::{JoinSet, block_in_place},
-    time::timeout,
 };
 use tokio_postgres::NoTls;
 
@@ -72,21 +69,11 @@ async fn start_proxies(
 }
 
 pub async fn commit_while_the_owner_cannot_reach_the_log(major_version: u8) -> TestResult {
-    check_takeover_after_log_cut(major_version, Duration::MAX).await
-}
-
-pub async fn replace_a_declining_owner_with_short_login_timeouts(major_version: u8) -> TestResult {
-    check_takeover_after_log_cut(major_version, Duration::from_secs(9)).await
-}
-
-async fn check_takeover_after_log_cut(major_version: u8, login_timeout: Duration) -> TestResult {
     let fixture = Fixture::start(major_version).await?;
     let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Log).await;
     let owner_session = fixture.connect(0, "main").await;
     run_query(&owner_session, "CREATE TABLE items AS SELECT 1 AS id").await;
     cut_target.send_replace(targets[0].1.clone());
-    let can_connect = async || timeout(login_timeout, fixture.connect(1, "main")).await.is_ok();
-    wait_until(can_connect, TEST_TIMEOUT).await;
     let sql = "INSERT INTO items VALUES (2); SELECT count(*) FROM items";
     assert_eq!(run_query(&fixture.connect(1, "main").await, sql).await, "2");
     Ok(())
@@ -145,17 +132,6 @@ pub async fn take_no_ownership_while_storage_is_unreachable(major_version: u8) -
 }
 
 pub async fn read_while_the_owner_cannot_reach_storage(major_version: u8) -> TestResult {
-    check_takeover_after_storage_cut(major_version, Duration::MAX).await
-}
-
-pub async fn take_over_with_short_login_timeouts(major_version: u8) -> TestResult {
-    check_takeover_after_storage_cut(major_version, Duration::from_secs(8)).await
-}
-
-async fn check_takeover_after_storage_cut(
-    major_version: u8,
-    login_timeout: Duration,
-) -> TestResult {
     const COUNT_ROWS: &str = "SELECT count(*) FROM items";
     let fixture = Fixture::start(major_version).await?;
     let (cut_target, _proxies, targets) = start_proxies(&fixture, NodeRole::Storage).await;
@@ -164,7 +140,7 @@ async fn check_takeover_after_storage_cut(
     cut_target.send_replace(targets[0].1.clone());
     let owner_query = tokio::spawn(async move { owner_session.simple_query(COUNT_ROWS).await });
     let is_taken_over = async || {
-        let _ = timeout(login_timeout, fixture.connect(1, "dev")).await;
+        fixture.connect(1, "dev").await;
         owner_query.is_finished()
     };
     wait_until(is_taken_over, TEST_TIMEOUT).await;
