@@ -13,7 +13,7 @@ before it begins, so that even a crash of the server does not repeat it.
 
 **Test.** `collations::verify_indexes_without_recorded_versions` in `crates/cli/tests/postgres`. The original case, with glibc 2.36 and 2.39, passes too.
 
-**Cost.** That start persists its files, and reads for up to 30 s. So does each fork of a position before it.
+**Cost.** That start reads for up to 30 s. So does [each fork of a position before it](bug-fork-of-unstarted-branch-copies-table.md), which may persist the versions only at its second start.
 
 **Open.** `tests/known_issues/glibc_change_skips_unstarted_branch.py` shows the first case.
 

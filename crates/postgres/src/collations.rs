@@ -38,8 +38,9 @@ pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
         // An earlier release has created the branch. A rebuild can fail although no library has changed.
         None if server.run_admin_sql(FIND_OUTDATED_COLLATION).await?.is_empty() => {
             // The file is persisted first, so that even a crash of the server cannot affect the next start.
+            // A new fork must keep deferring, because the verification sets hint bits in its parent's pages.
             volume.write_root_file(VERSIONS_FILE_NAME, versions.as_bytes()).await?;
-            volume.persist().await?;
+            volume.persist_within_stop_limit().await?;
             let deadline = Instant::now() + VERIFICATION_TIMEOUT;
             for database in server.run_admin_sql(LIST_DATABASES).await? {
                 if let Err(error) = rebuild_stale_indexes(server, &database, deadline).await {
@@ -85,7 +86,7 @@ async fn rebuild_stale_indexes(server: &Server, database: &Bytes, deadline: Inst
     let sql = format!("SET statement_timeout = {timeout_millis}; {verify_indexes}");
     for index_id in server.run_sql(Role::Admin, database, sql).await? {
         let index_id = String::from_utf8_lossy(&index_id);
-        tracing::warn!(?database, %index_id, "rebuilding an index on text that failed its verification");
+        tracing::warn!(?database, %index_id, "rebuilding a corrupt index on text; duplicate keys will invalidate it");
         // No query uses an invalid index.
         let sql = format!(
             "DO $$ BEGIN EXECUTE format('REINDEX INDEX %s', {index_id}::regclass);

@@ -84,6 +84,14 @@ impl Volume {
         self.0.branch.commit_domain(Domain::Data).await
     }
 
+    /// Commits every file once, unless that would copy a parent's changes. A new fork keeps deferring.
+    pub async fn persist_within_stop_limit(&self) -> Result<()> {
+        if self.is_within_stop_limit().await {
+            self.0.branch.commit_domain(Domain::Data).await?;
+        }
+        Ok(())
+    }
+
     /// Returns whether a checkpoint is committed. In a new fork it is not.
     pub fn is_persisting(&self) -> bool {
         self.0.branch.state.lock().policy.phase == Phase::Persisting
@@ -150,22 +158,24 @@ impl Volume {
         search.await?.map_err(convert_file_error)
     }
 
-    async fn persist_after_stop(&self) -> Result<()> {
+    /// Returns whether the dirty pages are few enough for a deferring fork to commit them.
+    async fn is_within_stop_limit(&self) -> bool {
         let branch = &self.0.branch;
         let limit = {
             let state = branch.state.lock();
             state.policy.get_stop_limit(&state.file_system)
         };
-        let is_worthwhile = match limit {
-            Some(max_bytes) => {
-                branch.is_data_within_size(max_bytes).await || self.has_unlogged_data().await?
-            }
+        match limit {
+            Some(max_bytes) => branch.is_data_within_size(max_bytes).await,
             None => true,
-        };
-        if is_worthwhile {
+        }
+    }
+
+    async fn persist_after_stop(&self) -> Result<()> {
+        if self.is_within_stop_limit().await || self.has_unlogged_data().await? {
             self.persist().await?;
         }
-        branch.commit_domain(Domain::Wal).await.map(drop)
+        self.0.branch.commit_domain(Domain::Wal).await.map(drop)
     }
 }
 

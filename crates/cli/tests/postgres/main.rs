@@ -147,6 +147,7 @@ fn main() -> ExitCode {
         sessions::hold_statements_during_a_log_outage: [15],
         sessions::notice_disconnect_behind_unread_requests: [15, 18],
         storage::fork_deeply_under_load: [15, 18],
+        storage::write_little_in_a_fork_without_recorded_versions: [15, 18],
         storage::write_little_in_a_fork_of_a_busy_parent: [15, 18],
         storage::recover_at_every_lsn: [15, 18],
         storage::keep_commits_after_a_clean_stop: [15, 18],

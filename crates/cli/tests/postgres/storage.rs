@@ -80,6 +80,32 @@ pub async fn fork_deeply_under_load(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// The verification of the index sets the hint bits of every row.
+pub async fn write_little_in_a_fork_without_recorded_versions(major_version: u8) -> TestResult {
+    const SCHEMA: &str =
+        "CREATE TABLE users (name text, data bytea) WITH (autovacuum_enabled = off);
+        CREATE INDEX ON users (lower(name));
+        INSERT INTO users SELECT id, sha512(id::text::bytea) FROM generate_series(1, 100000) AS id";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let main = fixture.connect(0, "main").await;
+    run_query(&main, SCHEMA).await;
+    fs::remove_file(find_versions_file(&fixture)).unwrap();
+    drop(main);
+    wait_until_stopped(&fixture).await;
+    fixture.fork_branch("main", "dev", None).await;
+    let bytes_before = get_usage(&fixture).await.written_bytes;
+    for start_count in 1..=2 {
+        run_query(&fixture.connect(0, "dev").await, "SELECT 1").await;
+        wait_until_stopped(&fixture).await;
+        let written_bytes = get_usage(&fixture).await.written_bytes - bytes_before;
+        assert!(
+            written_bytes < 200_000,
+            "start_count={start_count}, written_bytes={written_bytes}"
+        );
+    }
+    Ok(())
+}
+
 /// The parent has loaded and updated the table since its last checkpoint.
 pub async fn write_little_in_a_fork_of_a_busy_parent(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
