@@ -20,6 +20,7 @@ use tokio::{
 use super::{
     branch::PositionOptions,
     confirmation::restrict_to_temporary_fork,
+    output::escape_text,
     postgres_properties::{EXPORT_HEADER, dump_properties, mark_archive},
     postgres_sql::convert_error,
 };
@@ -31,6 +32,12 @@ const LIST_OTHER_DATABASES: &str = "SELECT string_agg(quote_ident(datname), ', '
 const LIST_UNLOGGED_RELATIONS: &str =
     "SELECT string_agg(oid::regclass::text, ', ' ORDER BY relname)
     FROM pg_catalog.pg_class WHERE relpersistence = 'u' AND relkind IN ('r', 'S')";
+/// The result is `bytea`, because a name in a `SQL_ASCII` database need not be UTF-8.
+const LIST_INVALID_CONSTRAINT_INDEXES: &str = "SELECT convert_to(
+        string_agg(oid::regclass::text, ', ' ORDER BY relname), getdatabaseencoding())
+    FROM pg_catalog.pg_index JOIN pg_catalog.pg_class ON oid = indexrelid
+    WHERE NOT indisvalid AND (indisunique OR indisexclusion) AND relkind = 'i' AND relpersistence <> 't'
+        AND relnamespace <> 'pg_toast'::regnamespace";
 
 pub struct ExportSource<'a> {
     url: &'a str,
@@ -108,6 +115,16 @@ pub async fn export_dump(
             "the contents of unlogged tables and sequences are not kept for a past position: \
              {names:.500}; export without --lsn and --timestamp, or export a fork at the position, \
              in which they are empty"
+        );
+    }
+    // A refusal would prevent the repair of the rows, and every export during `CREATE INDEX CONCURRENTLY`.
+    let invalid_names: Option<Vec<u8>> =
+        connection.query_one_scalar(LIST_INVALID_CONSTRAINT_INDEXES, &[]).await?;
+    if let Some(names) = invalid_names {
+        eprintln!(
+            "warning: the dump omits these invalid indexes and their unique or exclusion constraints: {}; \
+             remove the conflicting rows, and run REINDEX INDEX",
+            escape_text(&String::from_utf8_lossy(&names))
         );
     }
     let query = "SELECT pg_catalog.current_setting('server_version_num')::integer / 10000";

@@ -418,5 +418,17 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
         "1"
     );
     assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{with_duplicates}");
+
+    let mut command =
+        fixture.create_pagefork_command(&["export", TENANT, "main", "-", "--database=postgres"]);
+    let output = command.output().await.unwrap();
+    assert!(output.status.success(), "{output:?}");
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "COPY public.users");
+    assert_contains(&String::from_utf8_lossy(&output.stderr), "constraints: with_duplicates;");
+    run_query(&session, "DELETE FROM users WHERE word = 'B'").await;
+    run_query(&session, "REINDEX INDEX with_duplicates").await;
+    let output = command.output().await.unwrap();
+    assert_contains(&String::from_utf8_lossy(&output.stdout), "UNIQUE INDEX with_duplicates");
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
     Ok(())
 }
