@@ -13,4 +13,4 @@
 **Cost.** Those entries are written once per window.
 
 **Not covered.** A follower that was low on space still appended until its disk was full, if its snapshots did not fit.
-That needed [a later fix](bug-backlog-fills-one-log-disk.md).
+That is [still open](bug-backlog-fills-one-log-disk.md).

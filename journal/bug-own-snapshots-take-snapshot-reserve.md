@@ -1,4 +1,4 @@
-# A follower's own snapshots take its snapshot reserve (open)
+# A follower's own snapshots took its snapshot reserve
 
 **Found by** a model tester of [that reserve](bug-backlog-fills-one-log-disk.md), in two of three runs.
 
@@ -8,4 +8,4 @@
 
 **Not built.** Refusing such a snapshot. When all disks are low on space, it can be the one that frees the WAL for the trim.
 
-`expect_failure_follower_loses_its_snapshot_reserve` in `crates/node/tests/faults/log_disk_use.rs` shows the resulting state. It takes the reserve by shrinking the disk.
+The reserve was reverted. `expect_failure_follower_fills_its_disk_reserve` in `crates/node/tests/faults/log_disk_use.rs` shows the original bug.

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::{
     host::{DISK_RETRY_DELAY, Node, OpenGroups},
-    raft_types::{LogId, Raft, ReplicaId},
+    raft_types::{Raft, ReplicaId},
     replica::{Replica, convert_raft_error},
 };
 
@@ -34,15 +34,9 @@ const PURGE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A state that shrinks for a shorter time, as under a steady load, causes no snapshot.
 const OVERSIZED_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
-/// A follower that is low on space gets a snapshot once it has accepted no entry for this long.
-const FULL_FOLLOWER_TIMEOUT: Duration = Duration::from_secs(20);
-
-/// Since when each follower that is low on space has lagged with the same last entry.
-type FullFollowers = BTreeMap<(ReplicaId, Option<LogId>), Instant>;
 
 pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
     let mut oversized_since = BTreeMap::new();
-    let mut full_followers = FullFollowers::new();
     loop {
         tokio::time::sleep(COMPACTION_INTERVAL).await;
         let replicas: Vec<_> =
@@ -62,11 +56,8 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         let first_segment_number = (node.wal.get_current_segment_number())
             .saturating_sub(window_segment_count)
             .max(node.wal.get_first_intact_segment_number());
-        let previous_full_followers = std::mem::take(&mut full_followers);
         for replica in replicas {
-            let last_expired_index = (replica.log.find_last_index_before(first_segment_number))
-                .max(find_index_to_skip(&replica, &previous_full_followers, &mut full_followers));
-            if let Err(error) = compact_log(&replica, last_expired_index).await {
+            if let Err(error) = compact_log(&replica, first_segment_number).await {
                 tracing::debug!(%error, group_id = replica.group_id, "cannot compact the log");
             }
         }
@@ -91,27 +82,6 @@ fn request_smaller_snapshots(
         }
     }
     next_start_times
-}
-
-/// Returns the first entry that a full follower lacks, and requests a new snapshot, if that would fit the
-/// follower's reserve. Purging the entry makes Raft send the snapshot, which replaces the follower's log.
-fn find_index_to_skip(
-    replica: &Replica,
-    start_times: &FullFollowers,
-    next_start_times: &mut FullFollowers,
-) -> Option<u64> {
-    let follower @ (_, matched) = replica.find_lagging_low_space_peer()?;
-    let start_time = start_times.get(&follower).copied().unwrap_or_else(Instant::now);
-    if start_time.elapsed() < FULL_FOLLOWER_TIMEOUT
-        || replica.estimate_snapshot_bytes() > replica.node.config.get_snapshot_reserve_bytes()
-    {
-        next_start_times.insert(follower, start_time);
-        return None;
-    }
-    replica.snapshots.needs_rebuild.store(true, Ordering::Relaxed);
-    let last_applied = replica.get_raft().ok()?.data_metrics().borrow_watched().last_applied;
-    // A new leader may not know where the follower's log ends.
-    matched.map(|log_id| log_id.index + 1).or(last_applied.index())
 }
 
 async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
@@ -144,7 +114,8 @@ async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
     }
 }
 
-async fn compact_log(replica: &Replica, last_expired_index: Option<u64>) -> Result<()> {
+async fn compact_log(replica: &Replica, first_segment_number: u64) -> Result<()> {
+    let last_expired_index = replica.log.find_last_index_before(first_segment_number);
     let needs_rebuild = replica.snapshots.needs_rebuild.load(Ordering::Relaxed);
     if last_expired_index.is_none() && !needs_rebuild {
         return Ok(());

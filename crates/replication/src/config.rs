@@ -62,11 +62,6 @@ impl ReplicationConfig {
         self.force_recovery.as_deref().unwrap_or_default()
     }
 
-    /// Returns the free space that the WAL leaves for a snapshot, without which it could not be trimmed.
-    pub(crate) fn get_snapshot_reserve_bytes(&self) -> u64 {
-        self.min_free_disk_bytes / 4
-    }
-
     pub(crate) fn create_raft_config(&self) -> Result<openraft::Config> {
         let heartbeat_interval = self.heartbeat_interval.as_millis() as u64;
         openraft::Config {

@@ -76,14 +76,11 @@ fn get_verified_replica(groups: &OpenGroups, target: ReplicaKey) -> Result<Arc<R
 
 async fn append_entries(
     groups: Arc<OpenGroups>,
-    AppendEntries { target, generations, request, may_use_snapshot_reserve }: AppendEntries,
+    AppendEntries { target, generations, request }: AppendEntries,
 ) -> Result<(CheckedResponse<AppendResponse>, Timestamp, bool)> {
     let replica = get_replica(&groups, target)?;
     if !request.entries.is_empty() {
         replica.node.wal.check_writable()?;
-        if !may_use_snapshot_reserve {
-            replica.node.wal.check_snapshot_reserve()?;
-        }
     }
     let raft = replica.get_raft()?;
     // A cooperative yield before the request reaches Raft would let the next request overtake it.

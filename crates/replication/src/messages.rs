@@ -23,8 +23,6 @@ pub(crate) struct AppendEntries {
     pub target: ReplicaKey,
     pub generations: Generations,
     pub request: AppendEntriesRequest<RaftTypes>,
-    /// The group cannot commit without this follower, so the entries may take the space reserved for a snapshot.
-    pub may_use_snapshot_reserve: bool,
 }
 define_request!(500, AppendEntries => (CheckedResponse<AppendResponse>, Timestamp, bool));
 

@@ -94,9 +94,7 @@ impl Peer {
             Err(error) => return Box::pin(std::future::ready(Err(convert_error(error)))),
         };
         let generation = generations.get_generation(self.target.replica_id);
-        let may_use_snapshot_reserve = self.replica.needs_snapshot_reserve(self.target.replica_id);
-        let request =
-            AppendEntries { target: self.target, generations, request, may_use_snapshot_reserve };
+        let request = AppendEntries { target: self.target, generations, request };
         let sent_at = Instant::now();
         let response = self.append_rpc.send_request(&self.address, &request);
         Box::pin(async move {

@@ -55,8 +55,6 @@ pub(crate) struct Replica {
     pub clock_source: Mutex<ClockSource>,
     pub clock_step_detector: Mutex<ClockStepDetector>,
     pub low_space_peers: LowSpacePeers,
-    /// A term and its last committed entry, and since when a later entry has been waiting.
-    pub pending_commit: Mutex<Option<(u64, Option<LogId>, tokio::time::Instant)>>,
     /// The replica votes for no candidate whose log ends before this entry. See `admission`.
     pub fence: Mutex<Option<LogId>>,
     pub term_generations: Mutex<TermGenerations>,
@@ -102,7 +100,6 @@ impl Replica {
             peer_clocks: PeerClocks::default(),
             clock_source: Mutex::default(),
             low_space_peers: LowSpacePeers::default(),
-            pending_commit: Mutex::default(),
             fence: Mutex::default(),
             term_generations: Mutex::default(),
             superseding_generation: SetOnce::new(),
@@ -263,13 +260,6 @@ impl Replica {
 
     pub fn record_snapshot_transient_bytes(&self) {
         self.snapshot_transient_bytes.store(self.get_transient_bytes(), Ordering::Relaxed);
-    }
-
-    /// Returns the last snapshot's length, corrected by the change of the transient state since.
-    pub fn estimate_snapshot_bytes(&self) -> u64 {
-        let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);
-        length.saturating_sub(self.snapshot_transient_bytes.load(Ordering::Relaxed))
-            + self.get_transient_bytes()
     }
 
     /// Returns whether a new snapshot would be smaller by half, and by at least a WAL segment.

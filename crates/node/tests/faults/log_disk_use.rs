@@ -71,63 +71,10 @@ fn resume_writes_after_a_backlog_whose_snapshot_did_not_fit() {
     });
 }
 
-#[test]
-fn restore_a_follower_whose_disk_a_backlog_has_filled() {
-    // The second backlog makes the leader purge the entries that the follower lacks.
-    for (commit_count, restarts_nodes) in [(440, false), (700, false), (440, true)] {
-        run_simulation(0, async move |simulation| {
-            let cluster = start_with_large_backlog_limit(&simulation).await;
-            let disk = cluster.log_nodes[0].host.get_disk();
-            disk.set_capacity(200 << 20);
-            let mut tenants =
-                [TestTenant::create(&cluster, 1).await, TestTenant::create(&cluster, 2).await];
-            cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
-            for version in 0..commit_count {
-                tenants[version as usize / 440].write_pages(0..128, version).await.unwrap();
-            }
-            if restarts_nodes {
-                join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
-                time::sleep(RECOVERY_TIMEOUT / 2).await;
-            }
-            join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
-            time::sleep(3 * RECOVERY_TIMEOUT).await;
-
-            cluster.log_nodes[1].host.crash_process();
-            time::sleep(RECOVERY_TIMEOUT).await;
-            for tenant in &mut tenants {
-                tenant.open_head().await.expect("the full follower does not complete the quorum");
-                tenant.write_pages(0..64, 1000).await.unwrap();
-                tenant.verify_pages().await;
-            }
-        });
-    }
-}
-
-#[test]
-fn use_the_snapshot_reserve_of_a_follower_that_the_quorum_needs() {
-    run_simulation(0, async |simulation| {
-        let cluster = start_with_large_backlog_limit(&simulation).await;
-        cluster.log_nodes[0].host.get_disk().set_capacity(200 << 20);
-        let mut tenant = TestTenant::create(&cluster, 1).await;
-        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
-        // 180 MiB, which ends within the reserve.
-        for version in 0..360 {
-            tenant.write_pages(0..128, version).await.unwrap();
-        }
-        cluster.log_nodes[1].host.crash_process();
-        join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
-        time::sleep(2 * RECOVERY_TIMEOUT).await;
-        for version in 1000..1020 {
-            tenant.write_pages(0..128, version).await.unwrap();
-        }
-        tenant.verify_pages().await;
-    });
-}
-
-/// A known issue: the snapshot that would trim the follower's WAL exceeds its remaining space.
+/// A known issue: a follower appends into its reserve, and then has no space for the snapshot that would trim its WAL.
 #[test]
 #[should_panic(expected = "the full follower does not complete the quorum")]
-fn expect_failure_follower_loses_its_snapshot_reserve() {
+fn expect_failure_follower_fills_its_disk_reserve() {
     run_simulation(0, async |simulation| {
         let cluster = start_with_large_backlog_limit(&simulation).await;
         let disk = cluster.log_nodes[0].host.get_disk();
@@ -137,7 +84,6 @@ fn expect_failure_follower_loses_its_snapshot_reserve() {
         for version in 0..440 {
             tenant.write_pages(0..128, version).await.unwrap();
         }
-        disk.set_capacity(disk.get_used_bytes());
         join_all(cluster.storage_nodes.iter().map(TestNode::start_process)).await;
         time::sleep(3 * RECOVERY_TIMEOUT).await;
 

@@ -104,7 +104,6 @@ pub(crate) struct Wal {
     directory: PathBuf,
     disk_id: u64,
     segment_bytes: usize,
-    snapshot_reserve_bytes: u64,
     /// A replica that was verified under this token has forgotten nothing since.
     pub boot_token: u64,
     /// Whether the WAL held records of a replica without an identity when it was opened.
@@ -150,7 +149,6 @@ impl Wal {
         let had_unknown_replicas = recovered.logs.keys().any(|id| !replica_ids.contains(id));
         recovered.logs.retain(|replica_id, _| replica_ids.contains(replica_id));
         let (boot_token, segment_bytes) = (mark.boot_token, config.wal_segment_bytes as usize);
-        recovered.segments.is_spare_needed = recovered.end_offset >= segment_bytes;
         let writer = Writer {
             disk_id: recovered.disk_id,
             segment_bytes,
@@ -166,7 +164,6 @@ impl Wal {
             directory: config.directory.clone(),
             disk_id: recovered.disk_id,
             segment_bytes,
-            snapshot_reserve_bytes: config.get_snapshot_reserve_bytes(),
             boot_token,
             had_unknown_replicas,
             mark,

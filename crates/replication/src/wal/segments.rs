@@ -8,14 +8,11 @@ use std::{
     collections::VecDeque,
     io,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
+    sync::{Arc, atomic::AtomicUsize},
 };
 
 use pagefork_platform::{AlignedBuffer, File, IoMode};
-use pagefork_types::{Result, ensure};
+use pagefork_types::Result;
 
 use super::Wal;
 use crate::host::{BACKGROUND_CHUNK_BYTES, DISK_RETRY_DELAY, write_paced_chunk};
@@ -47,8 +44,6 @@ pub(super) struct Segments {
     pub spares: VecDeque<Arc<Segment>>,
     /// Set once the last active segment is half full.
     pub is_spare_needed: bool,
-    /// Set while a new segment would take the space that is reserved for a snapshot.
-    pub is_spare_refused: bool,
     /// One more than the number of the last segment that the scrubber found damaged.
     pub first_intact_number: u64,
 }
@@ -124,56 +119,13 @@ impl Wal {
             self.segments.lock().obsolete.pop_front();
             spare
         } else if is_spare_needed && spare_count == 0 {
-            self.check_space_for_spare().await?;
             Some(self.create_segment(number).await?)
         } else {
             let Some(segment) = self.segments.lock().take_excess_spare() else { return Ok(false) };
             self.retire_segment(segment, None).await
         };
-        let mut segments = self.segments.lock();
-        segments.spares.extend(spare);
-        segments.is_spare_refused = false;
+        self.segments.lock().spares.extend(spare);
         Ok(true)
-    }
-
-    /// Fails if a new segment would take the space of the snapshot that lets an older one be recycled.
-    async fn check_space_for_spare(self: &Arc<Self>) -> Result<()> {
-        let wal = self.clone();
-        let measure = move || wal.environment.file_system.get_available_bytes(&wal.directory);
-        let available_bytes = self.environment.run_blocking(measure).await?;
-        let required_bytes = self.segment_bytes as u64 + self.snapshot_reserve_bytes;
-        let (is_refused, has_unneeded_segment) = {
-            let mut segments = self.segments.lock();
-            segments.is_spare_refused = available_bytes < required_bytes
-                && segments.active.len() > 1
-                && !segments.is_current_damaged();
-            (
-                segments.is_spare_refused,
-                segments.active[0].number < segments.get_first_needed_number(),
-            )
-        };
-        if is_refused && has_unneeded_segment {
-            // Only a batch declares a segment obsolete, and a follower that refuses entries writes none.
-            self.submit_writes(|writes| writes.is_batch_required = true);
-        }
-        ensure!(
-            !is_refused,
-            StorageFull,
-            "available_bytes={available_bytes} is less than required_bytes={required_bytes}"
-        );
-        Ok(())
-    }
-
-    /// Fails if further entries would take the space that is reserved for a snapshot.
-    pub fn check_snapshot_reserve(&self) -> Result<()> {
-        let segments = self.segments.lock();
-        let synced_length = segments.get_current().synced_length.load(Ordering::Relaxed);
-        ensure!(
-            !segments.is_spare_refused || synced_length < self.segment_bytes,
-            StorageFull,
-            "the WAL is full, and the remaining disk space is reserved for a snapshot"
-        );
-        Ok(())
     }
 
     /// Renames `segment` to `spare_number`, or removes it.
