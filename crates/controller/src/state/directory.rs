@@ -12,13 +12,15 @@
 //! - A request key has one outcome, success or error, for [`OUTCOME_RETENTION`]. That covers a client's
 //!   retries, each of which has a ticket of its own.
 
-use std::{collections::BTreeSet, ops::Bound, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Bound,
+    time::Duration,
+};
 
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
-    directory::{
-        DirectoryEntry, DirectoryRequestKey, ListTenants, TenantPredecessor, check_tenant_id,
-    },
+    directory::{DirectoryEntry, DirectoryRequestKey, ListTenants, ReusedName, check_tenant_id},
     record::Record,
     tenant::{Engine, TenantSettings},
 };
@@ -188,18 +190,19 @@ impl Directory {
         BTreeSet::from_iter(predecessors.map(|it| it.id)).into_iter().collect()
     }
 
-    /// Returns [`Self::list_predecessors`] of every live or restorable tenant. Visits every outcome once.
-    pub fn list_all_predecessors(&self) -> Vec<TenantPredecessor> {
-        let predecessors = self.outcomes.values().flatten().flatten().flat_map(|entry| {
-            let (id, name) = (entry.id, &entry.name);
+    /// Describes [`Self::list_predecessors`] of every live or restorable tenant, in linear time.
+    pub fn list_all_predecessors(&self) -> Vec<ReusedName> {
+        let mut recent_ids_by_name = BTreeMap::<_, BTreeSet<_>>::new();
+        for entry in self.outcomes.values().flatten().flatten() {
+            recent_ids_by_name.entry(&entry.name).or_default().insert(entry.id);
+        }
+        let names = recent_ids_by_name.into_iter().map(|(name, recent_ids)| {
             let keys = (name.clone(), TenantId(0))..=(name.clone(), TenantId(u64::MAX));
             let restorable_ids = self.deleted_tenants.range(keys).map(|((_, id), _)| *id);
-            let is_purged = !self.is_live_or_restorable(name, id);
-            (restorable_ids.chain(self.live_tenants.get(name).map(|it| it.id)))
-                .filter(move |&successor_id| successor_id != id)
-                .map(move |successor_id| TenantPredecessor { successor_id, id, is_purged })
+            let live_id = self.live_tenants.get(name).map(|entry| entry.id);
+            ReusedName { recent_ids, existing_ids: restorable_ids.chain(live_id).collect() }
         });
-        BTreeSet::from_iter(predecessors).into_iter().collect()
+        names.filter(|name| name.recent_ids.union(&name.existing_ids).count() > 1).collect()
     }
 
     /// Returns the operations in progress whose ID is greater than `after_id`.

@@ -72,12 +72,10 @@ pub(super) async fn find_outcome(
         query_tenants(vec![tenant_id]).await?;
     let mut purged_predecessor_id = None;
     if has_unknown_predecessors && outcome.is_none() && principal == Principal::Admin {
-        let predecessors = state.legacy_predecessors.list_predecessors().await?;
-        for predecessor in predecessors.iter().filter(|it| it.successor_id == tenant_id) {
-            predecessor_ids.push(predecessor.id);
-            if predecessor.is_purged {
-                purged_predecessor_id = Some(predecessor.id);
-            }
+        let names = state.legacy_predecessors.list_predecessors().await?;
+        if let Some(name) = names.iter().find(|name| name.existing_ids.contains(&tenant_id)) {
+            predecessor_ids.extend(name.recent_ids.iter().filter(|&&id| id != tenant_id));
+            purged_predecessor_id = name.recent_ids.difference(&name.existing_ids).next();
         }
     }
     while outcome.as_ref().is_none_or(StoredOutcome::is_tenant_refusal)

@@ -8,13 +8,13 @@ use std::sync::{Arc, OnceLock};
 use pagefork_membership::Cluster;
 use pagefork_protocol::{
     cluster::MIN_HEARTBEAT_INTERVAL,
-    directory::{ListPredecessors, TenantPredecessor},
+    directory::{ListPredecessors, ReusedName},
 };
 use pagefork_types::Result;
 
 pub(crate) struct LegacyPredecessors {
     cluster: Cluster,
-    predecessors: OnceLock<Vec<TenantPredecessor>>,
+    predecessors: OnceLock<Vec<ReusedName>>,
 }
 
 impl LegacyPredecessors {
@@ -33,7 +33,7 @@ impl LegacyPredecessors {
         cache
     }
 
-    pub async fn list_predecessors(&self) -> Result<&[TenantPredecessor]> {
+    pub async fn list_predecessors(&self) -> Result<&[ReusedName]> {
         if let Some(predecessors) = self.predecessors.get() {
             return Ok(predecessors);
         }
