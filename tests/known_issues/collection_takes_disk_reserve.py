@@ -13,7 +13,7 @@ from storage_support import create_insert_statement
 
 FLUSH_SECONDS = 18
 OBSERVATION_SECONDS = 90
-AVAILABLE_BYTES = 124 << 20
+AVAILABLE_BYTES = 126 << 20
 
 
 def main() -> None:
@@ -34,7 +34,7 @@ def main() -> None:
         while time.monotonic() < deadline:
             result = cluster.try_sql("quiet", "INSERT INTO t VALUES (1)")
             check_promise(result == [], f"a write of the quiet tenant returned {result}")
-            time.sleep(0.03)
+            time.sleep(0.01)
 
 
 run_script(main, depends_on_timing=True)
