@@ -24,7 +24,7 @@ The log's admission, bulk slots, merges and PostgreSQL's starts use the same sem
 
 ## Result: still open for the worst tenant
 
-Four full runs on one otherwise idle VM of 32 cores. Cells are the quiet p99 page read and the worst tenant's, in ms; docs/performance.md has every phase.
+Four full runs on one otherwise idle VM of 32 cores. Cells are the quiet p99 page read and the worst tenant's, in ms; [another entry](cost-of-correctness-fixes.md#noisy-neighbor-at-026f887) has every phase.
 
 | Build, seed | `all` | `many-tenants` | `overload` | Page request p99 in `many-tenants` | Busy tenants' completed pages/s and MB/s there |
 |---|---|---|---|---|---|
