@@ -85,7 +85,7 @@ Latencies are the quiet tenants' p99 in milliseconds. No quiet request failed.
 | `many-tenants` | 7.4, 6.8, 5.2 | **20.2**, 18, 16 | 19, 18, 13 | |
 | `overload` | 5.9, 6.9, 6.7 | 14, **31**, 19 | 16, 18, 15 | |
 
-Bold figures miss their [target](benchmarks.md#noisy-neighbor). The quiet tenants together keep the promised 20 ms in every phase, but **the worst of the 2,000 does not.**
+Bold figures miss their [target](../docs/benchmarks.md#noisy-neighbor). The quiet tenants together keep the promised 20 ms in every phase, but **the worst of the 2,000 does not.**
 Its p99 is the second slowest of its 104 reads.
 
 That build also [queued large statements](bug-overload-fails-started-statements.md) while SQL memory was short, which 973fd17 does not. In a run of `f17472a`, which did not either,
