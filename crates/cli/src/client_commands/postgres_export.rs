@@ -99,6 +99,8 @@ pub async fn export_dump(
 ) -> Result<()> {
     let url = &select_database(source.url, database);
     let connection = client.connect_postgres(url).await.map_err(convert_error)?;
+    // The queries below must not resolve to the functions or operators of a less privileged role.
+    connection.batch_execute("SET search_path = pg_catalog").await?;
     let list_names = async |sql| connection.query_one_scalar::<Option<String>, _>(sql, &[]).await;
     if database.is_none()
         && let Some(names) = list_names(LIST_OTHER_DATABASES).await?

@@ -101,7 +101,7 @@ pub async fn refuse_incomplete_exports(major_version: u8) -> TestResult {
     run_query(&main, "CREATE UNLOGGED TABLE scratch AS SELECT 'unlogged row' AS value").await;
     let lsn = run_query(&main, "SELECT pagefork_lsn()").await;
     assert_contains(&export(&[]).await.unwrap(), "unlogged row");
-    assert_contains(&export(&["--lsn", &lsn]).await.unwrap_err(), "past position: scratch");
+    assert_contains(&export(&["--lsn", &lsn]).await.unwrap_err(), "past position: public.scratch");
     assert_eq!(fixture.admin.list_all_branches(TENANT, false).await.unwrap().len(), 1);
 
     // The dump is smaller than the stdio buffer of pg_dump, so only its last write can fail.
@@ -112,6 +112,8 @@ pub async fn refuse_incomplete_exports(major_version: u8) -> TestResult {
     assert_contains(&String::from_utf8_lossy(&output.stderr), "No space left on device");
 
     run_query(&main, "CREATE DATABASE reports").await;
+    // An export must not call a function that another role could have put on the search path.
+    run_query(&main, "CREATE FUNCTION quote_ident(name) RETURNS text RETURN 'overridden'").await;
     assert_contains(&export(&[]).await.unwrap_err(), "the branch has reports");
     assert_contains(&export(&["--database=postgres"]).await.unwrap(), "unlogged row");
     Ok(())

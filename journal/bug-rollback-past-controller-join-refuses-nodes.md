@@ -1,0 +1,13 @@
+# Restored controllers refuse every node, and the status is healthy
+
+**Found by** a model tester of [the guard against revived controllers](bug-former-log-nodes-revive-controllers.md), which causes the refusal.
+
+**Symptom.** All controllers were restored from copies that preceded a fourth one's joining. They refused every other node. SQL worked, but new nodes were not listed
+and a key rotation stayed unconfirmed, while `cluster status` reported health.
+
+**Cause.** The other nodes' maps name a controller that the restored ones never had, which is the evidence of a revival. The status comes from the query node's own, frozen map.
+
+**Not fixed.** Undoing the guard lost, because revived controllers could then make storage nodes damage the successors' data. The documented remedy worked in three of three runs.
+A fix of the status was not attempted.
+
+**Test.** `tests/known_issues/rollback_past_controller_join_refuses_nodes.py`.
