@@ -63,7 +63,8 @@ Each ran once at 973fd17 on that VM. The earlier figures are single runs on othe
 | `sql --engine postgres --scale 20`, 3a634ce | `tpcb-like`, 16 clients: per second, per core-second | 1,340, 355 | 1,566, 316 |
 | | `simple-update`, 16 clients | 1,995, 513 | 2,235, 443 |
 
-The fall in deletes per second is not explained, and that run was not repeated. The slower commit predates the fixes: with `sql --data-megabytes 500`, one run each of 770d83c and 0.1.0
+On a busy machine, 35b8736 deleted 115,000 branches a second and 36f315e 9,600. The latter's profile is mostly ext4's allocation of inodes and lock contention,
+which matches [the file for each deletion's audit event](bug-audit-log-misses-deletion.md). The slower commit predates the fixes: with `sql --data-megabytes 500`, one run each of 770d83c and 0.1.0
 took 1.5 times a bare append to commit. They loaded 115 and 109 MB/s, and scanned 527 and 436 MB/s.
 
 ## noisy-neighbor at 026f887

@@ -74,13 +74,6 @@ impl GarbageScan {
         self.ambiguous_bytes
     }
 
-    /// Estimates the output of a merge from layer `merge_from`, if all ambiguous bytes are garbage.
-    pub fn estimate_min_output_bytes(&self, merge_from: usize) -> u64 {
-        let layers = self.estimates[merge_from..].iter();
-        let live_bytes = layers.map(|layer| layer.size_bytes.saturating_sub(layer.garbage_bytes));
-        live_bytes.sum::<u64>().saturating_sub(self.ambiguous_bytes)
-    }
-
     /// Returns one estimate for each layer, oldest first. They are final once the job has finished.
     pub fn get_estimates(&self) -> &[GarbageEstimate] {
         &self.estimates

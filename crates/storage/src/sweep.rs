@@ -15,7 +15,7 @@ use std::{
 };
 
 use pagefork_layers::{GarbageScan, RetentionRules, Segment};
-use pagefork_types::{Lsn, Result, SegmentKey, ensure};
+use pagefork_types::{Lsn, Result, SegmentKey};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tokio::time::{self, Instant};
@@ -204,24 +204,8 @@ impl Node {
             return None;
         };
         self.swept_segments.by_key.lock().get_mut(&key)?.last_scan = None;
-        if let Err(error) = self.check_collection_space(scan.estimate_min_output_bytes(index)) {
-            self.report_rewrite_error(RewriteKind::Collection, Some(key), &error);
-            return None;
-        }
         let size_bytes = estimates[index..].iter().map(|layer| layer.size_bytes).sum();
         Some(RewritePlan { key, merge_from: Some(index), size_bytes })
-    }
-
-    /// Fails if a collection would fill the disk, reserve included, before it has written `output_bytes`.
-    /// A node that already refuses all writes skips the check, so that no estimate can keep it full.
-    fn check_collection_space(&self, output_bytes: u64) -> Result<()> {
-        let available_bytes = self.disk_space.get_available_bytes();
-        ensure!(
-            output_bytes <= available_bytes || self.get_free_disk_bytes() == 0,
-            StorageFull,
-            "a collection's estimated output_bytes={output_bytes} exceed available_bytes={available_bytes}"
-        );
-        Ok(())
     }
 
     /// Removes those of `segments`, which are in key order, whose tenant is purged. Returns the others.

@@ -2,7 +2,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID};
 use pagefork_protocol::define_request;
-use pagefork_simulated_platform::{Simulation, run_simulation};
+use pagefork_simulated_platform::run_simulation;
 use pagefork_storage::{Baselines, admin::CompactEverything};
 use pagefork_types::{ErrorCode, TenantId};
 use serde::{Deserialize, Serialize};
@@ -204,58 +204,6 @@ fn remove_a_purged_tenant_after_a_restart_on_a_full_disk() {
         wait_until("the space is free", async || disk.get_used_bytes() <= max_used_bytes).await;
         cluster.restart_node(0).await;
         assert_eq!(cluster.get_statistics(0).await.store.segment_count, 1);
-        cluster.check_retained_positions(0, 1).await;
-    });
-}
-
-/// Returns a cluster whose node 0 has `available_bytes` of space, of which 64 KiB are its reserve.
-/// Tenant 1 has 256 pages of 1 KiB, and all but `live_page_count` of them have just become garbage.
-async fn start_cluster_with_garbage(
-    simulation: &Simulation,
-    live_page_count: u32,
-    available_bytes: u64,
-) -> TestCluster {
-    let cluster =
-        TestCluster::start(simulation, |config| config.compaction_bytes_per_second = 128 << 10)
-            .await;
-    cluster.overwrite_pages(1, 0..256);
-    let discarded_pages = live_page_count..256;
-    let commit = ModelCommit { discards: vec![discarded_pages], ..ModelCommit::default() };
-    let (_, head_lsn) = cluster.get_tenant(1).apply_commit(ROOT_ID, commit);
-    cluster.deliver_records(0, 1).await;
-    cluster.wait_until_durable(0, 1).await;
-    wait_for_sweeps(&cluster, 2).await;
-    let disk = cluster.hosts[0].get_disk();
-    disk.set_capacity(disk.get_used_bytes() + available_bytes);
-    wait_for_sweeps(&cluster, 2).await;
-    cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
-    cluster
-}
-
-#[test]
-fn postpone_a_collection_until_its_output_fits() {
-    run_simulation(1, async |simulation| {
-        let cluster = start_cluster_with_garbage(&simulation, 180, 160 << 10).await;
-        for _ in 0..1000 {
-            assert!(!cluster.get_status(0, 1, true).await.disk_space.is_low);
-            tokio::time::sleep(Duration::from_millis(20)).await;
-        }
-        // The output now fits, but only with the reserve.
-        let disk = cluster.hosts[0].get_disk();
-        disk.set_capacity(disk.get_used_bytes() + (210 << 10));
-        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 180;
-        wait_until("only the live pages remain", is_collected).await;
-        cluster.check_retained_positions(0, 1).await;
-    });
-}
-
-#[test]
-fn collect_garbage_while_only_the_reserve_is_available() {
-    run_simulation(1, async |simulation| {
-        let cluster = start_cluster_with_garbage(&simulation, 10, 32 << 10).await;
-        assert!(cluster.get_status(0, 1, true).await.disk_space.is_low);
-        let has_space = async || !cluster.get_status(0, 1, true).await.disk_space.is_low;
-        wait_until("the node accepts writes", has_space).await;
         cluster.check_retained_positions(0, 1).await;
     });
 }
