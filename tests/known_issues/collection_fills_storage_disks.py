@@ -5,8 +5,8 @@ each sweep, and another tenant's writes get storage_full. With --control, the ne
 import shutil
 import time
 
-from node_cluster import start_nodes
 from harness import IS_CONTROL, check_promise, run_script, wait_until
+from node_cluster import start_nodes
 from storage_support import create_insert_statement
 
 OBSERVATION_SECONDS = 90
