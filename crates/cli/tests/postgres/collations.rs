@@ -424,7 +424,10 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
     let output = command.output().await.unwrap();
     assert!(output.status.success(), "{output:?}");
     assert_contains(&String::from_utf8_lossy(&output.stdout), "COPY public.users");
-    assert_contains(&String::from_utf8_lossy(&output.stderr), "constraints: public.with_duplicates;");
+    assert_contains(
+        &String::from_utf8_lossy(&output.stderr),
+        "constraints: public.with_duplicates;",
+    );
     run_query(&session, "DELETE FROM users WHERE word = 'B'").await;
     run_query(&session, "REINDEX INDEX with_duplicates").await;
     let output = command.output().await.unwrap();
