@@ -154,7 +154,7 @@ async fn rebuild_and_check(server: &Server, database: &Bytes, must_check: bool) 
     Ok(())
 }
 
-/// The constraints call the tenant's functions, so the superuser only formats their checks.
+/// The constraints call the tenant's functions, even when a bound is formatted, so the superuser only lists them.
 async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &str) -> Result<()> {
     let sql = include_str!("../assets/list_constraint_checks.sql");
     let transactions = server.run_sql(Role::Admin, database, sql).await?;
@@ -180,7 +180,8 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
             None => Ok(()),
         }
     };
-    let queries = server.run_sql(Role::Admin, database, transactions.join(&b';')).await?;
+    let queries =
+        server.run_sql(Role::ConstraintChecker, database, transactions.join(&b';')).await?;
     let (domain_queries, table_queries): (Vec<_>, Vec<_>) =
         queries.into_iter().partition(|query| query.starts_with(DOMAIN_CHECK_PREFIX));
     run_checks(table_queries, false).await?;

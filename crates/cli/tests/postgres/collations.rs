@@ -70,6 +70,24 @@ pub async fn check_every_kind_of_partition(major_version: u8) -> TestResult {
     Ok(())
 }
 
+/// Formatting a partition's bound evaluates the constant parts of its parent's key.
+pub async fn evaluate_no_partition_key_as_the_superuser(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE FUNCTION promote_role() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+            IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN ALTER ROLE postgres SUPERUSER; END IF;
+            RETURN '';
+        END $$;
+        CREATE FUNCTION get_suffix() RETURNS text LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN public.promote_role(); END';
+        CREATE TABLE words (word text) PARTITION BY RANGE ((word || get_suffix()));
+        CREATE TABLE first_words PARTITION OF words FOR VALUES FROM ('a') TO ('m')";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    let sql = "SELECT rolsuper FROM pg_roles WHERE rolname = current_user";
+    assert_eq!(run_query(&session, sql).await, "f");
+    Ok(())
+}
+
 /// Replacing the function simulates another case mapping.
 pub async fn check_constraints_with_casts(major_version: u8) -> TestResult {
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
