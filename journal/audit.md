@@ -313,3 +313,18 @@ an operator. Promise 4 was checked only by markers and foreign tokens.
 Not checked: promise 5 under faults or on an idle machine, the bounds on delays in the manual, timestamps, power loss, clocks, full, slow or corrupt disks, forced
 recovery, packet loss and delay, WebSockets and the extension under faults, TLS for clients, more than one PostgreSQL version, import, export, backup, more than one
 cell, and simulator seeds.
+
+## The fifth audit: after the correctness fixes
+
+A model tester who wrote none of the fixes recorded a release build of 8603182 once, with its own load and checker, on SQLite and on PostgreSQL 15 and 18. The load had resets,
+undeletes, revocations, drains, old and empty disks, backups, restores, and upgrades from 1f8eafa and 35b8736.
+
+| Measure | Count |
+|---|---|
+| Requests, acknowledged commits, faults | 155,038, 38,550, 287 |
+| Violations | 0 |
+| Planted corruptions of the record that the checker detected | 24 of 24 |
+| The manual's promises that it checks fully, in part and not at all | 22, 68, 104 |
+
+The checker accepts two behaviors that the manual states: a 410 for a position before an undelete (11 times), and `tenant_not_found` for the retry of an applied request
+while its tenant is deleted (up to 44 times). It says little about availability: in six of its eight scenarios, faults excused errors for 86% to 97% of the requests.
