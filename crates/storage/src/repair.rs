@@ -36,6 +36,8 @@ const MIN_CATCH_UP_DURATION: Duration = Duration::from_millis(250);
 /// The refused segment may have been purged since.
 const COPY_REFUSAL_TTL: Duration = Duration::from_secs(300);
 const MAX_CATCH_UP_COUNT: usize = 16;
+/// A repair that starts within this time of the segment's previous one resumes its write limit.
+const LAST_ROUND_TTL: Duration = Duration::from_secs(60);
 
 pub(crate) struct Repairs {
     pub damaged_segments: Mutex<BTreeSet<SegmentKey>>,
@@ -50,6 +52,8 @@ pub(crate) struct Repairs {
     reserved_bytes: Mutex<BTreeMap<SegmentKey, u64>>,
     /// The size of the last copy for a move that did not fit by itself, and the time of its refusal.
     refused_copy: Mutex<Option<(u64, time::Instant)>>,
+    /// The index of the last catch-up round of each recent repair, and the time of its installation.
+    last_rounds: Mutex<BTreeMap<SegmentKey, (usize, time::Instant)>>,
     slots: Semaphore,
     manifest_scrub_time: tokio::sync::Mutex<Option<time::Instant>>,
     /// Has its own connections, so that copies do not delay other requests.
@@ -66,9 +70,16 @@ impl Repairs {
             reserved_bytes: Mutex::default(),
             manifest_scrub_time: Default::default(),
             refused_copy: Mutex::default(),
+            last_rounds: Mutex::default(),
             slots: Semaphore::new(config.repair_concurrency),
             rpc: RpcClient::new(environment.network.clone()),
         }
+    }
+
+    fn take_last_round_index(&self, key: SegmentKey) -> Option<usize> {
+        let mut last_rounds = self.last_rounds.lock();
+        last_rounds.retain(|_, (_, install_time)| install_time.elapsed() < LAST_ROUND_TTL);
+        last_rounds.remove(&key).map(|(round_index, _)| round_index)
     }
 }
 
@@ -191,15 +202,22 @@ impl Node {
         address: &str,
         is_move: bool,
     ) -> Result<()> {
+        // If the backlog did not reach the previous copy, unlimited writes would outrun this one too.
+        let mut round_index = self.repairs.take_last_round_index(key);
+        if let Some(round_index) = round_index {
+            self.set_repair_limit(key, round_index);
+        }
         let mut start_time = time::Instant::now();
         let mut import = self.copy_export(key, min_lsn, address, is_move, None).await?;
         // The log retains only a bounded backlog, which must reach back to the copy's LSN.
-        for round_count in 0..MAX_CATCH_UP_COUNT {
+        for _ in 0..MAX_CATCH_UP_COUNT {
             if start_time.elapsed() < MIN_CATCH_UP_DURATION {
                 break;
             }
             start_time = time::Instant::now();
-            self.set_repair_limit(key, round_count);
+            let next_round_index = round_index.map_or(0, |index| index + 1);
+            self.set_repair_limit(key, next_round_index);
+            round_index = Some(next_round_index);
             match self
                 .copy_export(key, import.get_manifest().lsn, address, is_move, Some(&import))
                 .await
@@ -221,6 +239,9 @@ impl Node {
         guard.check_fence()?;
         if self.environment.run_blocking(move || import.install_copy(&guard)).await? {
             self.change_incarnation();
+        }
+        if let Some(round_index) = round_index {
+            self.repairs.last_rounds.lock().insert(key, (round_index, time::Instant::now()));
         }
         self.signal_progress(key);
         self.counters.repair_count.fetch_add(1, Ordering::Relaxed);
