@@ -24,6 +24,9 @@ tar -xf postgresql-15_*.orig.tar.bz2 --strip-components 3 --wildcards '*/src/tes
 # echoes its input, so the expected output changes in the same way.
 sed -i -E "s/^COPY ([a-z0-9_]+) FROM :'filename';/\\\\set copy_command '\\\\\\\\copy \\1 FROM ' :'filename'\\n:copy_command/" \
   regress/sql/*.sql regress/expected/*.out
+# Without a superuser, the SET ROLE before this statement fails. It then calls a cast function that the suite
+# expects to be refused, which occasionally crashes a stock server.
+sed -i '/^UPDATE FKTABLE SET ftest2 = 2; -- fails$/d' regress/sql/foreign_key.sql
 touch "regress/version-$version"
 rm -rf "$suite_directory"
 mv regress "$suite_directory"
