@@ -103,7 +103,9 @@ checks (prefix_sql, relation, source, description, expression_sql) AS (
         description, expression_sql
     FROM constraints JOIN stored_values ON type_id = domain_id
     JOIN pg_type ON pg_type.oid = domain_id JOIN pg_type AS base ON base.oid = pg_type.typbasetype)
-SELECT format('BEGIN READ ONLY; SELECT %L || expression || %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
+-- With the tenant's settings, the text of a constant could be read back as another value.
+SELECT format('BEGIN READ ONLY; SET LOCAL extra_float_digits = 3; SET LOCAL DateStyle = ISO; SET LOCAL IntervalStyle = postgres;
+        SELECT %L || expression || %L || expression || %L FROM (SELECT (%s) OFFSET 0) AS _ (expression)
         WHERE expression IS NOT NULL; ROLLBACK',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.

@@ -70,6 +70,19 @@ pub async fn check_every_kind_of_partition(major_version: u8) -> TestResult {
     Ok(())
 }
 
+pub async fn format_bounds_without_the_tenants_settings(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "ALTER ROLE postgres SET extra_float_digits = 0;
+        CREATE TABLE scores (name text, score float8) PARTITION BY RANGE (name, score);
+        CREATE TABLE low_scores PARTITION OF scores FOR VALUES FROM ('a', 0) TO ('a', 0.30000000000000004);
+        INSERT INTO scores VALUES ('a', 0.3)";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    assert_eq!(run_query(&session, "SELECT count(*) FROM scores").await, "1");
+    Ok(())
+}
+
 /// Formatting a partition's bound evaluates the constant parts of its parent's key.
 pub async fn evaluate_no_partition_key_as_the_superuser(major_version: u8) -> TestResult {
     const SCHEMA: &str = "CREATE FUNCTION promote_role() RETURNS text LANGUAGE plpgsql AS $$ BEGIN

@@ -96,6 +96,7 @@ fn main() -> ExitCode {
         clients::limit_wrong_keys_from_the_session_address: [15],
         collations::check_every_kind_of_partition: [15, 18],
         collations::check_domain_constraints: [15, 18],
+        collations::format_bounds_without_the_tenants_settings: [15, 18],
         collations::evaluate_no_partition_key_as_the_superuser: [15, 18],
         collations::start_without_recorded_versions: [15, 18],
         collations::verify_indexes_without_recorded_versions: [15, 18],
