@@ -9,3 +9,6 @@
 **Fix.** Each formatting transaction sets the three output settings that `pg_dump` sets.
 
 **Test.** `collations::format_bounds_without_the_tenants_settings` in the PostgreSQL tests.
+
+**Open.** Another model tester locked out valid branches with `quote_all_identifiers = on`, which is new with that role, and with `array_nulls = off`.
+Adding both to `ADMIN_SETTINGS` was not tried, and neither has a test.
