@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Catalog, Effects};
 
 /// The version of the serialized [`Catalog`].
-pub const FORMAT_VERSION: u32 = 4;
+pub const FORMAT_VERSION: u32 = 5;
 
 /// Selects the effects of records and deadlines. A log begins under the first version, and
 /// `Command::SetRulesVersion` raises it.
@@ -50,11 +50,12 @@ pub enum RulesVersion {
     /// - A tenant's pin history has up to 512 terms.
     /// - An upgrade from the rules before V3 marks the tenants whose predecessors only the directory knows.
     V4,
+    V5,
 }
 
 impl RulesVersion {
     /// A leader commits this version before it proposes a record.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 impl Catalog {
