@@ -26,6 +26,7 @@
  * @property {boolean} may_delete
  * @property {string} created_at
  * @property {string | null} expires_at
+ * @property {"creation" | "update" | "unknown" | null} ttl_origin
  * @property {string} url
  *
  * @typedef {{retention_seconds: number, default_ttl_seconds: number | null}} Settings

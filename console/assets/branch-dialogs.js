@@ -123,14 +123,14 @@ async function findParent(tenant, branch, signal) {
  * Returns what happens to the data that a deletion or reset removes, and whether that is a promise
  * to keep it.
  * @param {Branch} branch @param {import("./api.js").Settings | undefined} settings
- * @param {string} ttlConsequence
+ * @param {string} throwawayConsequence
  */
-function describeRemoval(branch, settings, ttlConsequence) {
+function describeRemoval(branch, settings, throwawayConsequence) {
   if (settings?.retention_seconds === 0) {
     const text = "The tenant has no retention period, so the current data cannot be restored.";
     return { text, restorable: false };
   }
-  if (branch.expires_at) return { text: ttlConsequence, restorable: false };
+  if (branch.ttl_origin === "creation") return { text: throwawayConsequence, restorable: false };
   if (!settings) return { text: "The current data may not be restorable.", restorable: false };
   const period = formatDuration(settings.retention_seconds);
   return {
@@ -211,7 +211,7 @@ export async function showDeleteDialog(tenant, branch, signal) {
   const { text, restorable } = describeRemoval(
     branch,
     await findSettings(tenant, signal),
-    "This branch has a TTL, so it cannot be restored.",
+    "This branch has had a TTL since its creation, so it cannot be restored.",
   );
   return showDialog({
     title: ["Delete ", createName(branch.name)],
@@ -229,7 +229,12 @@ export async function showDeleteDialog(tenant, branch, signal) {
 /** @type {BranchDialog} */
 export function showTtlDialog(tenant, branch) {
   const placeholder = branch.expires_at ? "" : "None";
-  const ttl = createTtlFields(placeholder, "From now. The branch is then deleted permanently.");
+  const ttl = createTtlFields(
+    placeholder,
+    branch.ttl_origin === "creation"
+      ? "From now. The branch is then deleted permanently."
+      : "From now. The branch is then deleted, and stays restorable for the retention period.",
+  );
   ttl.input.required = branch.expires_at !== null;
   const modes = createElement(
     "select",

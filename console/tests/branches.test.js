@@ -219,15 +219,15 @@ declareBrowserTest("change only the branch that a dialog describes", async (page
     await page.locator("#notification").evaluate((region) => region.replaceChildren());
   }
 
+  await callApi("PATCH", "/v1/tenants/reuse/branches/dev", { ttl_seconds: 3600 });
   await openDialog(page, "Delete");
   assert.match(await page.getByRole("dialog").innerText(), /stays restorable .* 3 days/);
-  await callApi("PATCH", "/v1/tenants/reuse/branches/dev", { ttl_seconds: 3600 });
-  await assertSubmissionRefused(page, /it has a TTL/);
+  await callApi("PATCH", "/v1/tenants/reuse", { retention_seconds: 0 });
+  await assertSubmissionRefused(page, /retention_seconds=0/);
   await openDialog(page, "Expiry");
   await page.getByRole("dialog").getByLabel("Expires").selectOption("Never");
   await submitDialog(page);
   assert.equal((await getBranch("reuse", "dev")).expires_at, null);
-  await callApi("PATCH", "/v1/tenants/reuse", { retention_seconds: 0 });
   await openDialog(page, "Delete");
   assert.match(await page.getByRole("dialog").innerText(), /cannot be restored/);
   await submitDialog(page);

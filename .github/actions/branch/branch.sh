@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # The action's only step; action.yml describes the variables. Needs curl and jq.
 #
-# It touches only a branch with a TTL. The author of a pull request chooses its Git branch name, and
-# must not gain access to a permanent branch by naming it.
+# It touches only a branch that was created with a TTL. The author of a pull request chooses its Git
+# branch name, and must not gain access to a permanent branch by naming it.
 set -euo pipefail
 
 : "${PAGEFORK_URL:?the input url is empty}" "${PAGEFORK_TENANT:?the input tenant is empty}"
@@ -55,6 +55,8 @@ send_request() {
 require_ttl() {
   [[ -n $(read_field expires_at) ]] ||
     exit_with_error "branch $PAGEFORK_BRANCH has no TTL, so this action did not create it"
+  [[ $(read_field ttl_origin) != update ]] ||
+    exit_with_error "branch $PAGEFORK_BRANCH was permanent before it got its TTL, so this action does not use it"
   precondition="tenant_id=$(read_field tenant_id)&branch_id=$(read_field id)&has_ttl=true"
 }
 
@@ -76,6 +78,8 @@ create_branch() {
   body=$(jq --null-input --arg name "$PAGEFORK_BRANCH" --arg parent "$PAGEFORK_PARENT" \
     --argjson ttl "$PAGEFORK_TTL_SECONDS" --arg field "$1" \
     '{$name, $parent, ttl_seconds: $ttl, ($field): true}')
+  # The check must precede the request, which renews or replaces an existing branch.
+  find_branch || true
   send_request POST branches "$body" || exit_with_error "$(read_field message)"
   require_ttl
   url=$(read_field url)

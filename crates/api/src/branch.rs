@@ -25,7 +25,7 @@ pub struct CreateBranchRequest {
     /// Returns an existing branch with this name and parent, and renews its TTL.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub if_not_exists: bool,
-    /// Permanently deletes an existing branch with this name, which must have a TTL, if and only if the fork
+    /// Deletes an existing branch with this name, which must have a TTL, if and only if the fork
     /// succeeds. Excludes `if_not_exists`.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub replace: bool,
@@ -109,11 +109,32 @@ pub struct Branch {
     pub created_at: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires_at: Option<Timestamp>,
+    /// `null` without a TTL.
+    pub ttl_origin: Option<TtlOrigin>,
     /// The SQL endpoint. It contains no credential.
     pub url: String,
     /// Present in a list of restorable branches.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deletion: Option<Deletion>,
+}
+
+impl Branch {
+    /// Returns whether the branch's expiry or deletion is permanent.
+    pub fn is_throwaway(&self) -> bool {
+        self.ttl_origin == Some(TtlOrigin::Creation)
+    }
+}
+
+/// When a branch got its TTL. A renewal does not change it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum TtlOrigin {
+    /// The branch has had a TTL since its creation. It is a throwaway, and cannot be restored.
+    Creation,
+    /// The branch was permanent before. It stays restorable after its expiry or deletion.
+    Update,
+    /// A backup or an earlier release did not record it. The branch stays restorable too.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]

@@ -93,7 +93,7 @@ pub struct Precondition {
     pub timeline_id: Option<u64>,
     /// That of a fork's parent or of a reset's source.
     pub source_timeline_id: Option<u64>,
-    /// The branch has no TTL, and the tenant's retention period is not zero.
+    /// The branch is not a throwaway, and the tenant's retention period is not zero.
     pub restorable: bool,
 }
 

@@ -9,7 +9,7 @@ use arcstr::ArcStr;
 use pagefork_protocol::{
     backup::{BranchDescription, MAX_TIMELINES_PER_RESTORE_STEP, RestoreSource, RestoreStep},
     record::RecordOutcome,
-    tenant::{Engine, TenantSettings},
+    tenant::{Engine, TenantSettings, TtlOrigin},
 };
 use pagefork_types::{
     BranchId, Lsn, Result, TimelineId, Timestamp, ensure, error, mix_bits, validate_branch_name,
@@ -17,9 +17,9 @@ use pagefork_types::{
 
 use crate::{
     RulesVersion, Tenant,
-    branches::create_unprotected_state,
     tenant::{ApplyContext, validate_settings},
     timelines::{Branch, BranchState, ForkPoint, Timeline},
+    ttl::create_unprotected_state,
 };
 
 /// Sorts first, and begins no valid branch name.
@@ -47,7 +47,7 @@ impl Tenant {
                 self.check_restore_step(attempt, 0)?;
                 let outcome = self.finish_restore(*settings, context)?;
                 if context.rules_version >= RulesVersion::V2 {
-                    self.infer_parent_ids();
+                    self.infer_parent_ids(context.rules_version);
                 }
                 Ok(outcome)
             }
@@ -198,7 +198,12 @@ impl Tenant {
             let state = if description.is_protected {
                 BranchState::Protected
             } else {
-                create_unprotected_state(description.ttl_seconds.map(u64::from), context.now)?
+                create_unprotected_state(
+                    description.ttl_seconds.map(u64::from),
+                    TtlOrigin::Unknown,
+                    context.now,
+                    context.rules_version,
+                )?
             };
             let branch = Branch {
                 id: BranchId(timeline_id.0),
@@ -233,11 +238,11 @@ impl Tenant {
 
     fn restart_ttls(&mut self, now: Timestamp) {
         for &timeline_id in self.live_branches.clone().values() {
-            if let BranchState::Expiring { ttl_seconds, .. } =
+            if let BranchState::Expiring { ttl_seconds, origin, .. } =
                 self.get_named_timeline(timeline_id).1.state
             {
                 let expires_at = now + Duration::from_secs(ttl_seconds.into());
-                let state = BranchState::Expiring { ttl_seconds, expires_at };
+                let state = BranchState::Expiring { ttl_seconds, expires_at, origin };
                 let branch = Branch { state, ..self.detach_branch(timeline_id) };
                 self.attach_branch(timeline_id, branch);
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use arcstr::ArcStr;
 use pagefork_protocol::{
     record::{Fork, RecordOutcome, check_has_ttl},
-    tenant::{Position, Principal},
+    tenant::{Position, Principal, TtlOrigin},
 };
 use pagefork_types::{
     BranchId, Lsn, MAIN_BRANCH, Result, TimelineId, Timestamp, ensure, error, validate_branch_name,
@@ -17,21 +17,10 @@ use crate::{
     RulesVersion, Tenant,
     access::{Permission, has_permission, require_permission, require_tenant_scope},
     nested_names::NameRule,
-    tenant::{ApplyContext, validate_duration},
+    tenant::ApplyContext,
     timelines::{Branch, BranchState, ForkPoint},
+    ttl::create_unprotected_state,
 };
-
-pub(crate) fn create_unprotected_state(
-    ttl_seconds: Option<u64>,
-    now: Timestamp,
-) -> Result<BranchState> {
-    let Some(ttl_seconds) = ttl_seconds else { return Ok(BranchState::Permanent) };
-    validate_duration("ttl_seconds", ttl_seconds, 1)?;
-    Ok(BranchState::Expiring {
-        ttl_seconds: ttl_seconds as u32,
-        expires_at: now + Duration::from_secs(ttl_seconds),
-    })
-}
 
 fn check_is_unprotected(branch: &Branch) -> Result<()> {
     ensure!(
@@ -69,7 +58,9 @@ impl Tenant {
         fork.name.as_deref().map_or(Ok(()), validate_branch_name)?;
         let state = create_unprotected_state(
             fork.ttl_seconds.or(self.settings.default_ttl_seconds),
+            TtlOrigin::Creation,
             context.now,
+            context.rules_version,
         )?;
         if fork.if_not_exists
             && context.rules_version >= RulesVersion::V2
@@ -78,7 +69,7 @@ impl Tenant {
             && branch.parent_name.as_deref() == Some(&fork.parent)
         {
             // A renewal does not need the parent, which may have been deleted.
-            return self.renew_existing_fork(principal, timeline.link.id, &fork, context.now);
+            return self.renew_existing_fork(principal, timeline.link.id, &fork, context);
         }
         let (parent_timeline, parent) =
             self.find_branch(principal, &fork.parent, Permission::Fork)?;
@@ -87,7 +78,7 @@ impl Tenant {
             .as_deref()
             .map_or_else(|| self.generate_branch_name(name_rule).into(), ArcStr::from);
         if !is_replacement && let Some(&timeline_id) = self.live_branches.get(&name) {
-            return self.renew_existing_fork(principal, timeline_id, &fork, context.now);
+            return self.renew_existing_fork(principal, timeline_id, &fork, context);
         }
 
         self.check_nesting(principal, &name, name_rule)?;
@@ -100,7 +91,7 @@ impl Tenant {
         let parent_name = Some(parent.name.clone());
         let parent_id = (context.rules_version >= RulesVersion::V2).then_some(parent.id.0).into();
         if is_replacement {
-            self.delete_branch(principal, &name, true, context)?;
+            self.delete_branch(principal, &name, false, context)?;
         }
         let timeline_id = self.create_timeline(fork_point, context);
         let creator = principal.get_token().map(|(id, _)| id.0).into();
@@ -121,7 +112,7 @@ impl Tenant {
             context.rules_version,
         );
         self.usage.fork_count += 1;
-        Ok(self.create_branch_outcome(timeline_id, true))
+        Ok(self.create_branch_outcome(timeline_id, true, context))
     }
 
     /// Deletes a branch with a TTL and forks under its name, or fails and changes nothing.
@@ -174,7 +165,7 @@ impl Tenant {
         principal: Principal,
         timeline_id: TimelineId,
         fork: &Fork,
-        now: Timestamp,
+        context: &ApplyContext,
     ) -> Result<RecordOutcome> {
         let (_, branch) = self.get_named_timeline(timeline_id);
         let name = &branch.name;
@@ -189,13 +180,13 @@ impl Tenant {
             "branch {name:?} already exists, and its parent is not {:?}",
             fork.parent
         );
-        if let BranchState::Expiring { ttl_seconds, .. } = branch.state {
-            self.set_branch_state(
-                timeline_id,
-                create_unprotected_state(fork.ttl_seconds.or(Some(ttl_seconds.into())), now)?,
-            );
+        if let BranchState::Expiring { ttl_seconds, origin, .. } = branch.state {
+            let ttl_seconds = fork.ttl_seconds.or(Some(ttl_seconds.into()));
+            let state =
+                create_unprotected_state(ttl_seconds, origin, context.now, context.rules_version)?;
+            self.set_branch_state(timeline_id, state);
         }
-        Ok(self.create_branch_outcome(timeline_id, false))
+        Ok(self.create_branch_outcome(timeline_id, false, context))
     }
 
     /// Protection and a TTL exclude each other: protecting a branch removes its TTL.
@@ -205,7 +196,7 @@ impl Tenant {
         name: &str,
         ttl_seconds: Option<Option<u64>>,
         protected: Option<bool>,
-        now: Timestamp,
+        context: &ApplyContext,
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
         if protected.is_some() {
@@ -221,11 +212,16 @@ impl Tenant {
             }
             (true, _) => BranchState::Protected,
             (false, None) if !was_protected => branch.state,
-            (false, ttl_seconds) => create_unprotected_state(ttl_seconds.flatten(), now)?,
+            (false, ttl_seconds) => create_unprotected_state(
+                ttl_seconds.flatten(),
+                branch.state.get_ttl_origin().unwrap_or(TtlOrigin::Update),
+                context.now,
+                context.rules_version,
+            )?,
         };
         let timeline_id = timeline.link.id;
         self.set_branch_state(timeline_id, state);
-        Ok(self.create_branch_outcome(timeline_id, false))
+        Ok(self.create_branch_outcome(timeline_id, false, context))
     }
 
     pub(crate) fn reset_branch(
@@ -264,7 +260,7 @@ impl Tenant {
             Lsn(timeline_id.0),
             context.rules_version,
         );
-        Ok(self.create_branch_outcome(timeline_id, false))
+        Ok(self.create_branch_outcome(timeline_id, false, context))
     }
 
     pub(crate) fn delete_branch(
@@ -276,8 +272,8 @@ impl Tenant {
     ) -> Result<RecordOutcome> {
         let (timeline, branch) = self.find_branch(principal, name, Permission::Delete)?;
         check_is_unprotected(branch)?;
-        let had_ttl = matches!(branch.state, BranchState::Expiring { .. });
-        let is_restorable = !purge && matches!(branch.state, BranchState::Permanent);
+        let was_throwaway = branch.state.is_purged_on_removal(context.rules_version);
+        let is_restorable = !purge && !was_throwaway;
         let restorable_period =
             if is_restorable { self.get_retention_period() } else { Duration::ZERO };
         let (timeline_id, branch_id, name) = (timeline.link.id, branch.id, branch.name.clone());
@@ -285,7 +281,7 @@ impl Tenant {
         if !is_restorable {
             self.purge_replaced_timelines(name, branch_id, context);
         }
-        Ok(RecordOutcome::BranchDeleted { had_ttl })
+        Ok(RecordOutcome::BranchDeleted { was_throwaway })
     }
 
     pub(crate) fn purge_by_name(
@@ -311,7 +307,7 @@ impl Tenant {
         if !was_replaced {
             self.purge_replaced_timelines(name.into(), branch_id, context);
         }
-        Ok(RecordOutcome::BranchDeleted { had_ttl: false })
+        Ok(RecordOutcome::BranchDeleted { was_throwaway: false })
     }
 
     /// Returns `timeline_id` or else the last timeline that lost `name`, and whether a reset replaced it.
@@ -330,7 +326,7 @@ impl Tenant {
     }
 
     /// Frees the branch's name, and keeps the branch restorable until `until`.
-    fn retire_branch(
+    pub(crate) fn retire_branch(
         &mut self,
         timeline_id: TimelineId,
         was_replaced: bool,
@@ -387,7 +383,7 @@ impl Tenant {
         }
         self.attach_branch(timeline_id, branch);
         self.record_ambiguous_range(timeline_id, deleted_at, lsn, context.rules_version);
-        Ok(self.create_branch_outcome(timeline_id, false))
+        Ok(self.create_branch_outcome(timeline_id, false, context))
     }
 
     pub(crate) fn set_branch_state(&mut self, timeline_id: TimelineId, state: BranchState) {
@@ -395,7 +391,14 @@ impl Tenant {
         self.attach_branch(timeline_id, Branch { state, ..branch });
     }
 
-    fn create_branch_outcome(&self, timeline_id: TimelineId, created: bool) -> RecordOutcome {
-        RecordOutcome::Branch { branch: self.describe_branch(timeline_id).into(), created }
+    fn create_branch_outcome(
+        &self,
+        timeline_id: TimelineId,
+        created: bool,
+        context: &ApplyContext,
+    ) -> RecordOutcome {
+        let mut branch = Box::new(self.describe_branch(timeline_id));
+        branch.ttl_origin.take_if(|_| !context.rules_version.keeps_permanent_branches());
+        RecordOutcome::Branch { branch, created }
     }
 }

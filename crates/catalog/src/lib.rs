@@ -39,6 +39,7 @@ mod tenant;
 mod time_index;
 mod timelines;
 mod token_rotation;
+mod ttl;
 mod versions;
 mod written_pages;
 

@@ -114,7 +114,6 @@ impl Tenant {
         let start = after.map_or(Bound::Unbounded, |(name, timeline_id)| {
             Bound::Excluded((ArcStr::from(name), timeline_id))
         });
-        let expiry_cache = Default::default();
         let branches = self.restorable_branches.range((start, Bound::Unbounded)).filter_map(
             |&(_, timeline_id)| {
                 let (_, branch) = self.get_named_timeline(timeline_id);
@@ -127,7 +126,7 @@ impl Tenant {
                     was_replaced,
                     deleted_at,
                     restorable_until: until
-                        .min(self.find_successor_expiry(branch, &expiry_cache).unwrap_or(until)),
+                        .min(self.find_successor_expiry(branch).unwrap_or(until)),
                 })
             },
         );

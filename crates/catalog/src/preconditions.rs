@@ -6,7 +6,7 @@ use pagefork_protocol::{
 };
 use pagefork_types::{Result, ensure, error};
 
-use crate::{Tenant, access::Permission, timelines::BranchState};
+use crate::{RulesVersion, Tenant, access::Permission};
 
 impl Tenant {
     pub(crate) fn check_precondition(
@@ -14,6 +14,7 @@ impl Tenant {
         principal: Principal,
         precondition: BranchPrecondition,
         record: &Record,
+        rules_version: RulesVersion,
     ) -> Result<()> {
         let record = record.strip_precondition();
         let (changed_name, source_name) = match record {
@@ -66,7 +67,7 @@ impl Tenant {
                     (Record::PurgeBranch { .. } | Record::DeleteBranch { purge: true, .. }, _) => {
                         "the request purges it"
                     }
-                    (_, BranchState::Expiring { .. }) => "it has a TTL",
+                    (_, state) if state.is_purged_on_removal(rules_version) => "it has a TTL",
                     _ if self.settings.retention_seconds == 0 => {
                         "the tenant has retention_seconds=0"
                     }

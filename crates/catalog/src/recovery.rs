@@ -11,7 +11,7 @@ use crate::{
     RulesVersion, Tenant,
     deadlines::Deadline,
     tenant::{ApplyContext, Lifecycle},
-    timelines::{BranchState, ForkPoint},
+    timelines::ForkPoint,
 };
 
 impl Tenant {
@@ -41,16 +41,16 @@ impl Tenant {
         for &stage_id in self.stages.clone().keys() {
             self.abort_stage(stage_id, context);
         }
-        let expiring_ids: BTreeSet<_> = (self.timelines.values())
+        let throwaway_ids: BTreeSet<_> = (self.timelines.values())
             .filter_map(|timeline| timeline.branch.as_ref())
-            .filter(|branch| matches!(branch.state, BranchState::Expiring { .. }))
+            .filter(|branch| branch.state.is_purged_on_removal(context.rules_version))
             .map(|branch| branch.id)
             .collect();
         for (&timeline_id, timeline) in &self.timelines.clone() {
             let Some(branch) = &timeline.branch else { continue };
-            // A lost entry may have deleted a branch with a TTL, whose pages are collected at once,
+            // A lost entry may have deleted a throwaway branch, whose pages are collected at once,
             // with those of the timelines that its resets replaced.
-            if expiring_ids.contains(&branch.id)
+            if throwaway_ids.contains(&branch.id)
                 && (branch.state.is_live() || context.rules_version >= RulesVersion::V2)
             {
                 self.purge_branch(timeline_id, context);

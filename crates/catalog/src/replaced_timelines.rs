@@ -2,10 +2,7 @@
 //!
 //! Invariant: each stays restorable for the retention period, or until its branch is purged.
 
-use std::{
-    cell::OnceCell,
-    collections::{BTreeMap, BTreeSet},
-};
+use std::collections::BTreeSet;
 
 use arcstr::ArcStr;
 use pagefork_types::{BranchId, TimelineId, Timestamp};
@@ -39,13 +36,17 @@ impl Tenant {
         timeline_ids.into_iter().for_each(|timeline_id| self.purge_branch(timeline_id, context));
     }
 
-    /// Purges a restorable timeline, or a branch whose TTL has ended with the timelines that its resets replaced.
+    /// Purges a restorable timeline, or deletes a branch whose TTL has ended.
     pub(crate) fn expire_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
         if self.settings.is_restoring && context.rules_version >= RulesVersion::V4 {
             // The restore's last step starts the TTL again.
             return;
         }
         let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
+        if state.is_live() && !state.is_purged_on_removal(context.rules_version) {
+            let until = context.now + self.get_retention_period();
+            return self.retire_branch(timeline_id, false, until, context);
+        }
         self.purge_branch(timeline_id, context);
         let includes_replaced_timelines = match context.rules_version {
             RulesVersion::V1 => false,
@@ -57,29 +58,11 @@ impl Tenant {
         }
     }
 
-    /// Returns when the TTL of the live branch with the ID of `replaced` ends. `expiry_cache` serves
-    /// the branches that an undelete has renamed.
-    pub(crate) fn find_successor_expiry(
-        &self,
-        replaced: &Branch,
-        expiry_cache: &OnceCell<BTreeMap<BranchId, Timestamp>>,
-    ) -> Option<Timestamp> {
-        if !replaced.state.is_replaced() {
-            return None;
-        }
-        let get_branch = |&timeline_id| self.get_named_timeline(timeline_id).1;
-        if let Some(successor) = self.live_branches.get(&replaced.name).map(get_branch)
-            && successor.id == replaced.id
-        {
-            return successor.state.get_purge_time();
-        }
-        let expiries = expiry_cache.get_or_init(|| {
-            let branches = self.live_branches.values().map(get_branch);
-            branches
-                .filter_map(|branch| Some((branch.id, branch.state.get_purge_time()?)))
-                .collect()
-        });
-        expiries.get(&replaced.id).copied()
+    /// Returns when the throwaway expires whose reset replaced `replaced`. A throwaway never changes its name.
+    pub(crate) fn find_successor_expiry(&self, replaced: &Branch) -> Option<Timestamp> {
+        let (_, successor) = self.get_named_timeline(*self.live_branches.get(&replaced.name)?);
+        (successor.state.get_purge_time())
+            .filter(|_| successor.id == replaced.id && successor.state.is_throwaway())
     }
 
     /// Gives the full retention period to the timelines that `RulesVersion::V1` limited to the TTL which

@@ -281,7 +281,7 @@ impl Tenant {
             }
             Record::ReplaceBranch(fork) => self.replace_branch(principal, fork, name_rule, context),
             Record::UpdateBranch { name, ttl_seconds, protected } => {
-                self.update_branch(principal, &name, ttl_seconds, protected, context.now)
+                self.update_branch(principal, &name, ttl_seconds, protected, context)
             }
             Record::ResetBranch { name, source, position } => {
                 self.reset_branch(principal, &name, &source, position, context)
@@ -342,7 +342,7 @@ impl Tenant {
             }
             Record::Conditional(conditional) => {
                 let (precondition, record) = *conditional;
-                self.check_precondition(principal, precondition, &record)?;
+                self.check_precondition(principal, precondition, &record, context.rules_version)?;
                 self.dispatch_record(principal, record, context)
             }
             Record::RevokeAllTokens => {

@@ -12,7 +12,7 @@ use pagefork_protocol::{
     ownership::BranchOwner,
     record::{Commit, Record},
     retention::TimelineLink,
-    tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes},
+    tenant::{BranchInfo, Engine, PostgresTag, Principal, TimelineAttributes, TtlOrigin},
 };
 use pagefork_types::{BranchId, Lsn, PageNumber, Result, TimelineId, Timestamp, ensure, error};
 use serde::{Deserialize, Serialize};
@@ -134,8 +134,17 @@ pub(crate) struct Branch {
 pub(crate) enum BranchState {
     Permanent,
     Protected,
-    Expiring { ttl_seconds: u32, expires_at: Timestamp },
-    Restorable { was_replaced: bool, deleted_at: Timestamp, until: Timestamp },
+    Expiring {
+        ttl_seconds: u32,
+        expires_at: Timestamp,
+        #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+        origin: TtlOrigin,
+    },
+    Restorable {
+        was_replaced: bool,
+        deleted_at: Timestamp,
+        until: Timestamp,
+    },
 }
 
 impl BranchState {
@@ -176,6 +185,24 @@ pub(crate) fn list_ancestors(
 }
 
 impl Tenant {
+    /// Returns whether the timeline has not been removed.
+    pub(crate) fn has_timeline(&self, timeline_id: TimelineId) -> bool {
+        self.find_timeline(timeline_id).is_some()
+    }
+
+    /// Finds any timeline that has not been removed.
+    pub(crate) fn find_timeline(&self, timeline_id: TimelineId) -> Option<Arc<Timeline>> {
+        self.list_timelines(timeline_id).next().filter(|timeline| timeline.link.id == timeline_id)
+    }
+
+    /// Iterates over all timelines from `start_id` on, in the order of their IDs.
+    pub(crate) fn list_timelines(
+        &self,
+        start_id: TimelineId,
+    ) -> impl Iterator<Item = Arc<Timeline>> {
+        self.timelines.range(start_id..).map(|(_, timeline)| timeline.clone())
+    }
+
     pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
         Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
     }
@@ -275,6 +302,7 @@ impl Tenant {
             is_deletion_denied: false,
             has_nested_name: false,
             undelete_lsn: None,
+            ttl_origin: branch.state.get_ttl_origin(),
         }
     }
 
@@ -285,6 +313,7 @@ impl Tenant {
         context: &mut ApplyContext,
     ) -> TimelineId {
         let lsn = self.allocate_lsn();
+        debug_assert!(!self.has_timeline(TimelineId(lsn.0)), "lsn={lsn} already has a timeline");
         let link = TimelineLink {
             id: TimelineId(lsn.0),
             parent_id: fork_point.timeline_id,

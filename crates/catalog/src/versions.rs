@@ -50,6 +50,8 @@ pub enum RulesVersion {
     /// - A tenant's pin history has up to 512 terms.
     /// - An upgrade from the rules before V3 marks the tenants whose predecessors only the directory knows.
     V4,
+    /// - Only a branch that has had a TTL since its creation is purged by its expiry or deletion.
+    /// - An upgrade from V1 or a restore sets only the `parent_id`s that the timeline tree proves.
     V5,
 }
 
@@ -85,7 +87,7 @@ impl Catalog {
             self.modify_all_tenants(effects, |tenant, _| {
                 tenant.invalidate_name_history(time);
                 tenant.extend_replaced_timelines();
-                tenant.infer_parent_ids();
+                tenant.infer_parent_ids(version);
             });
         }
         if self.rules_version < RulesVersion::V3 && version >= RulesVersion::V3 {
@@ -109,6 +111,9 @@ impl Catalog {
             self.modify_all_tenants(effects, |tenant, _| {
                 tenant.storage.initialize_collected_bytes()
             });
+        }
+        if !self.rules_version.keeps_permanent_branches() && version.keeps_permanent_branches() {
+            self.modify_all_tenants(effects, |tenant, _| tenant.identify_throwaway_branches());
         }
         self.rules_version = self.rules_version.max(version);
     }

@@ -223,7 +223,7 @@ pub enum Record {
     /// A `RevokeToken` for a token that may have tenant scope, such as the first of a generation. Rejected if
     /// tokens that were created from it may not record that.
     RevokeInitialToken { token_id: TokenId },
-    /// A `Fork` that also purges a live branch of its name, which must have a TTL. Outcome: `Branch`.
+    /// A `Fork` that also deletes a live branch of its name, which must have a TTL. Outcome: `Branch`.
     ReplaceBranch(Fork),
     /// Gives a refusal to each of these keys, which got `TenantNotFound`, unless it has an outcome.
     /// Precedes `CreateTenant` or `RestoreTenant`. Idempotent. Outcome: `Done`.
@@ -366,7 +366,7 @@ pub enum RecordOutcome {
         created: bool,
     },
     BranchDeleted {
-        had_ttl: bool,
+        was_throwaway: bool,
     },
     Committed(Lsn),
     StageBegun(StageId),

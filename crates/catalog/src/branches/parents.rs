@@ -4,10 +4,17 @@ use std::collections::HashMap;
 
 use pagefork_types::{BranchId, TimelineId};
 
-use crate::{Tenant, timelines::Branch};
+use crate::{RulesVersion, Tenant, timelines::Branch};
 
 /// Bounds the work of a reset. A chain of parents can be as long as `max_branches`, or cyclic.
 const MAX_INSPECTED_ANCESTORS: usize = 64;
+
+impl RulesVersion {
+    /// Returns whether `parent_id` stays `None` unless the timeline tree proves the parent.
+    fn requires_proven_parents(self) -> bool {
+        self >= Self::V5
+    }
+}
 
 impl Tenant {
     /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
@@ -34,7 +41,8 @@ impl Tenant {
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::V1`, and in a backup.
-    pub(crate) fn infer_parent_ids(&mut self) {
+    pub(crate) fn infer_parent_ids(&mut self, rules_version: RulesVersion) {
+        let requires_proof = rules_version.requires_proven_parents();
         // The nearest two distinct branches at or above each timeline that has children. A timeline's
         // ID is greater than its parent's, so one pass suffices.
         let mut nearest_branches: HashMap<TimelineId, [Option<&Branch>; 2]> = HashMap::new();
@@ -43,10 +51,20 @@ impl Tenant {
             let inherited = timeline.link.parent_id.and_then(|id| nearest_branches.get(&id));
             let mut branches = inherited.copied().unwrap_or_default();
             if let Some(child) = &timeline.branch {
-                let ancestor = branches.into_iter().flatten().find(|branch| branch.id != child.id);
-                parent_ids
-                    .extend(self.infer_parent_id(child, ancestor).map(|id| (timeline_id, id)));
+                let ancestor = (branches.into_iter().flatten())
+                    .find(|branch| branch.id != child.id)
+                    // An undelete after the fork has given the ancestor timeline to another branch.
+                    .filter(|branch| !requires_proof || branch.id.0 < timeline_id.0);
+                let parent = ancestor
+                    .filter(|ancestor| child.parent_name.as_ref() == Some(&ancestor.name))
+                    .or_else(|| {
+                        self.find_parent_by_name_and_age(child).filter(|_| !requires_proof)
+                    });
+                parent_ids.extend(parent.map(|parent| (timeline_id, parent.id)));
                 branches = [Some(child), ancestor];
+            } else if requires_proof {
+                // Any branch may have had this timeline.
+                branches = [None; 2];
             }
             if timeline.child_count > 0 {
                 nearest_branches.insert(timeline_id, branches);
@@ -58,21 +76,10 @@ impl Tenant {
         }
     }
 
-    /// Prefers the branch of the nearest ancestor timeline. A parent that was reset may have lost that
-    /// timeline, and is then recognized by its name and age.
-    fn infer_parent_id(&self, child: &Branch, ancestor: Option<&Branch>) -> Option<BranchId> {
-        let parent_name = child.parent_name.as_ref()?;
-        ancestor
-            .filter(|ancestor| ancestor.name == *parent_name)
-            .or_else(|| {
-                self.find_parent_by_name(child)
-                    .filter(|parent| parent.created_at <= child.created_at)
-            })
-            .map(|parent| parent.id)
-    }
-
-    fn find_parent_by_name(&self, child: &Branch) -> Option<&Branch> {
+    /// Can return an unrelated branch. Only the replay of entries under the rules before V5 uses it.
+    fn find_parent_by_name_and_age(&self, child: &Branch) -> Option<&Branch> {
         let &timeline_id = self.live_branches.get(child.parent_name.as_ref()?)?;
-        Some(self.get_named_timeline(timeline_id).1).filter(|parent| parent.id != child.id)
+        Some(self.get_named_timeline(timeline_id).1)
+            .filter(|parent| parent.id != child.id && parent.created_at <= child.created_at)
     }
 }

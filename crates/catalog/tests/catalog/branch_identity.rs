@@ -8,7 +8,7 @@ use pagefork_protocol::{
     record::{Fork, Record, RecordOutcome},
     tenant::{DeletedBranchInfo, Position, Principal, TenantSettingsUpdate},
 };
-use pagefork_types::{ErrorCode, Lsn};
+use pagefork_types::{BranchId, ErrorCode, Lsn};
 
 use crate::{fixture::*, quotas::apply_record};
 
@@ -102,7 +102,7 @@ fn keep_a_replaced_timeline_after_a_ttl_change() {
 #[test]
 fn purge_replaced_timelines_when_their_branch_expires() {
     let mut fixture = Fixture::new();
-    fixture.fork_branch("a", "main").unwrap();
+    fixture.change_branch(create_expiring_fork(3600)).unwrap();
     // More than one deadline purges.
     (0..300).for_each(|_| reset_branch(&mut fixture));
     undelete_branch(&mut fixture, "rescue");
@@ -316,8 +316,11 @@ fn resolve_a_timestamp_to_an_lsn_that_can_be_requested() {
     assert_eq!(fixture.open_snapshot("a", Position::Lsn(snapshot.lsn)), Ok(snapshot));
 }
 
-#[test]
-fn infer_the_parents_of_branches_from_version_1() {
+/// Returns the IDs of a reset and a deleted parent, and the `parent_id`s of their children and of a purged
+/// parent's child.
+fn upgrade_parents_from_version_1(
+    rules_version: RulesVersion,
+) -> ([BranchId; 2], [Option<BranchId>; 3]) {
     let mut fixture = Fixture::with_rules(RulesVersion::V1);
     let [reset_id, deleted_id, _] = ["a", "deleted", "purged"].map(|name| {
         let parent_id = fixture.fork_branch(name, "main").unwrap().id;
@@ -330,16 +333,22 @@ fn infer_the_parents_of_branches_from_version_1() {
         fixture.delete_branch(name, purge).unwrap();
         fixture.fork_branch(name, "main").unwrap();
     }
-    fixture.set_rules(RulesVersion::V2);
+    fixture.set_rules(rules_version);
     let parent_ids = ["a-child", "deleted-child", "purged-child"]
         .map(|name| fixture.get_tenant().get_branch(fixture.principal, name).unwrap().parent_id);
-    assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
+    ([reset_id, deleted_id], parent_ids)
 }
 
-/// A known issue: `RulesVersion::V1` recorded only the parent's name. So did backups before format 3.
 #[test]
-#[should_panic(expected = "the inferred parent is an unrelated branch")]
-fn expect_failure_upgrade_infers_the_parent_from_a_reused_name() {
+fn infer_the_parents_of_branches_from_version_1() {
+    let ([reset_id, deleted_id], parent_ids) = upgrade_parents_from_version_1(RulesVersion::V2);
+    assert_eq!(parent_ids, [Some(reset_id), Some(deleted_id), None]);
+    let ([_, deleted_id], parent_ids) = upgrade_parents_from_version_1(RulesVersion::CURRENT);
+    assert_eq!(parent_ids, [None, Some(deleted_id), None]);
+}
+
+#[test]
+fn infer_no_parent_from_a_reused_name() {
     let mut fixture = Fixture::with_rules(RulesVersion::V1);
     let unrelated_id = fixture.fork_branch("a", "main").unwrap().id;
     fixture.delete_branch("a", false).unwrap();
@@ -349,7 +358,7 @@ fn expect_failure_upgrade_infers_the_parent_from_a_reused_name() {
     undelete_branch(&mut fixture, "a");
     fixture.set_rules(RulesVersion::CURRENT);
     let child = fixture.get_tenant().get_branch(fixture.principal, "child").unwrap();
-    assert_ne!(child.parent_id, Some(unrelated_id), "the inferred parent is an unrelated branch");
+    assert_eq!(child.parent_id, None, "unrelated_id={unrelated_id}");
 }
 
 #[test]

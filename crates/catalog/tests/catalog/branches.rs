@@ -232,7 +232,7 @@ fn refuse_a_name_that_is_a_directory_of_another() {
 }
 
 #[test]
-fn limit_restorable_until_by_the_ttl_of_a_renamed_branch() {
+fn keep_a_replaced_timeline_beyond_the_ttl_of_a_renamed_branch() {
     let mut fixture = Fixture::new();
     fixture.fork_branch("a", "main").unwrap();
     let reset =
@@ -244,9 +244,9 @@ fn limit_restorable_until_by_the_ttl_of_a_renamed_branch() {
     fixture.change_branch(restore).unwrap();
     let update =
         Record::UpdateBranch { name: "b".into(), ttl_seconds: Some(Some(1)), protected: None };
-    let expires_at = fixture.change_branch(update).unwrap().expires_at;
+    fixture.change_branch(update).unwrap();
     let restorable = fixture.get_tenant().list_deleted_branches(Principal::Admin, None, 9).unwrap();
-    assert_eq!(Some(restorable[0].restorable_until), expires_at);
+    assert_eq!(restorable[0].restorable_until, fixture.catalog.get_time() + RETENTION);
 }
 
 /// A known issue.

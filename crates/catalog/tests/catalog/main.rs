@@ -12,4 +12,5 @@ mod placement;
 mod quotas;
 mod retention;
 mod token_rotation;
+mod ttl;
 mod versions;

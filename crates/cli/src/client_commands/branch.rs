@@ -120,7 +120,7 @@ pub enum SingleBranchCommand {
     Update {
         tenant: String,
         branch: String,
-        /// Delete the branch permanently this long from now, such as 3600 or 1h.
+        /// Delete the branch this long from now, such as 3600 or 1h.
         #[arg(long, alias = "ttl-seconds", value_name = "DURATION", value_parser = parse_seconds)]
         #[arg(group = "changes")]
         ttl: Option<u64>,
@@ -141,7 +141,7 @@ pub enum SingleBranchCommand {
         #[command(flatten)]
         position: PositionOptions,
     },
-    /// Delete a branch. Unless it has a TTL, it can be restored for the retention period.
+    /// Delete a branch. Unless it has had a TTL since its creation, it can be restored for the retention period.
     Delete {
         tenant: String,
         branch: String,
@@ -224,8 +224,8 @@ impl SingleBranchCommand {
                     let action = format!(
                         "Replace the data of branch {branch} of tenant {tenant} with that of {source}"
                     );
-                    // The replaced data of a branch with a TTL stays restorable until the branch expires.
-                    let is_permanent = !precondition.restorable && target.expires_at.is_none();
+                    // The replaced data of a throwaway stays restorable until the branch expires.
+                    let is_permanent = !precondition.restorable && !target.is_throwaway();
                     output.confirm_action(&action, Consequence::of_deletion(is_permanent))?;
                     client = client
                         .with_precondition(&Precondition { source_timeline_id, ..precondition });

@@ -53,7 +53,7 @@ pub async fn create_removal_precondition(
     Precondition {
         tenant_id: Some(branch.tenant_id),
         timeline_id: Some(branch.timeline_id),
-        restorable: !purge && branch.expires_at.is_none() && has_retention().await,
+        restorable: !purge && !branch.is_throwaway() && has_retention().await,
         ..Precondition::default()
     }
 }

@@ -125,6 +125,25 @@ async fn refuse_permanent_branch_and_report_errors() {
 }
 
 #[tokio::test]
+async fn refuse_a_permanent_branch_that_got_a_ttl() {
+    let fixture = &Fixture::start().await;
+    fixture
+        .admin
+        .create_branch("acme", &CreateBranchRequest::new("staging", "main"))
+        .await
+        .unwrap();
+    let update =
+        pagefork_sdk::UpdateBranchRequest { ttl_seconds: Some(Some(86_400)), protected: None };
+    let expected_branch = fixture.admin.update_branch("acme", "staging", &update).await.unwrap();
+    for operation in ["create", "recreate", "delete"] {
+        let result = run_action(fixture, &fixture.tenant_token, operation, "staging").await;
+        assert_contains(&result.unwrap_err(), "was permanent");
+    }
+    let branch = fixture.admin.get_branch("acme", "staging").await.unwrap();
+    assert_eq!((branch.id, branch.expires_at), (expected_branch.id, expected_branch.expires_at));
+}
+
+#[tokio::test]
 async fn refuse_names_that_are_not_utf8() {
     let fixture = &Fixture::start().await;
     // jq would turn the Latin-1 name into this one.

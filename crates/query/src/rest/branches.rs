@@ -14,7 +14,7 @@ use pagefork_client::{BranchAddress, ListPermit};
 use pagefork_protocol::{
     lookup::{ListBranches, ListDeletedBranches},
     record::{Fork, Record, RecordOutcome},
-    tenant::{BranchInfo, Position},
+    tenant::{BranchInfo, Position, TtlOrigin},
 };
 use pagefork_types::{
     Lsn, MAIN_BRANCH, PageNumber, Result, TimelineId, error, validate_branch_name,
@@ -151,7 +151,8 @@ pub(super) async fn reset_branch(
 
 /// Delete a branch
 ///
-/// Its children are unaffected. Unless it has a TTL, it stays restorable for `retention_seconds`.
+/// Its children are unaffected. Unless it has had a TTL since its creation, it stays
+/// restorable for `retention_seconds`.
 #[utoipa::path(delete, path = "/v1/tenants/{tenant}/branches/{branch}",
     params(("tenant" = String, Path), ("branch" = String, Path), DeleteBranchOptions),
     responses((status = 204, description = "Deleted")))]
@@ -167,7 +168,7 @@ pub(super) async fn delete_branch(
             return Err(error!(InvalidArgument, "timeline_id requires purge=true").into());
         }
     };
-    if let RecordOutcome::BranchDeleted { had_ttl: true } =
+    if let RecordOutcome::BranchDeleted { was_throwaway: true } =
         context.append_record(&tenant, record).await?
     {
         context.exempt_from_audit();
@@ -282,6 +283,11 @@ fn describe_branch(context: &RequestContext, tenant: &str, info: BranchInfo) -> 
         protected: info.protected,
         created_at: convert_to_api_time(info.created_at),
         expires_at: info.expires_at.map(convert_to_api_time),
+        ttl_origin: info.expires_at.map(|_| match info.ttl_origin.unwrap_or_default() {
+            TtlOrigin::Creation => pagefork_api::TtlOrigin::Creation,
+            TtlOrigin::Update => pagefork_api::TtlOrigin::Update,
+            TtlOrigin::Unknown => pagefork_api::TtlOrigin::Unknown,
+        }),
         deletion: None,
     }
 }

@@ -8,7 +8,7 @@ use std::{ops::Not, time::Duration};
 use pagefork_protocol::{
     record::{Fork, Record, RecordOutcome},
     retention::TimelineLink,
-    tenant::{BranchInfo, Position},
+    tenant::{BranchInfo, Position, TtlOrigin},
 };
 use pagefork_types::{BranchId, ErrorCode, Result, TimelineId, Timestamp};
 
@@ -48,8 +48,10 @@ pub struct Binding {
     pub name_created_at: Timestamp,
     pub removal: Option<Interval>,
     pub expires_at: Option<Timestamp>,
+    /// The branch has had a TTL since its creation.
+    is_throwaway: bool,
     pub is_protected: bool,
-    /// When the removed binding stops being restorable. `None` if it is not restorable.
+    /// When the removed or expired binding stops being restorable. `None` if it is not restorable.
     pub purge: Option<Interval>,
     /// When the retention period of the removed binding ends. Its branch's TTL may end first.
     retention_end: Option<Interval>,
@@ -60,6 +62,11 @@ impl Binding {
     pub fn get_end(&self) -> Interval {
         let expires_at = self.expires_at.unwrap_or(END_OF_TIME);
         self.removal.unwrap_or(Interval { start: expires_at, end: expires_at })
+    }
+
+    /// Returns when an expiry purges the timelines that the branch's resets replaced.
+    fn get_throwaway_expiry(&self) -> Timestamp {
+        self.expires_at.filter(|_| self.is_throwaway).unwrap_or(END_OF_TIME)
     }
 }
 
@@ -95,7 +102,11 @@ impl TenantModel {
         self.bindings.iter().enumerate().rev().filter_map(move |(index, binding)| {
             let is_selected =
                 binding.name == name && timeline_id.is_none_or(|id| id == binding.timeline_id);
-            Some((index, !self.has_passed(binding.purge.filter(|_| is_selected)?, interval)))
+            let is_retained = !self.has_passed(binding.purge.filter(|_| is_selected)?, interval);
+            let is_removed = binding
+                .removal
+                .map_or_else(|| self.has_passed(binding.get_end(), interval), |_| Certainty::Yes);
+            Some((index, is_retained.min(is_removed)))
         })
     }
 
@@ -162,11 +173,17 @@ impl TenantModel {
         match (record, result) {
             (_, Err(_)) => {}
             (Record::DeleteBranch { name, purge }, Ok(RecordOutcome::BranchDeleted { .. })) => {
-                let has_ttl = self.find_binding(name).is_some_and(|old| old.expires_at.is_some());
-                self.remove_binding(name, interval, !purge && !has_ttl);
+                let is_throwaway = self.find_binding(name).is_some_and(|old| old.is_throwaway);
+                self.remove_binding(name, interval, !purge && !is_throwaway);
             }
             (_, Ok(RecordOutcome::Branch { branch, .. })) => {
-                self.apply_branch_outcome(record, interval, branch)
+                self.apply_branch_outcome(record, interval, branch);
+                let binding = self.find_binding(&branch.name).expect("the branch exists");
+                assert_eq!(
+                    branch.ttl_origin == Some(TtlOrigin::Creation),
+                    binding.is_throwaway,
+                    "{record:?} returned {branch:?}"
+                );
             }
             (_, Ok(outcome)) => panic!("{record:?} returned {outcome:?}"),
         }
@@ -183,7 +200,7 @@ impl TenantModel {
         match record {
             Record::Fork(Fork { name: Some(name), ttl_seconds, .. }) => {
                 self.check_expiry(branch, *ttl_seconds, interval);
-                self.add_binding(name, branch, interval);
+                self.add_binding(name, branch, interval).is_throwaway = ttl_seconds.is_some();
             }
             Record::UpdateBranch { name, ttl_seconds: Some(ttl_seconds), protected } => {
                 self.check_expiry(branch, *ttl_seconds, interval);
@@ -193,12 +210,18 @@ impl TenantModel {
                     (binding.timeline_id, *protected)
                 );
                 (binding.expires_at, binding.is_protected) = (branch.expires_at, branch.protected);
-                self.update_purge_times(branch.id, branch.expires_at.unwrap_or(END_OF_TIME));
+                binding.is_throwaway &= ttl_seconds.is_some();
+                let purge_time = binding.get_throwaway_expiry();
+                self.update_purge_times(branch.id, purge_time);
+                self.schedule_retention_after_expiry(name);
             }
             Record::ResetBranch { name, .. } => {
                 let replaced = self.remove_binding(name, interval, true);
                 assert_eq!(branch.expires_at, replaced.expires_at, "a reset keeps the TTL");
-                self.add_binding(name, branch, interval).name_created_at = replaced.name_created_at;
+                let binding = self.add_binding(name, branch, interval);
+                binding.name_created_at = replaced.name_created_at;
+                binding.is_throwaway = replaced.is_throwaway;
+                self.schedule_retention_after_expiry(name);
             }
             Record::RestoreBranch { name, timeline_id, new_name } => {
                 let (index, _) = (self.list_restorable_bindings(name, *timeline_id, interval))
@@ -209,7 +232,9 @@ impl TenantModel {
                     })
                     .unwrap_or_else(|| panic!("{record:?} restored the purged {branch:?}"));
                 assert_eq!(branch.timeline_id, self.bindings[index].timeline_id, "{record:?}");
-                self.bindings[index].purge = None;
+                let restored = &mut self.bindings[index];
+                let expiry = Interval { start: restored.get_end().start, end: interval.end };
+                (restored.purge, restored.removal) = (None, restored.removal.or(Some(expiry)));
                 self.check_expiry(branch, None, interval);
                 self.add_binding(new_name.as_ref().unwrap_or(name), branch, interval);
             }
@@ -262,6 +287,7 @@ impl TenantModel {
             name_created_at: creation.end,
             removal: None,
             expires_at: branch.expires_at,
+            is_throwaway: false,
             is_protected: branch.protected,
             purge: None,
             retention_end: None,
@@ -272,7 +298,7 @@ impl TenantModel {
         let purge = (is_restorable && !self.retention.is_zero())
             .then(|| self.get_deadline(interval, self.retention));
         let binding = self.get_binding_mut(name).expect("the branch exists");
-        let expires_at = binding.get_end().start;
+        let expires_at = binding.get_throwaway_expiry();
         binding.removal = Some(interval);
         (binding.purge, binding.retention_end) = (purge, purge);
         let removed = binding.clone();
@@ -282,6 +308,16 @@ impl TenantModel {
             self.bindings.iter_mut().filter(is_replaced).for_each(|other| other.purge = None);
         }
         removed
+    }
+
+    /// Makes a branch with a TTL restorable from its expiry on, unless it is a throwaway.
+    fn schedule_retention_after_expiry(&mut self, name: &str) {
+        let retention = self.retention;
+        let binding = self.get_binding_mut(name).expect("the branch exists");
+        // The period starts with the first entry after the expiry, which an outage of the log can delay.
+        let purge = (binding.expires_at.filter(|_| !binding.is_throwaway && !retention.is_zero()))
+            .map(|expires_at| Interval { start: expires_at + retention, end: END_OF_TIME });
+        (binding.purge, binding.retention_end) = (purge, purge);
     }
 
     /// Makes the restorable bindings of a branch end with it, at `expires_at`.
