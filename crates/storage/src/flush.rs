@@ -1,6 +1,9 @@
 //! Decides when in-memory layers are written to the disk.
 //!
-//! Invariant: a segment whose durable LSN trails its applied LSN is in the queue or in a running flush.
+//! Invariants:
+//! - A segment whose durable LSN trails its applied LSN is in the queue or in a running flush.
+//! - Flushes for memory start below the least amount at which a record is rejected, so a rejection
+//!   implies flushes that end it.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -69,7 +72,7 @@ impl Node {
     /// Notes that a record was applied to the segment of `summary`.
     pub fn queue_flush(&self, key: SegmentKey, summary: &SegmentSummary) {
         self.flush_queue.add_segment(key, false);
-        if self.is_full(summary) || self.get_excess_bytes() > 0 {
+        if self.is_full(summary) || self.is_memory_short() {
             self.flush_queue.signal.notify_one();
         }
     }
@@ -84,8 +87,9 @@ impl Node {
             || summary.max_commit_count >= self.config.flush_commit_count
     }
 
-    fn get_excess_bytes(&self) -> u64 {
-        self.store.get_unflushed_bytes().saturating_sub(self.max_unflushed_bytes / 2)
+    /// The last eighth lets ingest continue while the flushes start.
+    fn is_memory_short(&self) -> bool {
+        self.store.get_unflushed_bytes() >= self.get_min_rejection_bytes() / 8 * 7
     }
 
     pub async fn run_flushes(self: Arc<Self>) {
@@ -129,13 +133,13 @@ impl Node {
         let has_old_segment =
             candidates.iter().any(|(queued, ..)| now - queued.first_write_time >= flush_age);
         let min_age = if has_old_segment { flush_age * 3 / 4 } else { flush_age };
-        // When memory is short, the largest segments go, until a quarter of the limit is in use.
+        // When memory is short, the largest segments are flushed, down to half of the rejection threshold.
         let mut excess_bytes = 0;
-        if self.get_excess_bytes() > 0 {
+        if self.is_memory_short() {
             candidates.sort_by_key(|(_, summary, _)| std::cmp::Reverse(summary.memory_bytes));
             let queued_bytes: u64 =
                 candidates.iter().map(|(_, summary, _)| summary.memory_bytes).sum();
-            excess_bytes = queued_bytes.saturating_sub(self.max_unflushed_bytes / 4);
+            excess_bytes = queued_bytes.saturating_sub(self.get_min_rejection_bytes() / 2);
         }
         candidates.retain(|(queued, summary, _)| {
             let is_excess = excess_bytes > 0;

@@ -73,7 +73,6 @@ impl Node {
         let summary = segment.get_summary();
         if record.lsn > summary.applied_lsn && self.is_memory_exhausted(&summary, record) {
             self.counters.throttled_record_count.fetch_add(1, Ordering::Relaxed);
-            self.request_flush(key);
             return Ok(false);
         }
         let outcome = segment.ingest_record(record)?;
@@ -102,6 +101,12 @@ impl Node {
 
     pub fn check_fence(&self, key: SegmentKey) -> Result<()> {
         self.store.get_segment(key).map_or(Ok(()), |segment| segment.check_fence())
+    }
+
+    /// Returns the least unflushed bytes at which [`Self::is_memory_exhausted`] can hold. That is the
+    /// case when one tenant holds all of them.
+    pub fn get_min_rejection_bytes(&self) -> u64 {
+        (self.max_unflushed_bytes - self.max_unflushed_bytes / LIGHT_RESERVE_DIVISOR) / 2
     }
 
     /// A tenant is rejected once it holds as much memory as is still free, so that the largest tenants

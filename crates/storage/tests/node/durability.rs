@@ -155,3 +155,23 @@ fn stay_within_the_memory_budget_with_ten_times_the_data() {
         );
     });
 }
+
+/// The sizes cover the range in which a node rejects a tenant's records. No segment is full, and the rejected
+/// record's segment is empty.
+#[test]
+fn free_memory_after_every_rejection_without_waiting_for_the_flush_age() {
+    for pages_per_segment in 1..=8 {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |config| config.flush_age = NEVER).await;
+            cluster.hosts[0].set_job_delay(Duration::from_millis(500)..=Duration::from_millis(500));
+            for index in 0..256 / pages_per_segment {
+                let start = index * LAYOUT.pages_per_segment;
+                cluster.overwrite_pages(1, start..start + pages_per_segment);
+            }
+            assert!(!cluster.send_records(0, 1).await, "no record was rejected");
+            cluster.deliver_records(0, 1).await;
+            let head = cluster.get_tenant(1).get_head(ROOT_ID);
+            cluster.read_position(0, 1, head).await.unwrap();
+        });
+    }
+}

@@ -184,7 +184,7 @@ fn slow_a_bulk_load_on_a_capped_disk_and_keep_all_reads_fast() {
             };
             check_bound(isolation, measure_quiet_p99(&cluster, load).await);
             assert!(round_count.get() > 20, "round_count={round_count:?}");
-            let max_expected_count = 2 * 2 * cluster.config.max_layers as u64;
+            let max_expected_count = 3 * cluster.config.max_layers as u64;
             let is_bounded = max_layer_count.get() <= max_expected_count;
             assert_eq!(is_bounded, isolation.is_enabled(), "max_layer_count={max_layer_count:?}");
         });
