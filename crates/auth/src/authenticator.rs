@@ -187,6 +187,11 @@ impl Authenticator {
         self.verify_token(token).map(drop)
     }
 
+    /// Like [`Self::check_token`], but accepts a token that has expired.
+    pub(crate) fn check_key(&self, token: &str) -> Result<()> {
+        self.verify_signature(token)?.check_key(self.0.clock.get_time())
+    }
+
     /// Waits if the node's keys may be out of date: their lease has ended, or `token` names a newer key.
     pub async fn wait_for_keys(&self, token: Option<&str>) -> Result<()> {
         let AuthenticatorState { keys, verified_tokens, .. } = &*self.0;

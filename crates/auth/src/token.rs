@@ -80,13 +80,17 @@ impl VerifiedToken {
     }
 
     pub fn check_validity(&self, now: Timestamp) -> Result<()> {
-        let is_in_future = |time: Option<Timestamp>| time.is_none_or(|time| now < time);
         ensure!(
-            is_in_future(self.claims.get_expiry_time()),
+            self.claims.get_expiry_time().is_none_or(|time| now < time),
             Unauthenticated,
             "the token has expired"
         );
-        ensure!(is_in_future(self.key.retires_at), Unauthenticated, "{RETIRED_KEY_MESSAGE}");
+        self.check_key(now)
+    }
+
+    pub fn check_key(&self, now: Timestamp) -> Result<()> {
+        let is_active = self.key.retires_at.is_none_or(|time| now < time);
+        ensure!(is_active, Unauthenticated, "{RETIRED_KEY_MESSAGE}");
         Ok(())
     }
 }

@@ -4,6 +4,7 @@
 use imbl::{OrdMap, OrdSet};
 use pagefork_protocol::{
     record::{Record, RecordOutcome, STAGE_TIMEOUT},
+    stage::create_missing_stage_error,
     storage::SegmentChange,
     tenant::Principal,
 };
@@ -147,9 +148,7 @@ impl Tenant {
     }
 
     pub(crate) fn find_stage(&self, stage_id: StageId) -> Result<&Stage> {
-        self.stages.get(&stage_id).ok_or_else(|| {
-            error!(InvalidArgument, "stage_id={stage_id} does not exist; a stage is aborted after {STAGE_TIMEOUT:?} without a chunk or a renewal")
-        })
+        self.stages.get(&stage_id).ok_or_else(|| create_missing_stage_error(stage_id))
     }
 
     fn insert_stage(&mut self, stage_id: StageId, mut stage: Stage, now: Timestamp) {

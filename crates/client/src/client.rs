@@ -317,7 +317,15 @@ impl Client {
             (None, None) => cluster.submit_to_partition(partition_id, &request).await,
             (None, Some(deadline)) => {
                 let submit = || cluster.submit_to_partition(partition_id, &request);
-                Box::pin(crate::commit::resend_until_outcome_is_known(submit, deadline)).await
+                // The log forgets no outcome within one generation, however long it is unreachable.
+                let is_last_attempt = || async move {
+                    let request = GetSessionGeneration { partition_id };
+                    tokio::time::Instant::now() >= deadline
+                        && (cluster.query_partition(partition_id, &request).await)
+                            .is_ok_and(|current_generation| current_generation != generation)
+                };
+                Box::pin(crate::commit::resend_until_outcome_is_known(submit, is_last_attempt))
+                    .await
             }
             (Some(lock), _) => {
                 let request = LockAndAppend { branch: lock.0.branch.name.clone(), append: request };

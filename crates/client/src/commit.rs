@@ -7,6 +7,7 @@ use pagefork_protocol::{
     lookup::SnapshotInfo,
     quota::Rate,
     record::{AppendRecord, Commit, IdempotencyKey, MAX_RECORD_PAGE_BYTES, Record, RecordOutcome},
+    stage::create_missing_stage_error,
     tenant::{Engine, Principal, TimelineAttributes},
 };
 use pagefork_types::{
@@ -181,7 +182,8 @@ impl CommitBuilder {
             let deferred_lock = lock.as_ref().filter(|lock| lock.0.is_deferred);
             client.send_append_until(request, deferred_lock, resend_deadline)
         })
-        .await?;
+        .await
+        .map_err(|error| self.convert_stage_error(error))?;
         self.stage_id = None;
         lock.iter().for_each(BranchLock::mark_released);
 
@@ -264,11 +266,19 @@ impl CommitBuilder {
         while self.chunks_in_flight.len() > max_remaining_count
             && let Some(result) = self.chunks_in_flight.join_next().await
         {
-            result.map_err(|cause| {
-                error!(Internal, "the task that staged a chunk failed: {cause}")
-            })??;
+            result
+                .map_err(|cause| error!(Internal, "the task that staged a chunk failed: {cause}"))?
+                .map_err(|error| self.convert_stage_error(error))?;
         }
         Ok(())
+    }
+
+    /// A stage expires during a long pause or outage. Nothing was applied, and a new builder can succeed.
+    fn convert_stage_error(&self, error: Error) -> Error {
+        match self.stage_id.is_some_and(|stage_id| error == create_missing_stage_error(stage_id)) {
+            true => Error::new(ErrorCode::Unavailable, error.message),
+            false => error,
+        }
     }
 }
 
@@ -303,17 +313,23 @@ async fn append_stage_record(
 }
 
 /// After an unknown outcome, a refusal that precedes the log's deduplication says nothing about it.
-pub(crate) async fn resend_until_outcome_is_known<T, F: Future<Output = Result<T>>>(
+pub(crate) async fn resend_until_outcome_is_known<
+    T,
+    F: Future<Output = Result<T>>,
+    G: Future<Output = bool>,
+>(
     submit: impl Fn() -> F,
-    deadline: Instant,
+    is_last_attempt: impl Fn() -> G,
 ) -> Result<T> {
     use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
     let first_error = match submit().await {
         Err(error) if error.code == OutcomeUnknown => error,
         result => return result,
     };
-    while Instant::now() < deadline {
+    let mut has_sent_last_attempt = false;
+    while !has_sent_last_attempt {
         time::sleep(BACKPRESSURE_RETRY_DELAY).await;
+        has_sent_last_attempt = is_last_attempt().await;
         match submit().await {
             Err(error)
                 if matches!(

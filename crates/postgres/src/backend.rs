@@ -51,7 +51,7 @@ impl CommitAuthorizer for SessionAuthorizer {
         Box::pin(async {
             // A session that has ended no longer renews the lease.
             self.lease.poll_invalidity(LEASE_RENEWAL_AGE);
-            wait_for_confirmation(&self.lease).await.ok()?;
+            wait_for_confirmation(|| self.lease.confirm_not_revoked()).await.ok()?;
             self.lease.get_deadline()
         })
     }
@@ -59,10 +59,15 @@ impl CommitAuthorizer for SessionAuthorizer {
     fn authorize_commit(&self) -> BoxFuture<'_, Option<time::Instant>> {
         let mut is_terminated = self.is_terminated.clone();
         Box::pin(async move {
+            let confirm_validity = async {
+                self.lease.poll_invalidity(LEASE_RENEWAL_AGE);
+                wait_for_confirmation(|| self.lease.confirm_token()).await.ok()?;
+                self.lease.get_deadline()
+            };
             tokio::select! {
                 biased;
                 _ = is_terminated.wait_for(|&is_terminated| is_terminated) => None,
-                deadline = self.confirm_token() => deadline,
+                deadline = confirm_validity => deadline,
             }
         })
     }

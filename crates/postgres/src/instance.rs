@@ -140,6 +140,12 @@ async fn try_run_instance(
     if let Err(error) = &result {
         instance.set_stop_reason(error.clone());
     }
+    if result != Ok(true) {
+        let cause = result.clone().err();
+        volume.fail_operations(
+            cause.unwrap_or_else(|| error!(Unavailable, "the instance was killed")),
+        );
+    }
     sandbox.destroy().await;
     volume.detach(result == Ok(true)).await;
     result.map(drop)
@@ -174,9 +180,17 @@ fn create_program(
 /// Performs a fast shutdown, and returns whether it completed.
 async fn stop_server(sandbox: &Sandbox, volume: &Volume, log: &mut ServerLog) -> bool {
     sandbox.send_signal(Signal::INT);
-    let has_exited = time::timeout(STOP_TIMEOUT, log.discard_lines()).await.is_ok()
-        || (volume.has_unlogged_data().await == Ok(true)
-            && time::timeout(START_TIMEOUT, log.discard_lines()).await.is_ok());
+    let wait_for_timeout = async {
+        time::sleep(STOP_TIMEOUT).await;
+        if volume.has_unlogged_data().await == Ok(true) {
+            wait_until_stalled(|| volume.get_operation_count()).await;
+        }
+    };
+    let has_exited = tokio::select! {
+        biased;
+        () = log.discard_lines() => true,
+        () = wait_for_timeout => false,
+    };
     has_exited && log.last_lines.back().is_some_and(|line| line == CLEAN_STOP_LINE)
 }
 

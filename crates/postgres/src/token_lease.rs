@@ -44,7 +44,7 @@ impl<'a> TokenLease<'a> {
 
     pub async fn confirm_token(&self) -> Result<()> {
         let Some(lease) = &self.lease else { return Ok(()) };
-        wait_for_confirmation(lease).await
+        wait_for_confirmation(|| lease.confirm_token()).await
     }
 
     async fn wait_until_branch_is_inaccessible(&self) -> Error {
@@ -63,9 +63,11 @@ impl<'a> TokenLease<'a> {
     }
 }
 
-pub async fn wait_for_confirmation(lease: &pagefork_auth::TokenLease) -> Result<()> {
+pub async fn wait_for_confirmation<F: Future<Output = Result<()>>>(
+    confirm_token: impl Fn() -> F,
+) -> Result<()> {
     loop {
-        match lease.confirm_token().await {
+        match confirm_token().await {
             Err(error) if error.code == ErrorCode::Unavailable => {}
             result => return result,
         }

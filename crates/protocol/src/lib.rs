@@ -16,6 +16,7 @@ pub mod ownership;
 pub mod quota;
 pub mod record;
 pub mod retention;
+pub mod stage;
 pub mod storage;
 pub mod tenant;
 pub mod ticket;

@@ -1,7 +1,7 @@
 //! Ties a backend's commit to its token, from before its commit record until that record is durable.
 //!
 //! Invariant: WAL that can contain a backend's commit record is sent to the log only before the deadline
-//! of a confirmation of that backend's token.
+//! of a confirmation that the backend's token is not revoked. The token may expire once the commit has begun.
 
 use std::{
     future,
@@ -11,23 +11,20 @@ use std::{
     time::Duration,
 };
 
-use pagefork_types::{Result, ensure, error};
+use pagefork_types::{Result, ensure};
 use tokio::time::{self, Instant};
 
-use crate::{
-    ClientBackend,
-    branch::{Branch, RETRY_TIMEOUT},
-};
+use crate::{ClientBackend, branch::Branch};
 
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(100);
 /// The time in which a backend without a valid token can show that it has no commit record in flight.
 const ABORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub trait CommitAuthorizer: Send + Sync {
-    /// Returns until when the backend's token counts as valid, or `None` if it is invalid.
+    /// Returns until when the backend's token counts as not revoked, or `None` if it is revoked.
     fn confirm_token(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
 
-    /// Like `confirm_token`, but also returns `None` once the backend's session has ended.
+    /// Like `confirm_token`, but also returns `None` once the token has expired or the session has ended.
     fn authorize_commit(&self) -> Pin<Box<dyn Future<Output = Option<Instant>> + Send + '_>>;
 }
 
@@ -85,10 +82,7 @@ impl Branch {
             self.confirm_queued_commits(commit_number).await;
             let mut has_expired_commit = false;
             for (backend, _) in self.list_committers(commit_number) {
-                let confirmation = time::timeout(RETRY_TIMEOUT, backend.authorizer.confirm_token());
-                let deadline = confirmation.await.map_err(|_| {
-                    error!(Unavailable, "cannot check a commit's token within {RETRY_TIMEOUT:?}")
-                })?;
+                let deadline = backend.authorizer.confirm_token().await;
                 match (deadline, &mut *backend.pending_commit.lock()) {
                     (_, None) => {}
                     (Some(deadline), Some(pending_commit)) => pending_commit.deadline = deadline,
@@ -102,7 +96,7 @@ impl Branch {
             ensure!(
                 expiry_time.is_none_or(|time| time.elapsed() < ABORT_TIMEOUT),
                 Unavailable,
-                "the instance was stopped to discard a commit whose token had become invalid; reconnect"
+                "the instance was stopped to discard a commit whose token was revoked; reconnect"
             );
         }
     }

@@ -23,8 +23,7 @@ use crate::{
     backends::ClientBackends, commits::Commits, cpu_meter::CpuMeter, policy::PersistPolicy,
 };
 
-/// PostgreSQL treats a failed write as a crash, so a read or commit is repeated for this long.
-pub(crate) const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
+const RETRY_TIMEOUT: Duration = Duration::from_secs(120);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// A read of this size comes from the kernel's readahead, and so from a scan.
 const SCAN_READ_BYTES: u32 = 64 << 10;
@@ -205,21 +204,26 @@ impl Branch {
         self.check_is_unfenced().expect_err("a fenced branch has a cause")
     }
 
-    /// Repeats `attempt` while its error is transient. Any final error fences the branch.
+    /// Repeats `attempt` while its error is transient. Any final error fences the branch. PostgreSQL then
+    /// recovers as after a crash, which empties its unlogged tables, so an outage has no timeout.
     pub async fn retry_or_fence<T, F: Future<Output = Result<T>>>(
         &self,
         attempt: impl FnMut() -> F,
     ) -> Result<T> {
-        self.retry_request(attempt).await.map_err(|error| self.fence_branch(error))
+        use ErrorCode::{OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable};
+        let outage_codes = [OutcomeUnknown, QuotaExceeded, StorageFull, Unavailable];
+        self.retry_request(attempt, &outage_codes).await.map_err(|error| self.fence_branch(error))
     }
 
-    /// Repeats `attempt` while its error is transient, for up to [`RETRY_TIMEOUT`].
+    /// Repeats `attempt` while its error is transient: without a timeout for `outage_codes`, and otherwise
+    /// for up to [`RETRY_TIMEOUT`].
     pub async fn retry_request<T, F: Future<Output = Result<T>>>(
         &self,
         mut attempt: impl FnMut() -> F,
+        outage_codes: &[ErrorCode],
     ) -> Result<T> {
         use ErrorCode::{HeadMoved, InvalidArgument, TenantNotFound, TimelineReplaced, TooLarge};
-        let deadline = Instant::now() + RETRY_TIMEOUT;
+        let mut deadline = Instant::now() + RETRY_TIMEOUT;
         loop {
             // A process cannot be killed while it waits for a reply, so fencing ends the wait.
             let error = match self.fenced.run_until_cancelled(attempt()).await {
@@ -231,7 +235,10 @@ impl Branch {
                 error.code,
                 HeadMoved | TimelineReplaced | TenantNotFound | InvalidArgument | TooLarge
             );
-            if is_final || Instant::now() > deadline {
+            if outage_codes.contains(&error.code) {
+                deadline = Instant::now() + RETRY_TIMEOUT;
+                self.state.lock().operation_count += 1;
+            } else if is_final || Instant::now() > deadline {
                 return Err(error);
             }
             time::sleep(RETRY_DELAY).await;

@@ -25,7 +25,7 @@ impl Branch {
         if self.is_confirmed_after(since) {
             return self.check_is_unfenced();
         }
-        self.retry_request(|| self.check_ownership(since)).await
+        self.retry_request(|| self.check_ownership(since), &[]).await
     }
 
     fn is_confirmed_after(&self, time: Instant) -> bool {

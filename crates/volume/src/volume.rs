@@ -97,7 +97,7 @@ impl Volume {
         self.0.branch.state.lock().policy.phase == Phase::Persisting
     }
 
-    /// Returns the number of file operations and encoded pages so far.
+    /// Returns the number of file operations, encoded pages and retries during outages so far.
     pub fn get_operation_count(&self) -> u64 {
         self.0.branch.state.lock().operation_count
     }
@@ -136,6 +136,11 @@ impl Volume {
     /// Returns why the volume can no longer be used. From then on, its files fail with `EIO`.
     pub async fn wait_until_fenced(&self) -> Error {
         self.0.branch.wait_until_fenced().await
+    }
+
+    /// Fails every pending and later file operation. A process cannot exit while it waits for one.
+    pub fn fail_operations(&self, cause: Error) {
+        self.0.branch.fence_branch(cause);
     }
 
     /// Removes the directory and releases the ownership. Call it once no process uses the directory.

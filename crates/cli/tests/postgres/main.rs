@@ -171,6 +171,8 @@ fn main() -> ExitCode {
         unlogged::keep_rows_while_clients_reconnect: [15, 18],
         unlogged::keep_rows_after_a_stop_during_the_start: [15, 18],
         unlogged::keep_rows_of_a_paused_instance: [15],
+        unlogged::keep_rows_during_a_long_log_outage: [18],
+        unlogged::keep_rows_when_a_token_expires_during_its_commit: [18],
         unlogged::keep_rows_above_the_write_quota: [18],
         unlogged::keep_rows_when_pages_cannot_spill: [15, 18],
         unlogged::leave_the_disk_reserve_free: [15],

@@ -1,13 +1,14 @@
 //! Only a crash or a new timeline empties unlogged tables.
 
-use std::fs;
+use std::{fs, time::Duration};
 
-use pagefork_sdk::{QuotaUpdate, UpdateTenantRequest};
+use pagefork_sdk::{CreateTokenRequest, QuotaUpdate, TokenAccess, UpdateTenantRequest};
 use pagefork_test_support::{NodeRole, TEST_TIMEOUT, retry_until_success, wait_until};
 use rustix::{
     mount::{MountFlags, UnmountFlags, mount, unmount},
     process::{Resource, Rlimit, prlimit},
 };
+use tokio::time;
 
 use crate::{
     fixture::*,
@@ -219,5 +220,54 @@ pub async fn leave_the_disk_reserve_free(major_version: u8) -> TestResult {
     unmount(&directory, UnmountFlags::DETACH).unwrap();
     assert_contains(&describe_error(result), "53100");
     assert!(volume.f_bavail >= volume.f_blocks / 16, "f_bavail={}", volume.f_bavail);
+    Ok(())
+}
+
+/// The outage outlasts the checkpoint's stage, and every timeout of the commit that is in flight.
+pub async fn keep_rows_during_a_long_log_outage(major_version: u8) -> TestResult {
+    const OUTAGE_DURATION: Duration = Duration::from_secs(140);
+    const LOAD_ROWS: &str = "CREATE TABLE items AS
+        SELECT sha512(id::text::bytea) AS hash FROM generate_series(1, 100000) AS id";
+    let fixture = Fixture::start(major_version).await?;
+    let session = fixture.connect(0, "main").await;
+    let quota = Some(QuotaUpdate { write_bytes_per_second: Some(1 << 20), ..Default::default() });
+    let request = UpdateTenantRequest { quota, ..Default::default() };
+    fixture.admin.update_tenant(TENANT, &request).await.unwrap();
+    for sql in [CREATE_TABLE, LOAD_ROWS, "CHECKPOINT", "SELECT pg_sleep(2)"] {
+        run_query(&session, sql).await;
+    }
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.pause_node(log_node_id).unwrap();
+    let end_outage = async {
+        time::sleep(OUTAGE_DURATION).await;
+        fixture.cluster.resume_node(log_node_id).unwrap();
+    };
+    let _ = tokio::join!(session.simple_query("INSERT INTO items VALUES ('')"), end_outage);
+    run_query(&fixture.connect(1, "main").await, "CREATE UNLOGGED SEQUENCE barrier").await;
+    assert_eq!(count_rows(&fixture, 1, "main").await, "1000");
+    Ok(())
+}
+
+pub async fn keep_rows_when_a_token_expires_during_its_commit(major_version: u8) -> TestResult {
+    const TTL_SECONDS: u64 = 8;
+    let fixture = Fixture::start(major_version).await?;
+    let observer = fixture.connect(0, "main").await;
+    run_query(&observer, &format!("{CREATE_TABLE}; CREATE TABLE items (id integer)")).await;
+    let request = CreateTokenRequest {
+        access: TokenAccess::Write,
+        branch: None,
+        ttl_seconds: Some(TTL_SECONDS),
+    };
+    let token = fixture.admin.create_token(TENANT, &request).await.unwrap();
+    let writer = connect_url(&fixture.format_url(0, "main"), &token.token).await.unwrap();
+    run_query(&writer, "BEGIN; INSERT INTO items VALUES (1)").await;
+    let log_node_id = fixture.cluster.list_node_ids(NodeRole::Log)[0];
+    fixture.cluster.pause_node(log_node_id).unwrap();
+    assert!(try_query(&writer, "COMMIT").await.is_err(), "the session must end with its token");
+    // A revoked token's commit is discarded after 5 s.
+    time::sleep(Duration::from_secs(8)).await;
+    fixture.cluster.resume_node(log_node_id).unwrap();
+    assert_eq!(run_query(&observer, "BEGIN; LOCK items; TABLE items").await, "1");
+    assert_eq!(count_rows(&fixture, 0, "main").await, "1000");
     Ok(())
 }

@@ -140,3 +140,43 @@ fn accept_a_writer_that_was_idle_for_several_session_generations() {
         tenant.write_pages(0..1, 3).await.unwrap();
     });
 }
+
+#[test]
+fn report_an_expired_stage_as_retryable() {
+    // With more pages, a chunk finds the stage missing. Otherwise the last chunk or the commit does.
+    for remaining_page_count in [0, 2000] {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation).await;
+            let mut tenant = TestTenant::create(&cluster, 1).await;
+            let base = tenant.open_head().await.unwrap();
+            let mut commit =
+                CommitBuilder::new(base, tenant.get_main_address().principal, Vec::new());
+            for page_number in 0..400 {
+                commit.write_page(page_number, generate_page(page_number, 1)).await.unwrap();
+            }
+            time::sleep(Duration::from_secs(1)).await;
+            let log_hosts = Vec::from_iter(cluster.log_nodes.iter().map(|node| node.host.clone()));
+            simulation.partition_network(std::slice::from_ref(&cluster.query_host), &log_hosts);
+            time::sleep(2 * STAGE_TIMEOUT).await;
+            simulation.heal_network();
+
+            let page_count = 400 + remaining_page_count;
+            let finish_commit = async {
+                for page_number in 400..page_count {
+                    commit.write_page(page_number, generate_page(page_number, 1)).await?;
+                }
+                commit
+                    .commit(TimelineAttributes { page_count, engine_tag: 0 }, None)
+                    .await
+                    .map(drop)
+            };
+            let error = finish_commit.await.unwrap_err();
+            assert!(
+                error.code == ErrorCode::Unavailable && error.message.contains("stage_id="),
+                "{error:?}"
+            );
+            tenant.write_pages(0..page_count, 2).await.unwrap();
+            tenant.verify_pages().await;
+        });
+    }
+}
