@@ -89,6 +89,7 @@ export function createUsageView(tenant, signal) {
     const totals = [
       ["Size of all branches", formatBytes(usage.logical_bytes)],
       ["Stored per replica", formatBytes(usage.physical_bytes)],
+      ["Restorable branches", formatCount(usage.restorable_branch_count)],
       ["Forks", formatCount(usage.fork_count)],
       ["Commits", formatCount(usage.commit_count)],
       ["Written", formatBytes(usage.written_bytes)],

@@ -164,3 +164,25 @@ pub struct DeleteBranchOptions {
     /// With `purge`, purges this entry of the list of deleted branches, and no live branch.
     pub timeline_id: Option<u64>,
 }
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PurgeBranchesRequest {
+    /// Selects the names that start with this text. An empty one selects all.
+    pub prefix: String,
+    /// Selects those that were deleted or replaced before this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub deleted_before: Option<Timestamp>,
+    /// The previous response's `next_cursor`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct PurgeBranchesResponse {
+    /// The timelines that this request purged. It can be 0 although more remain.
+    pub purged_count: u64,
+    /// `null` after the last batch.
+    pub next_cursor: Option<String>,
+}

@@ -133,6 +133,9 @@ pub struct Usage {
     pub storage_bytes: u64,
     /// Live branches.
     pub branch_count: u64,
+    /// Deleted branches, and timelines that resets replaced, that can still be restored.
+    #[serde(default)]
+    pub restorable_branch_count: u64,
     /// Open SQL connections.
     pub connection_count: u64,
     /// Cumulative.

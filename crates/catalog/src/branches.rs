@@ -298,31 +298,26 @@ impl Tenant {
             return self.delete_branch(principal, name, true, context);
         }
         require_tenant_scope(principal)?;
-        let (timeline_id, was_replaced) =
+        let (timeline_id, branch) =
             self.find_restorable_timeline(name, timeline_id).ok_or_else(|| {
                 error!(BranchNotFound, "branch {name:?} does not exist, or is already purged")
             })?;
-        let branch_id = self.get_named_timeline(timeline_id).1.id;
         self.purge_branch(timeline_id, context);
-        if !was_replaced {
-            self.purge_replaced_timelines(name.into(), branch_id, context);
+        if !branch.state.is_replaced() {
+            self.purge_replaced_timelines(branch.name, branch.id, context);
         }
         Ok(RecordOutcome::BranchDeleted { was_throwaway: false })
     }
 
-    /// Returns `timeline_id` or else the last timeline that lost `name`, and whether a reset replaced it.
+    /// Returns `timeline_id` or else the last timeline that lost `name`, with its branch.
     fn find_restorable_timeline(
         &self,
         name: &str,
         timeline_id: Option<TimelineId>,
-    ) -> Option<(TimelineId, bool)> {
-        let name = ArcStr::from(name);
-        let timeline_id = timeline_id.or_else(|| {
-            let last_key = (name.clone(), Timestamp(u64::MAX), TimelineId(u64::MAX));
-            self.deletion_order.get_prev(&last_key).map(|&(_, _, timeline_id)| timeline_id)
-        })?;
-        (self.restorable_branches.contains(&(name, timeline_id)))
-            .then(|| (timeline_id, self.get_named_timeline(timeline_id).1.state.is_replaced()))
+    ) -> Option<(TimelineId, Branch)> {
+        let timeline_id = timeline_id.or_else(|| self.restorable_index.find_last_deleted(name))?;
+        let branch = self.find_timeline(timeline_id)?.branch.clone()?;
+        (branch.name == name && !branch.state.is_live()).then_some((timeline_id, branch))
     }
 
     /// Frees the branch's name, and keeps the branch restorable until `until`.
@@ -339,6 +334,7 @@ impl Tenant {
                 timeline_id,
                 BranchState::Restorable { was_replaced, deleted_at: context.now, until },
             );
+            self.pack_timeline(timeline_id, context.rules_version);
         } else {
             self.purge_branch(timeline_id, context);
         }
@@ -351,12 +347,12 @@ impl Tenant {
         new_name: Option<String>,
         state: BranchState,
         name_rule: NameRule,
-        context: &ApplyContext,
+        context: &mut ApplyContext,
     ) -> Result<RecordOutcome> {
         require_tenant_scope(principal)?;
         let new_name = new_name.as_deref().unwrap_or(name);
         validate_branch_name(new_name)?;
-        let (timeline_id, was_replaced) =
+        let (timeline_id, _) =
             self.find_restorable_timeline(name, timeline_id).ok_or_else(|| {
                 error!(BranchNotFound, "no deleted or replaced branch {name:?} can be restored")
             })?;
@@ -367,13 +363,15 @@ impl Tenant {
         );
         self.check_nesting(principal, new_name, name_rule)?;
 
+        self.unpack_timeline(timeline_id);
+        let timeline_id = self.complete_recovery(timeline_id, context);
         let lsn = self.allocate_lsn();
         if context.rules_version >= RulesVersion::V2 {
             let commits = self.get_timeline_mut(timeline_id).get_commits_mut();
             (commits.undelete_lsn, commits.owner) = (Some(lsn), None);
         }
         let mut branch = self.detach_branch(timeline_id);
-        let BranchState::Restorable { deleted_at, .. } = branch.state else {
+        let BranchState::Restorable { was_replaced, deleted_at, .. } = branch.state else {
             unreachable!("timeline_id={timeline_id} is restorable")
         };
         (branch.name, branch.state) = (new_name.into(), state);
@@ -397,7 +395,8 @@ impl Tenant {
         created: bool,
         context: &ApplyContext,
     ) -> RecordOutcome {
-        let mut branch = Box::new(self.describe_branch(timeline_id));
+        let (timeline, branch) = self.get_named_timeline(timeline_id);
+        let mut branch = Box::new(self.describe_branch(timeline, branch));
         branch.ttl_origin.take_if(|_| !context.rules_version.keeps_permanent_branches());
         RecordOutcome::Branch { branch, created }
     }

@@ -30,7 +30,7 @@ pub struct Catalog {
     /// The evidence on which storage nodes delete a tenant's segments.
     purged_tenants: OrdSet<TenantId>,
     /// Each tenant's earliest deadline.
-    deadlines: OrdSet<(Timestamp, TenantId)>,
+    pub(crate) deadlines: OrdSet<(Timestamp, TenantId)>,
     /// The tenants that are near their storage quota.
     tenants_to_measure: OrdSet<TenantId>,
     /// Purged tenants, whose memory is freed in slices. No command reads them.

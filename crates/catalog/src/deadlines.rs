@@ -11,7 +11,7 @@ use crate::{
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Deadline {
-    /// A TTL or the period for restoring the branch ends.
+    /// A TTL or the period for restoring the branch ends. The `RestorableIndex` has those of the second kind.
     PurgeBranch(TimelineId),
     /// Continues to remove a long chain of ancestors.
     RemoveTimeline(TimelineId),
@@ -25,15 +25,23 @@ pub(crate) enum Deadline {
     ReleasePin(PinId),
     /// See `outages.rs`.
     ProbeLog,
+    EvictNameReleases,
 }
 
 impl Tenant {
     pub(crate) fn get_next_deadline(&self) -> Option<Timestamp> {
-        self.deadlines.get_min().map(|&(time, _)| time)
+        self.find_next_deadline().map(|(time, _)| time)
+    }
+
+    fn find_next_deadline(&self) -> Option<(Timestamp, Deadline)> {
+        let expiry = self.restorable_index.get_next_expiry();
+        let expiry = expiry.map(|(time, timeline_id)| (time, Deadline::PurgeBranch(timeline_id)));
+        expiry.into_iter().chain(self.deadlines.get_min().copied()).min()
     }
 
     pub(crate) fn apply_next_deadline(&mut self, context: &mut ApplyContext) {
-        let (time, deadline) = self.deadlines.remove_min().expect("the tenant has a deadline");
+        let (time, deadline) = self.find_next_deadline().expect("the tenant has a deadline");
+        self.deadlines.remove(&(time, deadline));
         if let Deadline::ProbeLog
         | Deadline::AdvanceRetention
         | Deadline::ReleaseLease(_)
@@ -43,13 +51,15 @@ impl Tenant {
         }
         match deadline {
             Deadline::ProbeLog => {}
+            Deadline::EvictNameReleases => self.expire_archived_releases(context.now),
             Deadline::PurgeBranch(timeline_id) => self.expire_branch(timeline_id, context),
             Deadline::RemoveTimeline(timeline_id) => {
                 self.remove_unread_timelines(timeline_id, context);
             }
             Deadline::PurgeReplacedTimelines(timeline_id) => {
-                let timeline = self.timelines.get(&timeline_id);
-                if let Some(branch) = timeline.and_then(|timeline| timeline.branch.as_ref())
+                let timeline = self.find_timeline(timeline_id);
+                if let Some(branch) =
+                    timeline.as_ref().and_then(|timeline| timeline.branch.as_ref())
                     && !branch.state.is_live()
                 {
                     self.purge_replaced_timelines(branch.name.clone(), branch.id, context);

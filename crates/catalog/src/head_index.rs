@@ -11,7 +11,7 @@ use pagefork_protocol::tenant::TimelineAttributes;
 use pagefork_types::{Lsn, TimelineId, codec};
 use serde::{Deserialize, Serialize};
 
-const MAX_BLOCK_ENTRY_COUNT: usize = 128;
+pub(crate) const MAX_BLOCK_ENTRY_COUNT: usize = 128;
 const COLUMN_COUNT: usize = 4;
 /// The memory of a block's allocation header and index entry.
 const BLOCK_OVERHEAD_BYTES: u64 = 96;

@@ -2,7 +2,6 @@
 
 use std::ops::Bound;
 
-use arcstr::ArcStr;
 use pagefork_protocol::{
     lookup::{OpenSnapshot, SegmentInfo, SnapshotInfo},
     retention::TimelineLink,
@@ -28,7 +27,7 @@ impl Tenant {
     }
 
     pub fn is_timeline_purged(&self, timeline_id: TimelineId) -> bool {
-        self.timelines.get(&timeline_id).is_none_or(|timeline| timeline.branch.is_none())
+        self.find_timeline(timeline_id).is_none_or(|timeline| timeline.branch.is_none())
     }
 
     pub fn open_snapshot(&self, request: &OpenSnapshot, now: Timestamp) -> Result<SnapshotInfo> {
@@ -59,8 +58,11 @@ impl Tenant {
 
     pub fn describe_tenant(&self, principal: Principal) -> Result<(TenantInfo, Vec<SegmentInfo>)> {
         require_tenant_scope(principal)?;
-        let info =
-            TenantInfo { token_generation: self.get_issuing_generation(), ..self.get_info() };
+        let info = TenantInfo {
+            token_generation: self.get_issuing_generation(),
+            restorable_branch_count: self.restorable_index.get_entry_count(),
+            ..self.get_info()
+        };
         Ok((info, self.list_segments_changed_after(Lsn::ZERO)))
     }
 
@@ -70,9 +72,9 @@ impl Tenant {
     }
 
     fn describe_branch_to(&self, principal: Principal, timeline_id: TimelineId) -> BranchInfo {
-        let (_, branch) = self.get_named_timeline(timeline_id);
+        let (timeline, branch) = self.get_named_timeline(timeline_id);
         let is_deletion_denied = !has_permission(principal, branch, Permission::Delete);
-        let mut info = BranchInfo { is_deletion_denied, ..self.describe_branch(timeline_id) };
+        let mut info = BranchInfo { is_deletion_denied, ..self.describe_branch(timeline, branch) };
         self.complete_branch_info(&mut info);
         info
     }
@@ -111,25 +113,23 @@ impl Tenant {
         limit: u32,
     ) -> Result<Vec<DeletedBranchInfo>> {
         require_tenant_scope(principal)?;
-        let start = after.map_or(Bound::Unbounded, |(name, timeline_id)| {
-            Bound::Excluded((ArcStr::from(name), timeline_id))
+        let (start_name, last_id) = after.unwrap_or_default();
+        let entries = self
+            .restorable_index
+            .list_entries(&start_name, TimelineId(last_id.0.saturating_add(1)));
+        let branches = entries.filter_map(|entry| {
+            let timeline = self.find_timeline(entry.timeline_id)?;
+            let branch = timeline.branch.as_ref()?;
+            let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state else {
+                return None;
+            };
+            Some(DeletedBranchInfo {
+                branch: self.describe_branch(&timeline, branch),
+                was_replaced,
+                deleted_at,
+                restorable_until: until.min(self.find_successor_expiry(branch).unwrap_or(until)),
+            })
         });
-        let branches = self.restorable_branches.range((start, Bound::Unbounded)).filter_map(
-            |&(_, timeline_id)| {
-                let (_, branch) = self.get_named_timeline(timeline_id);
-                let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state
-                else {
-                    return None;
-                };
-                Some(DeletedBranchInfo {
-                    branch: self.describe_branch(timeline_id),
-                    was_replaced,
-                    deleted_at,
-                    restorable_until: until
-                        .min(self.find_successor_expiry(branch).unwrap_or(until)),
-                })
-            },
-        );
         Ok(branches.take(limit.min(MAX_LIST_LENGTH) as usize).collect())
     }
 
@@ -138,8 +138,12 @@ impl Tenant {
         let timelines = (self.pins.values().map(|pin| &pin.timelines))
             .find(|timelines| timelines.contains_key(&timeline_id))
             .unwrap_or(&self.timelines);
-        let links: Vec<_> =
-            list_ancestors(timelines, timeline_id).map(|timeline| timeline.link).collect();
+        let first_timeline =
+            timelines.get(&timeline_id).cloned().or_else(|| self.find_timeline(timeline_id));
+        let mut links = Vec::from_iter(first_timeline.map(|timeline| timeline.link));
+        if let Some(parent_id) = links.first().and_then(|link| link.parent_id) {
+            links.extend(list_ancestors(timelines, parent_id).map(|timeline| timeline.link));
+        }
         ensure!(
             !links.is_empty(),
             PositionNotRetained,

@@ -8,7 +8,13 @@ use pagefork_protocol::tenant::Position;
 use pagefork_types::{Lsn, TimelineId, Timestamp, mix_bits};
 use serde::{Deserialize, Serialize};
 
-use crate::{RulesVersion, Tenant, tenant::ApplyContext, timelines::Timeline};
+use crate::{
+    RulesVersion, Tenant,
+    deadlines::Deadline,
+    release_archive::{ArchiveLimits, ReleaseArchive},
+    tenant::ApplyContext,
+    timelines::Timeline,
+};
 
 const MAX_RELEASE_COUNT: usize = 1024;
 /// Further ranges before a timeline's next commit extend the last one, and refuse the times in between.
@@ -17,9 +23,9 @@ const MAX_EVICTED_NAME_COUNT: usize = 4096;
 
 /// The tenant's last LSN and the time at which a timeline lost a name.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-struct NameRelease {
-    lsn: Lsn,
-    time: Timestamp,
+pub(crate) struct NameRelease {
+    pub lsn: Lsn,
+    pub time: Timestamp,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -38,6 +44,33 @@ pub(crate) struct NameHistory {
     /// An upper bound for the releases of every name that the catalog can still generate.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<3, _, _>")]
     last_generatable_release: NameRelease,
+    /// The releases that exceeded `MAX_RELEASE_COUNT` within the retention period.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    archive: ReleaseArchive,
+    /// An upper bound for those that `archive` omits: of a generated name, by the timeline that it was generated for.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    last_generated_release: NameRelease,
+}
+
+impl NameHistory {
+    fn add_evicted_hash(&mut self, hash: u64, release: NameRelease) {
+        self.last_evicted_release = self.last_evicted_release.max(release);
+        self.evicted_hashes.insert(hash);
+        if self.evicted_hashes.len() > MAX_EVICTED_NAME_COUNT {
+            self.clear_evicted_hashes();
+        }
+    }
+
+    fn clear_evicted_hashes(&mut self) {
+        self.evicted_hashes.clear();
+        self.last_overflow_release = self.last_evicted_release;
+    }
+}
+
+impl RulesVersion {
+    fn archives_name_releases(self) -> bool {
+        self >= Self::V5
+    }
 }
 
 /// The positions after `head_lsn` and from `start_time` on, up to `end`. The timeline has no commit in it.
@@ -97,23 +130,92 @@ impl Tenant {
         }
         history.release_order.insert((release, hash));
         self.evict_name_releases(context.now);
+        if self.name_history.releases.len() > MAX_RELEASE_COUNT {
+            self.evict_oldest_release(context);
+        }
     }
 
-    /// Evicts the releases that have left the retention period, and the oldest above the maximum count.
+    fn get_archive_limits(&self) -> ArchiveLimits {
+        ArchiveLimits {
+            retention_period: self.get_retention_period(),
+            release_count: self.get_packed_timeline_limit(),
+        }
+    }
+
+    fn evict_oldest_release(&mut self, context: &ApplyContext) {
+        let (limits, history) = (self.get_archive_limits(), &mut self.name_history);
+        let (_, hash) = history.release_order.remove_min().expect("a release exists");
+        let (release, timeline_id) = history.releases.remove(&hash).expect("the release exists");
+        if !context.rules_version.archives_name_releases() {
+            history.add_evicted_hash(hash, release);
+        } else if hash == hash_name(&format!("branch-{timeline_id}")) {
+            history.last_generated_release = release;
+        } else {
+            let was_empty = history.archive.get_next_expiry(limits.retention_period).is_none();
+            history.archive.add_release(hash, release, timeline_id, limits);
+            if was_empty {
+                self.expire_archived_releases(context.now);
+            }
+        }
+    }
+
+    /// Applies `Deadline::EvictNameReleases`, and schedules the next one.
+    pub(crate) fn expire_archived_releases(&mut self, now: Timestamp) {
+        self.evict_name_releases(now);
+        let time = self.name_history.archive.get_next_expiry(self.get_retention_period());
+        self.deadlines.extend(time.map(|time| (time, Deadline::EvictNameReleases)));
+    }
+
+    /// Evicts the releases that have left the retention period, or exceed the archive's capacity.
     pub(crate) fn evict_name_releases(&mut self, now: Timestamp) {
-        let (retention_period, history) = (self.get_retention_period(), &mut self.name_history);
+        let (limits, history) = (self.get_archive_limits(), &mut self.name_history);
+        while let Some(generation) = history.archive.evict_generation(now, limits) {
+            let mut hashes = generation.list_hashes();
+            for hash in hashes.by_ref().take(MAX_EVICTED_NAME_COUNT) {
+                history.add_evicted_hash(hash, generation.last_release);
+            }
+            if hashes.next().is_some() {
+                history.clear_evicted_hashes();
+            }
+        }
         while let Some(&(release, hash)) = history.release_order.get_min()
-            && (release.time + retention_period < now || history.releases.len() > MAX_RELEASE_COUNT)
+            && release.time + limits.retention_period < now
         {
             history.release_order.remove_min();
             history.releases.remove(&hash);
-            history.last_evicted_release = release;
-            history.evicted_hashes.insert(hash);
-            if history.evicted_hashes.len() > MAX_EVICTED_NAME_COUNT {
-                history.evicted_hashes.clear();
-                history.last_overflow_release = release;
-            }
+            history.add_evicted_hash(hash, release);
         }
+    }
+
+    /// Returns an upper bound for the last release of the branch's name by another timeline, or `None` if
+    /// `timeline` was the last to release it.
+    fn find_last_release(
+        &self,
+        timeline: &Timeline,
+        name: &str,
+        record_lsn: Lsn,
+        rules_version: RulesVersion,
+    ) -> Option<NameRelease> {
+        let (history, hash, timeline_id) = (&self.name_history, hash_name(name), timeline.link.id);
+        if let Some(&(release, previous_timeline_id)) = history.releases.get(&hash) {
+            return (previous_timeline_id != timeline_id).then_some(release);
+        }
+        let generation_lsn = parse_generation_lsn(name);
+        let evicted_release = if history.evicted_hashes.contains(&hash) {
+            history.last_evicted_release
+        } else if rules_version >= RulesVersion::V3 && generation_lsn == Some(record_lsn) {
+            history.last_overflow_release.min(history.last_generatable_release)
+        } else {
+            history.last_overflow_release
+        };
+        let archived_release = (history.archive.find_release(hash, timeline.get_head_lsn()))
+            .and_then(|(release, previous_timeline_id)| {
+                (previous_timeline_id != timeline_id).then_some(release)
+            });
+        let generated_release = generation_lsn
+            .filter(|&lsn| lsn.0 != timeline_id.0 && lsn <= history.last_generated_release.lsn)
+            .map(|_| history.last_generated_release);
+        Some(evicted_release).max(archived_release).max(generated_release)
     }
 
     /// Follows the fork, reset or undelete at `record_lsn` of a timeline without a name since `start_time`.
@@ -125,17 +227,10 @@ impl Tenant {
         rules_version: RulesVersion,
     ) {
         let (timeline, branch) = self.get_named_timeline(timeline_id);
-        let (history, hash) = (&self.name_history, hash_name(&branch.name));
-        let mut end = match history.releases.get(&hash) {
-            Some(&(_, previous_timeline_id)) if previous_timeline_id == timeline_id => return,
-            Some(&(release, _)) => release,
-            None if history.evicted_hashes.contains(&hash) => history.last_evicted_release,
-            None if rules_version >= RulesVersion::V3
-                && parse_generation_lsn(&branch.name) == Some(record_lsn) =>
-            {
-                history.last_overflow_release.min(history.last_generatable_release)
-            }
-            None => history.last_overflow_release,
+        let Some(mut end) =
+            self.find_last_release(timeline, &branch.name, record_lsn, rules_version)
+        else {
+            return;
         };
         end.lsn = end.lsn.min(Lsn(record_lsn.0 - 1));
         let (head_lsn, retained_from) = (timeline.get_head_lsn(), timeline.get_retained_from());

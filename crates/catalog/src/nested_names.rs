@@ -5,7 +5,6 @@
 
 use std::ops::Bound;
 
-use arcstr::ArcStr;
 use pagefork_protocol::{
     record::Record,
     tenant::{Engine, Principal},
@@ -41,15 +40,16 @@ impl Tenant {
     fn list_prefixed_names(
         &self,
         prefix: &str,
-    ) -> (impl Iterator<Item = &str>, impl Iterator<Item = &str>) {
+    ) -> (impl Iterator<Item = &str>, impl Iterator<Item = String>) {
         let has_prefix = move |name: &&str| name.starts_with(prefix);
         let live_entries =
             self.live_branches.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
-        let deleted_entries =
-            self.restorable_branches.range((ArcStr::from(prefix), TimelineId(0))..);
+        let deleted_entries = self.restorable_index.list_entries(prefix, TimelineId(0));
         (
             live_entries.map(|(name, _)| name.as_str()).take_while(has_prefix),
-            deleted_entries.map(|(name, _)| name.as_str()).take_while(has_prefix),
+            deleted_entries
+                .map(|entry| entry.name)
+                .take_while(move |name| name.starts_with(prefix)),
         )
     }
 
@@ -58,7 +58,10 @@ impl Tenant {
         let prefix = [name, "/"].concat();
         let (live_names, deleted_names) = self.list_prefixed_names(&prefix);
         self.engine == Engine::Sqlite
-            && live_names.chain(deleted_names).any(|other| !other[prefix.len()..].contains('/'))
+            && live_names
+                .map(str::to_owned)
+                .chain(deleted_names)
+                .any(|other| !other[prefix.len()..].contains('/'))
     }
 
     /// Fails if a URL of one branch could reach another once a branch is called `name`. The URL of a
@@ -83,10 +86,11 @@ impl Tenant {
             |other: &&str| self.find_branch(principal, other, Permission::Describe).is_ok();
         let obstacle = if let Some(other) = live_name.filter(is_visible) {
             format!("branch {other:?} exists")
-        } else if let Some(other) = deleted_name.filter(|_| require_tenant_scope(principal).is_ok())
+        } else if let Some(other) =
+            deleted_name.as_ref().filter(|_| require_tenant_scope(principal).is_ok())
         {
             format!("the deleted branch {other:?} is not purged")
-        } else if live_name.or(deleted_name).is_some() {
+        } else if live_name.or(deleted_name.as_deref()).is_some() {
             "a conflicting name is in use".to_owned()
         } else {
             return Ok(());

@@ -18,8 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{RulesVersion, Tenant, access::Permission, timelines::BranchState};
 
-/// A tenant may have this many timelines without a live branch, or `max_branches` if that is more.
+/// A tenant may have this many unpacked timelines without a live branch, or `max_branches` if that is more.
 const MIN_RETIRED_TIMELINE_LIMIT: u64 = 100_000;
+/// It may have this many times more packed ones, which take less than a tenth of the memory.
+const PACKED_TIMELINE_LIMIT_FACTOR: u64 = 6;
 const MAX_REVOKED_TOKEN_COUNT: usize = 1_000_000;
 /// Beyond its storage quota, a tenant can write this much plus twice its storage to delete data.
 const MIN_STORAGE_RESERVE_BYTES: u64 = 64 << 20;
@@ -44,6 +46,10 @@ pub(crate) struct StorageAccount {
 }
 
 impl StorageAccount {
+    pub fn get_existing_bytes(&self) -> u64 {
+        self.existing_bytes
+    }
+
     /// Accounts for a removed timeline or an aborted stage. Any growth of `collected_bytes` since
     /// `initial_collected_bytes` may have been its history, which must not be subtracted twice.
     pub fn release_bytes(
@@ -205,6 +211,20 @@ impl Tenant {
         }
     }
 
+    pub(crate) fn get_packed_timeline_limit(&self) -> u64 {
+        self.settings
+            .quota
+            .max_branches
+            .max(MIN_RETIRED_TIMELINE_LIMIT)
+            .saturating_mul(PACKED_TIMELINE_LIMIT_FACTOR)
+    }
+
+    /// Such a fork leaves no restorable timeline.
+    fn is_throwaway_fork(&self, record: &Record) -> bool {
+        let (Record::Fork(fork) | Record::ReplaceBranch(fork)) = record else { return false };
+        fork.ttl_seconds.or(self.settings.default_ttl_seconds).is_some()
+    }
+
     /// Fails if `record` would add a live branch, a timeline or a revocation beyond its limit.
     pub(crate) fn check_catalog_limits(
         &self,
@@ -249,6 +269,15 @@ impl Tenant {
             QuotaExceeded,
             "the tenant keeps {retired_count} deleted or replaced branches, the most that its quota \
              max_branches={max_branches} allows; give throwaway branches a TTL, or purge them"
+        );
+        let packed_count = self.packed_timelines.get_timeline_count();
+        ensure!(
+            !adds_timeline
+                || packed_count < self.get_packed_timeline_limit()
+                || self.is_throwaway_fork(record),
+            QuotaExceeded,
+            "the tenant keeps {packed_count} restorable branches, the most that its quota \
+             max_branches={max_branches} allows; fork with a TTL, or run `pagefork branch purge`"
         );
         Ok(())
     }

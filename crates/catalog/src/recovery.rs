@@ -2,10 +2,11 @@
 //!
 //! Storage nodes and caches may hold what those entries wrote. To keep it invisible, no LSN of theirs
 //! is used again, and no timeline that they could have written is read past its surviving head.
+//! Each branch therefore moves to a new timeline. A packed timeline, which nobody reads, moves at its undelete.
 
 use std::collections::BTreeSet;
 
-use pagefork_types::{Lsn, Timestamp};
+use pagefork_types::{Lsn, TimelineId, Timestamp};
 
 use crate::{
     RulesVersion, Tenant,
@@ -32,6 +33,10 @@ impl Tenant {
                 self.deadlines.remove(&(until, Deadline::PurgeTenant));
             }
         }
+        if context.rules_version.packs_restorable_timelines() {
+            self.last_surviving_lsn = surviving_lsn;
+            self.unpack_timelines_after(common_lsn);
+        }
         let dropped_lsns = self.list_dropped_lsns(common_lsn);
         let tail = self.replay_tail(common_lsn, surviving_lsn, context);
         self.unconfirmed_staged_commits.clear();
@@ -46,6 +51,11 @@ impl Tenant {
             .filter(|branch| branch.state.is_purged_on_removal(context.rules_version))
             .map(|branch| branch.id)
             .collect();
+        for (branch_id, timeline_id) in self.replaced_timelines.clone() {
+            if throwaway_ids.contains(&branch_id) {
+                self.unpack_timeline(timeline_id);
+            }
+        }
         for (&timeline_id, timeline) in &self.timelines.clone() {
             let Some(branch) = &timeline.branch else { continue };
             // A lost entry may have deleted a throwaway branch, whose pages are collected at once,
@@ -64,14 +74,54 @@ impl Tenant {
                     .find_attributes(timeline_id, timeline.get_head_lsn())
                     .unwrap_or(timeline.get_head_attributes()),
             };
-            let new_timeline_id = self.create_timeline(head, context);
-            self.purge_branch(timeline_id, context);
-            self.attach_branch(new_timeline_id, branch.clone());
+            self.move_branch(timeline_id, head, context);
         }
         for timeline_id in tail.list_copy_ids() {
             self.remove_unread_timelines(timeline_id, context);
         }
         dropped_lsns
+    }
+
+    /// Unpacks the timelines that were created or written after `lsn`.
+    fn unpack_timelines_after(&mut self, lsn: Lsn) {
+        let timeline_ids: Vec<_> = (self.list_timelines(TimelineId(0)))
+            .filter(|timeline| timeline.get_head_lsn() > lsn || timeline.link.id.0 > lsn.0)
+            .map(|timeline| timeline.link.id)
+            .collect();
+        timeline_ids.into_iter().for_each(|timeline_id| self.unpack_timeline(timeline_id));
+    }
+
+    /// Gives the timeline's branch to a new timeline that starts at `head`, and returns that.
+    fn move_branch(
+        &mut self,
+        timeline_id: TimelineId,
+        head: ForkPoint,
+        context: &mut ApplyContext,
+    ) -> TimelineId {
+        let branch = self.get_named_timeline(timeline_id).1.clone();
+        let new_timeline_id = self.create_timeline(head, context);
+        self.purge_branch(timeline_id, context);
+        self.attach_branch(new_timeline_id, branch);
+        new_timeline_id
+    }
+
+    /// Returns the timeline that an undelete of `timeline_id` restores. It is a new one if a forced recovery
+    /// left `timeline_id` packed, because lost entries may have undeleted and written it.
+    pub(crate) fn complete_recovery(
+        &mut self,
+        timeline_id: TimelineId,
+        context: &mut ApplyContext,
+    ) -> TimelineId {
+        if timeline_id.0 > self.last_surviving_lsn.0 {
+            return timeline_id;
+        }
+        let timeline = &self.timelines[&timeline_id];
+        let head = ForkPoint {
+            timeline_id: Some(timeline_id),
+            lsn: timeline.get_head_lsn(),
+            attributes: timeline.get_head_attributes(),
+        };
+        self.move_branch(timeline_id, head, context)
     }
 
     /// Returns the `directory_version` of a deletion that a lost entry may have undone.

@@ -38,11 +38,15 @@ impl Tenant {
 
     /// Purges a restorable timeline, or deletes a branch whose TTL has ended.
     pub(crate) fn expire_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
-        if self.settings.is_restoring && context.rules_version >= RulesVersion::V4 {
+        self.unpack_timeline(timeline_id);
+        let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
+        if state.is_live()
+            && self.settings.is_restoring
+            && context.rules_version >= RulesVersion::V4
+        {
             // The restore's last step starts the TTL again.
             return;
         }
-        let Branch { id, name, state, .. } = self.get_named_timeline(timeline_id).1.clone();
         if state.is_live() && !state.is_purged_on_removal(context.rules_version) {
             let until = context.now + self.get_retention_period();
             return self.retire_branch(timeline_id, false, until, context);

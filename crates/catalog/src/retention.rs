@@ -88,8 +88,7 @@ impl RetentionState {
                 .map(|(&(_, lsn), &head)| (lsn, head))
                 .chain(previous_index.list_entries(id, Lsn::MAX))
                 .collect();
-            self.commit_timelines.extend(entries.first().map(|&(lsn, _)| (lsn, id)));
-            self.head_index.insert_blocks(id, &entries);
+            self.insert_history(id, &entries);
         }
     }
 
@@ -106,6 +105,17 @@ impl RetentionState {
             self.head_index.remove_entries(timeline_id, Lsn::MAX);
             self.commit_timelines.remove(&lsn);
         }
+    }
+
+    /// The timeline must have no history.
+    pub fn insert_history(&mut self, timeline_id: TimelineId, entries: &[HeadEntry]) {
+        self.commit_timelines.extend(entries.first().map(|&(lsn, _)| (lsn, timeline_id)));
+        self.head_index.insert_blocks(timeline_id, entries);
+    }
+
+    /// Returns the timeline of each export's lease.
+    pub fn list_exported_timelines(&self) -> impl Iterator<Item = TimelineId> {
+        self.leases.values().filter(|lease| lease.is_export).map(|lease| lease.timeline_id)
     }
 
     pub fn get_cutoff_lsn(&self) -> Lsn {
@@ -329,8 +339,7 @@ impl Tenant {
             .get(&lease_id)
             .is_some_and(|lease| (lease.timeline_id, lease.lsn) == (timeline_id, lsn));
         let timeline = self
-            .timelines
-            .get(&timeline_id)
+            .find_timeline(timeline_id)
             .filter(|timeline| is_export || timeline.branch.is_some());
         ensure!(
             lsn <= self.last_lsn
@@ -339,6 +348,7 @@ impl Tenant {
             "lsn={lsn} of timeline_id={timeline_id} is not retained"
         );
         if is_export {
+            self.unpack_timeline(timeline_id);
             self.get_timeline_mut(timeline_id).child_count += 1;
         }
         self.release_lease(lease_id, now);
@@ -378,7 +388,7 @@ impl Tenant {
 
     /// Takes time proportional to the number of timelines.
     pub fn create_retention_snapshot(&self) -> RetentionSnapshot {
-        let timelines = self.timelines.values().map(|timeline| RetainedTimeline {
+        let timelines = self.list_timelines(TimelineId(0)).map(|timeline| RetainedTimeline {
             link: timeline.link,
             retained_from: timeline.branch.as_ref().map(|_| timeline.get_retained_from()),
         });
@@ -386,8 +396,7 @@ impl Tenant {
             .filter(|lease| {
                 lease.is_export
                     || self
-                        .timelines
-                        .get(&lease.timeline_id)
+                        .find_timeline(lease.timeline_id)
                         .is_some_and(|timeline| timeline.branch.is_some())
             })
             .map(|lease| (lease.timeline_id, lease.lsn))
@@ -399,6 +408,7 @@ impl Tenant {
             leases: leases.collect(),
         };
         self.add_pinned_positions(&mut snapshot);
+        snapshot.timelines.dedup_by_key(|timeline| timeline.link.id);
         snapshot
     }
 }

@@ -22,9 +22,11 @@ use crate::{
     idempotency::{IDEMPOTENCY_WINDOW, compute_key},
     name_history::NameHistory,
     nested_names::NameRule,
+    packed_timelines::PackedTimelines,
     pins::Pin,
     quotas::StorageAccount,
     recovery_stages::StagedCommit,
+    restorable_index::RestorableIndex,
     retention::RetentionState,
     segments::Segments,
     stages::Stage,
@@ -57,11 +59,13 @@ pub struct Tenant {
     /// Orders the controller's deletions and restores.
     pub(crate) directory_version: u64,
 
+    /// Lacks `packed_timelines`. `find_timeline` and `list_timelines` cover both.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) timelines: OrdMap<TimelineId, Arc<Timeline>>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) live_branches: OrdMap<ArcStr, TimelineId>,
-    pub(crate) restorable_branches: OrdSet<(ArcStr, TimelineId)>,
+    /// Empty, except in a snapshot from before format version 5. See `restorable_index`.
+    pub(crate) legacy_restorable_branches: OrdSet<(ArcStr, TimelineId)>,
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_map")]
     pub(crate) stages: OrdMap<StageId, Stage>,
     pub(crate) segments: Segments,
@@ -83,9 +87,9 @@ pub struct Tenant {
     /// Distinguishes a repeated `CreateTenant` from one that reuses the ID.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) creation_nonce: Option<u64>,
-    /// `restorable_branches`, with each name's timelines in the order in which they lost it.
+    /// Like `legacy_restorable_branches`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
-    pub(crate) deletion_order: OrdSet<(ArcStr, Timestamp, TimelineId)>,
+    pub(crate) legacy_deletion_order: OrdSet<(ArcStr, Timestamp, TimelineId)>,
     /// Whether it is certain that no forced recovery has lost a rotation since `token_generation` began.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<2, _, _>")]
     pub(crate) is_token_generation_latest: bool,
@@ -102,6 +106,13 @@ pub struct Tenant {
     /// The staged commits after `confirmed_lsn`, in order. Empty before `RulesVersion::V4`.
     #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<4, _, _>")]
     pub(crate) unconfirmed_staged_commits: Vec<StagedCommit>,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    pub(crate) restorable_index: RestorableIndex,
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    pub(crate) packed_timelines: PackedTimelines,
+    /// The last LSN before the latest forced recovery, or zero. See `recovery.rs`.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    pub(crate) last_surviving_lsn: Lsn,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -157,7 +168,10 @@ impl Tenant {
             directory_version: 0,
             timelines: OrdMap::new(),
             live_branches: OrdMap::new(),
-            restorable_branches: OrdSet::new(),
+            legacy_restorable_branches: OrdSet::new(),
+            restorable_index: RestorableIndex::default(),
+            packed_timelines: PackedTimelines::default(),
+            last_surviving_lsn: Lsn::ZERO,
             stages: OrdMap::new(),
             segments: Segments::default(),
             retention: RetentionState::new(context.rules_version),
@@ -173,7 +187,7 @@ impl Tenant {
             replaced_timelines: OrdSet::new(),
             creation_nonce: None,
             name_history: NameHistory::default(),
-            deletion_order: OrdSet::new(),
+            legacy_deletion_order: OrdSet::new(),
             is_token_generation_latest: context.rules_version >= RulesVersion::V2,
         };
         tenant.time_index.add_entry(context.now, Lsn::ZERO);
@@ -195,6 +209,7 @@ impl Tenant {
             usage: self.usage.clone(),
             storage_bytes: self.get_storage_bytes(),
             connection_count: 0,
+            restorable_branch_count: 0,
         }
     }
 
@@ -291,6 +306,9 @@ impl Tenant {
             }
             Record::PurgeBranch { name, timeline_id } => {
                 self.purge_by_name(principal, &name, timeline_id, context)
+            }
+            Record::PurgeDeletedBranches(purge) => {
+                self.purge_deleted_branches(principal, purge, context)
             }
             Record::RestoreBranch { name, timeline_id, new_name } => {
                 let is_main = new_name.as_ref().unwrap_or(&name) == MAIN_BRANCH;

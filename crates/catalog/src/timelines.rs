@@ -37,7 +37,7 @@ pub(crate) struct Timeline {
     /// Includes the leases of exports.
     pub child_count: u32,
     /// `None` until the first commit, undelete or ambiguous range, which keeps an idle branch small.
-    commits: Option<Box<CommitState>>,
+    pub commits: Option<Box<CommitState>>,
     /// `None` once only descendants read the timeline.
     pub branch: Option<Branch>,
 }
@@ -185,29 +185,11 @@ pub(crate) fn list_ancestors(
 }
 
 impl Tenant {
-    /// Returns whether the timeline has not been removed.
-    pub(crate) fn has_timeline(&self, timeline_id: TimelineId) -> bool {
-        self.find_timeline(timeline_id).is_some()
-    }
-
-    /// Finds any timeline that has not been removed.
-    pub(crate) fn find_timeline(&self, timeline_id: TimelineId) -> Option<Arc<Timeline>> {
-        self.list_timelines(timeline_id).next().filter(|timeline| timeline.link.id == timeline_id)
-    }
-
-    /// Iterates over all timelines from `start_id` on, in the order of their IDs.
-    pub(crate) fn list_timelines(
-        &self,
-        start_id: TimelineId,
-    ) -> impl Iterator<Item = Arc<Timeline>> {
-        self.timelines.range(start_id..).map(|(_, timeline)| timeline.clone())
-    }
-
     pub(crate) fn get_timeline_mut(&mut self, timeline_id: TimelineId) -> &mut Timeline {
         Arc::make_mut(self.timelines.get_mut(&timeline_id).expect("the timeline exists"))
     }
 
-    /// Returns a timeline that is known to have a branch.
+    /// Returns a timeline that is known to have a branch, and not to be packed.
     pub(crate) fn get_named_timeline(&self, timeline_id: TimelineId) -> (&Timeline, &Branch) {
         #[cfg(test)]
         tests::LOOKUP_COUNT.set(tests::LOOKUP_COUNT.get() + 1);
@@ -283,14 +265,13 @@ impl Tenant {
         u64::from(page_count) * u64::from(self.layout.page_size)
     }
 
-    pub(crate) fn describe_branch(&self, timeline_id: TimelineId) -> BranchInfo {
-        let (timeline, branch) = self.get_named_timeline(timeline_id);
+    pub(crate) fn describe_branch(&self, timeline: &Timeline, branch: &Branch) -> BranchInfo {
         BranchInfo {
             tenant_id: self.id,
             id: branch.id,
             name: branch.name.to_string(),
             engine: self.engine,
-            timeline_id,
+            timeline_id: timeline.link.id,
             parent: branch.parent_name.as_deref().map(str::to_owned),
             fork_lsn: timeline.link.fork_lsn,
             head_lsn: timeline.get_head_lsn(),
@@ -342,31 +323,20 @@ impl Tenant {
         let timeline = self.get_timeline_mut(timeline_id);
         timeline.branch = Some(branch);
         let attributes = timeline.get_head_attributes();
-        if let Some(time) = state.get_purge_time() {
-            self.deadlines.insert((time, Deadline::PurgeBranch(timeline_id)));
-        }
         if state.is_live() {
+            self.deadlines.extend(
+                state.get_purge_time().map(|time| (time, Deadline::PurgeBranch(timeline_id))),
+            );
             self.live_branches.insert(name, timeline_id);
             self.usage.branch_count += 1;
             self.usage.logical_bytes += self.get_logical_bytes(attributes);
-        } else {
-            self.restorable_branches.insert((name, timeline_id));
         }
     }
 
-    fn index_restorable_timeline(&mut self, timeline_id: TimelineId, branch: &Branch) {
-        if let BranchState::Restorable { was_replaced, deleted_at, .. } = branch.state {
-            self.deletion_order.insert((branch.name.clone(), deleted_at, timeline_id));
+    pub(crate) fn index_restorable_timeline(&mut self, timeline_id: TimelineId, branch: &Branch) {
+        if let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state {
+            self.restorable_index.insert_entry(&branch.name, timeline_id, deleted_at, until);
             self.replaced_timelines.extend(was_replaced.then_some((branch.id, timeline_id)));
-        }
-    }
-
-    /// Builds the indexes that a snapshot of format version 1 lacks.
-    pub(crate) fn index_restorable_timelines(&mut self) {
-        for (&timeline_id, timeline) in &self.timelines.clone() {
-            if let Some(branch) = &timeline.branch {
-                self.index_restorable_timeline(timeline_id, branch);
-            }
         }
     }
 
@@ -377,14 +347,13 @@ impl Tenant {
             timeline.branch.take().expect("the timeline has a branch"),
             timeline.get_head_attributes(),
         );
-        if let Some(time) = branch.state.get_purge_time() {
-            self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
-        }
-        if let BranchState::Restorable { deleted_at, .. } = branch.state {
-            self.restorable_branches.remove(&(branch.name.clone(), timeline_id));
-            self.deletion_order.remove(&(branch.name.clone(), deleted_at, timeline_id));
+        if let BranchState::Restorable { deleted_at, until, .. } = branch.state {
+            self.restorable_index.remove_entry(&branch.name, timeline_id, deleted_at, until);
             self.replaced_timelines.remove(&(branch.id, timeline_id));
         } else {
+            if let Some(time) = branch.state.get_purge_time() {
+                self.deadlines.remove(&(time, Deadline::PurgeBranch(timeline_id)));
+            }
             self.live_branches.remove(&branch.name);
             self.usage.branch_count -= 1;
             self.usage.logical_bytes -= self.get_logical_bytes(attributes);
@@ -394,6 +363,7 @@ impl Tenant {
 
     /// Removes a branch for good, and every timeline that nothing else reads.
     pub(crate) fn purge_branch(&mut self, timeline_id: TimelineId, context: &mut ApplyContext) {
+        self.unpack_timeline(timeline_id);
         self.record_name_release(timeline_id, context);
         self.detach_branch(timeline_id);
         self.retention.remove_history(timeline_id);
@@ -427,6 +397,7 @@ impl Tenant {
             context.effects.events.push((self.id, lsn, TimelineEvent::Removed(timeline_id)));
             let Some(parent_id) = parent_id else { return };
             self.get_timeline_mut(parent_id).child_count -= 1;
+            self.pack_timeline(parent_id, context.rules_version);
             timeline_id = parent_id;
         }
         self.deadlines.insert((context.now, Deadline::RemoveTimeline(timeline_id)));
@@ -441,10 +412,10 @@ impl Tenant {
             key.and_then(|key| self.idempotent_outcomes.remove(&key));
             let timeline_id = self.timelines.get_min().map(|&(timeline_id, _)| timeline_id);
             timeline_id.and_then(|timeline_id| self.timelines.remove(&timeline_id));
-            self.restorable_branches.remove_min();
             self.replaced_timelines.remove_min();
-            self.deletion_order.remove_min();
-            self.deadlines.remove_min().is_none() && timeline_id.is_none()
+            let has_no_rows = self.restorable_index.free_memory_slice()
+                & self.packed_timelines.free_memory_slice();
+            self.deadlines.remove_min().is_none() && timeline_id.is_none() && has_no_rows
         })
     }
 }

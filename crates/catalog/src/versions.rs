@@ -13,7 +13,7 @@
 use pagefork_types::{Result, codec};
 use serde::{Deserialize, Serialize};
 
-use crate::{Catalog, Effects};
+use crate::{Catalog, Effects, Tenant, deadlines::Deadline, timelines::BranchState};
 
 /// The version of the serialized [`Catalog`].
 pub const FORMAT_VERSION: u32 = 5;
@@ -52,6 +52,9 @@ pub enum RulesVersion {
     V4,
     /// - Only a branch that has had a TTL since its creation is purged by its expiry or deletion.
     /// - An upgrade from V1 or a restore sets only the `parent_id`s that the timeline tree proves.
+    /// - A restorable timeline without children is packed, counts against a separate limit, and keeps its ID in a
+    ///   forced recovery.
+    /// - A tenant archives the name releases of its retention period.
     V5,
 }
 
@@ -64,7 +67,7 @@ impl Catalog {
     /// Decodes a snapshot of this or an earlier [`FORMAT_VERSION`].
     pub fn decode_snapshot(format_version: u32, bytes: &[u8]) -> Result<Self> {
         let mut catalog: Self = codec::decode_version(bytes, format_version)?;
-        if format_version < 2 {
+        if format_version < 5 {
             catalog.modify_all_tenants(&mut Effects::default(), |tenant, _| {
                 tenant.index_restorable_timelines();
             });
@@ -115,6 +118,26 @@ impl Catalog {
         if !self.rules_version.keeps_permanent_branches() && version.keeps_permanent_branches() {
             self.modify_all_tenants(effects, |tenant, _| tenant.identify_throwaway_branches());
         }
+        if !self.rules_version.packs_restorable_timelines() && version.packs_restorable_timelines()
+        {
+            self.modify_all_tenants(effects, |tenant, _| tenant.pack_all_timelines(version));
+        }
         self.rules_version = self.rules_version.max(version);
+    }
+}
+
+impl Tenant {
+    /// Replaces the indexes and deadlines that restorable timelines have before format version 5.
+    fn index_restorable_timelines(&mut self) {
+        self.legacy_restorable_branches.clear();
+        self.legacy_deletion_order.clear();
+        for (&timeline_id, timeline) in &self.timelines.clone() {
+            if let Some(branch) = &timeline.branch
+                && let BranchState::Restorable { until, .. } = branch.state
+            {
+                self.deadlines.remove(&(until, Deadline::PurgeBranch(timeline_id)));
+                self.index_restorable_timeline(timeline_id, branch);
+            }
+        }
     }
 }

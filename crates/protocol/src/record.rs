@@ -230,6 +230,17 @@ pub enum Record {
     AddRefusals(Vec<(Principal, IdempotencyKey)>),
     /// A `SetLease` whose lease outlives a purge of the branch. The timeline stays charged until it ends.
     SetExportLease { lease_id: LeaseId, timeline_id: TimelineId, lsn: Lsn, duration_seconds: u32 },
+    /// Purges a bounded batch of restorable timelines. Outcome: `BranchesPurged`.
+    PurgeDeletedBranches(BulkPurge),
+}
+
+/// Selects restorable timelines.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkPurge {
+    pub name_prefix: String,
+    pub max_deleted_at: Timestamp,
+    /// The lowest name and timeline ID to inspect.
+    pub start: (String, TimelineId),
 }
 
 /// What a client saw of the branches that its record names.
@@ -293,6 +304,7 @@ impl Record {
                 | Self::ResetBranch { .. }
                 | Self::DeleteBranch { .. }
                 | Self::PurgeBranch { .. }
+                | Self::PurgeDeletedBranches(_)
                 | Self::RestoreBranch { .. }
                 | Self::Conditional(_)
                 | Self::StoreOutcome(_)
@@ -386,5 +398,10 @@ pub enum RecordOutcome {
         token_id: TokenId,
         scope: TokenScope,
         expires_at: Option<Timestamp>,
+    },
+    /// `remainder` selects the next batch, without the timelines that lose their name after this record.
+    BranchesPurged {
+        purged_count: u64,
+        remainder: Option<Box<BulkPurge>>,
     },
 }

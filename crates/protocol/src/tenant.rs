@@ -76,6 +76,9 @@ pub struct TenantInfo {
     pub storage_bytes: u64,
     /// Known only in the response to `GetTenant`, and 0 elsewhere.
     pub connection_count: u64,
+    /// Deleted branches, and timelines that resets replaced. Known only where `connection_count` is.
+    #[serde(deserialize_with = "pagefork_types::codec::deserialize_since::<5, _, _>")]
+    pub restorable_branch_count: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

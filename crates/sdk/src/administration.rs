@@ -40,6 +40,16 @@ impl ApiClient {
         self.get_json(&add_query(&format_branch_path(tenant, branch, "/history"), options)).await
     }
 
+    /// Purges one batch of the deleted branches that `request` selects.
+    pub async fn purge_deleted_branches(
+        &self,
+        tenant: &str,
+        request: &PurgeBranchesRequest,
+    ) -> Result<PurgeBranchesResponse> {
+        let path = format_tenant_path(tenant, "/deleted-branches/purge");
+        self.send_json(Method::POST, &path, request).await
+    }
+
     /// Permanently deletes one entry of the list of deleted branches.
     pub async fn purge_timeline(&self, tenant: &str, branch: &str, timeline_id: u64) -> Result<()> {
         let options = DeleteBranchOptions { purge: true, timeline_id: Some(timeline_id) };

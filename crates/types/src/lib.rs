@@ -22,7 +22,7 @@ pub use ids::{
     TimelineId, TokenId, mix_bits,
 };
 pub use layout::{PageNumber, PageRange, TenantLayout, split_by_page};
-pub use names::{MAIN_BRANCH, validate_branch_name, validate_tenant_name};
+pub use names::{MAIN_BRANCH, MAX_BRANCH_NAME_BYTES, validate_branch_name, validate_tenant_name};
 pub use page_batch::{
     PageBatch, PageBatchBuilder, PageEncoding, PageWrite, compute_page_checksum,
     verify_page_checksum,

@@ -6,7 +6,7 @@ use crate::{Result, ensure};
 pub const MAIN_BRANCH: &str = "main";
 
 const MAX_TENANT_NAME_BYTES: usize = 128;
-const MAX_BRANCH_NAME_BYTES: usize = 255;
+pub const MAX_BRANCH_NAME_BYTES: usize = 255;
 
 /// Accepts ASCII letters, digits, `-`, `_` and `.`, starting with a letter or digit.
 pub fn validate_tenant_name(name: &str) -> Result<()> {

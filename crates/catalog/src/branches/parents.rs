@@ -19,25 +19,22 @@ impl RulesVersion {
 impl Tenant {
     /// Follows live and deleted parents, up to `MAX_INSPECTED_ANCESTORS`.
     pub(super) fn has_ancestor(&self, branch: &Branch, ancestor_id: BranchId) -> bool {
-        std::iter::successors(Some(branch), |child| self.find_parent(child))
+        std::iter::successors(Some(branch.clone()), |child| self.find_parent(child))
             .take(MAX_INSPECTED_ANCESTORS)
             .any(|child| child.parent_id.get_value() == Some(ancestor_id.0))
     }
 
     /// Branches have no index by ID. This tries the live branch with the parent's name, the parent's
     /// first timeline, and the newest restorable timeline with that name.
-    fn find_parent(&self, child: &Branch) -> Option<&Branch> {
+    fn find_parent(&self, child: &Branch) -> Option<Branch> {
         let (name, parent_id) = (child.parent_name.as_ref()?, child.parent_id.get_value()?);
         let match_parent = |timeline_id: &TimelineId| {
-            let branch = self.timelines.get(timeline_id)?.branch.as_ref();
+            let branch = self.find_timeline(*timeline_id)?.branch.clone();
             branch.filter(|branch| branch.id.0 == parent_id && !branch.state.is_replaced())
         };
         (self.live_branches.get(name).and_then(match_parent))
             .or_else(|| match_parent(&TimelineId(parent_id)))
-            .or_else(|| {
-                let range = (name.clone(), TimelineId(0))..=(name.clone(), TimelineId(u64::MAX));
-                match_parent(&self.restorable_branches.range(range).next_back()?.1)
-            })
+            .or_else(|| match_parent(&self.restorable_index.find_last_created(name)?))
     }
 
     /// Sets `parent_id` where only `parent_name` is known: after `RulesVersion::V1`, and in a backup.

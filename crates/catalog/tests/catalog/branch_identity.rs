@@ -8,7 +8,7 @@ use pagefork_protocol::{
     record::{Fork, Record, RecordOutcome},
     tenant::{DeletedBranchInfo, Position, Principal, TenantSettingsUpdate},
 };
-use pagefork_types::{BranchId, ErrorCode, Lsn};
+use pagefork_types::{BranchId, ErrorCode, Lsn, Result};
 
 use crate::{fixture::*, quotas::apply_record};
 
@@ -194,7 +194,7 @@ fn resolve_positions_before_an_undelete_under_the_same_name() {
     }
 }
 
-/// More names than a tenant's history of names holds.
+/// More names than a tenant's history of names holds outside its archive.
 const OVERFLOW_NAME_COUNT: u64 = 5200;
 
 /// Returns an LSN after the head of `main`.
@@ -228,26 +228,68 @@ fn refuse_positions_of_a_generated_name_only_if_a_client_used_it() {
     }
 }
 
-fn read_before_creation_of_an_unused_name(rules_version: RulesVersion, purge_count: u64) {
+fn read_before_creation_of_an_unused_name(
+    rules_version: RulesVersion,
+    purge_count: u64,
+) -> Result<()> {
     let mut fixture = Fixture::with_rules(rules_version);
     let position = fork_and_purge_branches(&mut fixture, purge_count);
     fixture.set_rules(RulesVersion::CURRENT);
     fixture.fork_branch("unused", "main").unwrap();
-    fixture.open_snapshot("unused", position).unwrap();
+    fixture.open_snapshot("unused", position).map(drop)
 }
 
-/// A known issue: `RulesVersion::V1` recorded no released names. A forced recovery has the same effect.
+/// `RulesVersion::V1` recorded no released names, so any name may have had other data.
 #[test]
-#[should_panic(expected = "its name may have had other data")]
-fn expect_failure_unused_name_refuses_positions_before_an_upgrade() {
-    read_before_creation_of_an_unused_name(RulesVersion::V1, 1);
+fn refuse_positions_of_an_unused_name_before_an_upgrade() {
+    let result = read_before_creation_of_an_unused_name(RulesVersion::V1, 1);
+    assert_eq!(get_error_code(result), ErrorCode::PositionNotRetained);
 }
 
-/// A known issue: the history of names is bounded.
 #[test]
-#[should_panic(expected = "its name may have had other data")]
-fn expect_failure_unused_name_refuses_positions_before_many_deletions() {
-    read_before_creation_of_an_unused_name(RulesVersion::CURRENT, OVERFLOW_NAME_COUNT);
+fn resolve_positions_of_an_unused_name_before_many_deletions() {
+    read_before_creation_of_an_unused_name(RulesVersion::CURRENT, OVERFLOW_NAME_COUNT).unwrap();
+}
+
+#[test]
+fn resolve_positions_of_an_undeleted_branch_before_many_deletions() {
+    for name in [Some("a".to_owned()), None] {
+        let mut fixture = Fixture::new();
+        let name = fixture
+            .change_branch(Record::Fork(Fork { name, ..create_fork("", "main") }))
+            .unwrap()
+            .name;
+        fixture.delete_branch(&name, false).unwrap();
+        let position = fork_and_purge_branches(&mut fixture, OVERFLOW_NAME_COUNT);
+        fixture
+            .change_branch(Record::RestoreBranch {
+                name: name.clone(),
+                timeline_id: None,
+                new_name: None,
+            })
+            .unwrap();
+        fixture.open_snapshot(&name, position).unwrap();
+    }
+}
+
+#[test]
+fn refuse_positions_of_a_reused_name_before_many_deletions() {
+    for (name, delay) in
+        [(Some("a"), Duration::ZERO), (Some("a"), 2 * RETENTION), (None, Duration::ZERO)]
+    {
+        let mut fixture = Fixture::new();
+        let fork = Fork { name: name.map(str::to_owned), ..create_fork("", "main") };
+        let name = fixture.change_branch(Record::Fork(fork)).unwrap().name;
+        let position = Position::Lsn(fixture.write_branch(&name, 1).unwrap());
+        fixture.delete_branch(&name, true).unwrap();
+        fork_and_purge_branches(&mut fixture, OVERFLOW_NAME_COUNT);
+        fixture.advance_time(delay);
+        fixture.fork_branch(&name, "main").unwrap();
+        assert_eq!(
+            get_error_code(fixture.open_snapshot(&name, position)),
+            ErrorCode::PositionNotRetained
+        );
+    }
 }
 
 #[test]

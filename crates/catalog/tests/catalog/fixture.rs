@@ -131,6 +131,7 @@ impl Fixture {
             replica.apply_command(Command::Record(command.clone()), &mut Effects::default());
         let outcome =
             self.catalog.apply_command(Command::Record(command.clone()), &mut self.effects);
+        self.catalog.check_invariants();
         let new_snapshot = codec::encode(&self.catalog);
         assert_eq!((&outcome, &new_snapshot), (&replica_outcome, &codec::encode(&replica)));
         assert!(

@@ -3,6 +3,7 @@ mod branch_identity;
 mod branches;
 mod commits;
 mod delayed_requests;
+mod deleted_branches;
 mod fixture;
 mod idempotency;
 mod nested_names;

@@ -10,7 +10,7 @@ use pagefork_types::{ErrorCode, Lsn, PageBatchBuilder, TenantId, TenantLayout, T
 
 use crate::fixture::{Fixture, create_fork, create_pages, get_error_code};
 
-fn set_quota(fixture: &mut Fixture, name: &str, value: u64) {
+pub fn set_quota(fixture: &mut Fixture, name: &str, value: u64) {
     let quota = Quota::NAMES.map(|other_name| (other_name == name).then_some(value)).into();
     let update = TenantSettingsUpdate { quota, ..Default::default() };
     fixture.append_record(Record::UpdateTenant(update)).unwrap();

@@ -7,6 +7,7 @@ use pagefork_sdk::{
 use serde_json::json;
 
 use super::{
+    branch_purge::PurgeCommand,
     branch_run::RunCommand,
     branch_tree::print_tree,
     confirmation::{Consequence, create_removal_precondition, restrict_to_tenant},
@@ -27,6 +28,7 @@ Examples:
   pagefork branch history acme main
   pagefork branch update acme staging --protected
   pagefork branch delete acme feature/login
+  pagefork branch purge acme --prefix ci/ --deleted-before '1 hour ago' --yes
   pagefork branch reset acme staging --lsn 1042
   pagefork branch reset acme staging --source main
   pagefork branch undelete acme staging --new-name staging-before-reset";
@@ -152,6 +154,8 @@ pub enum SingleBranchCommand {
         #[arg(long, requires = "purge")]
         timeline_id: Option<u64>,
     },
+    /// Permanently delete many entries of `branch list --deleted`. Live branches are unaffected.
+    Purge(PurgeCommand),
     /// Restore a deleted branch, or the data that a reset replaced.
     Undelete {
         tenant: String,
@@ -239,6 +243,7 @@ impl SingleBranchCommand {
                 let result = json!({ "name": branch, "deleted": true });
                 return Ok(output.print_message(&result, &message)?);
             }
+            Self::Purge(command) => return command.run(client, output).await,
             Self::Undelete { tenant, branch, new_name, timeline_id } => {
                 let request = UndeleteBranchRequest { timeline_id, new_name };
                 client.undelete_branch(&tenant, &branch, &request).await?

@@ -3,6 +3,7 @@
 mod audit;
 mod backup;
 mod branch;
+mod branch_purge;
 mod branch_run;
 mod branch_tree;
 pub mod confirmation;

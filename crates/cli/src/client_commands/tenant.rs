@@ -48,6 +48,7 @@ const USAGE_FIELDS: &[&str] = &[
     "storage_bytes",
     "connection_count",
     "branch_count",
+    "restorable_branch_count",
     "fork_count",
     "commit_count",
     "written_bytes",

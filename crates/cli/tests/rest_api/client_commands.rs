@@ -146,6 +146,31 @@ async fn manage_branches() {
 }
 
 #[tokio::test]
+async fn purge_deleted_branches_in_batches() {
+    let fixture = &Fixture::start().await;
+    for name in (0..130).map(|index| format!("ci/{index}")).chain(["staging".into()]) {
+        let request = pagefork_sdk::CreateBranchRequest::new(&name, "main");
+        fixture.admins[0].create_branch("acme", &request).await.unwrap();
+        fixture.admins[0].delete_branch("acme", &name, false).await.unwrap();
+    }
+    run_json_command(fixture, "branch create acme ci/live").await;
+    run_command(fixture, "branch purge acme").await.expect_failure("--yes");
+    let command = format!("branch purge acme --yes --prefix {}", "a".repeat(256));
+    run_command(fixture, &command).await.expect_failure("at most 255 bytes");
+    for (options, purged_count, remaining_count) in [
+        ("--deleted-before 2020-01-01T00:00:00Z --yes", 0, 131),
+        ("--prefix ci/ --yes", 130, 1),
+        ("--yes", 1, 0),
+    ] {
+        let result = run_json_command(fixture, &format!("branch purge acme {options}")).await;
+        assert_eq!(result["purged_count"], purged_count);
+        let usage = run_json_command(fixture, "tenant usage acme").await;
+        assert_eq!(usage["restorable_branch_count"], remaining_count);
+    }
+    run_json_command(fixture, "branch show acme ci/live").await;
+}
+
+#[tokio::test]
 async fn print_every_result_of_script() {
     let fixture = &Fixture::start().await;
     let script = "\u{feff}-- comment; 'quote\r\n\

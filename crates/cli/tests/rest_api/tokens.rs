@@ -11,7 +11,7 @@ type Route = (&'static str, &'static str, &'static str);
 /// The method, the path after `/v1/tenants/{tenant}` and a valid body.
 const ADMIN_ROUTES: [Route; 4] =
     [("GET", "", ""), ("PATCH", "", "{}"), ("DELETE", "", ""), ("POST", "/undelete", "")];
-const MANAGEMENT_ROUTES: [Route; 8] = [
+const MANAGEMENT_ROUTES: [Route; 9] = [
     ("GET", "/usage", ""),
     ("POST", "/tokens", r#"{"access": "read"}"#),
     ("DELETE", "/tokens/0123456789abcdef01234567", ""),
@@ -20,6 +20,7 @@ const MANAGEMENT_ROUTES: [Route; 8] = [
     ("POST", "/branches/work/reset", r#"{"source": "work"}"#),
     ("DELETE", "/branches/work", ""),
     ("POST", "/branches/work/undelete", ""),
+    ("POST", "/deleted-branches/purge", r#"{"prefix": ""}"#),
 ];
 const OTHER_ROUTES: [Route; 4] = [
     ("GET", "/branches", ""),

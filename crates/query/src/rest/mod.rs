@@ -5,6 +5,7 @@ mod audit;
 mod audit_queue;
 mod backup;
 mod branches;
+mod bulk_purge;
 mod cluster_metrics;
 mod error;
 mod history;
@@ -112,6 +113,7 @@ fn create_routes() -> OpenApiRouter<Arc<RestState>> {
         .routes(routes!(branches::get_branch, branches::update_branch, branches::delete_branch))
         .routes(routes!(branches::reset_branch))
         .routes(routes!(branches::undelete_branch))
+        .routes(routes!(bulk_purge::purge_deleted_branches))
         .routes(routes!(branches::read_page))
         .routes(routes!(transfer::import_database, transfer::export_database))
         .routes(routes!(history::list_history))

@@ -4,6 +4,7 @@
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use pagefork_api::{ListOptions, MAX_LIST_LIMIT};
 use pagefork_types::{Result, codec, ensure, error};
+use serde::{Serialize, de::DeserializeOwned};
 use tower_http::compression::{CompressionLayer, CompressionLevel};
 
 /// The maximum `limit` of a list of tenants or branches, whose pages are fetched one after another.
@@ -12,6 +13,15 @@ const MAX_NAME_LIST_LIMIT: u32 = 5000;
 /// Compresses a page for a client that sends `Accept-Encoding`. See journal/console.md.
 pub(super) fn create_compression_layer() -> CompressionLayer {
     CompressionLayer::new().quality(CompressionLevel::Fastest)
+}
+
+pub(super) fn encode_cursor(value: &impl Serialize) -> String {
+    URL_SAFE_NO_PAD.encode(codec::encode(value))
+}
+
+pub(super) fn decode_cursor<T: DeserializeOwned>(cursor: &str) -> Result<T> {
+    (URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| codec::decode(&bytes).ok()))
+        .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
 }
 
 pub(super) struct PageRequest {
@@ -35,10 +45,6 @@ impl PageRequest {
             InvalidArgument,
             "limit={limit} must be from 1 to {max_limit}"
         );
-        let decode_cursor = |cursor: &str| {
-            (URL_SAFE_NO_PAD.decode(cursor).ok().and_then(|bytes| codec::decode(&bytes).ok()))
-                .ok_or_else(|| error!(InvalidArgument, "cursor must be a response's next_cursor"))
-        };
         let cursor = cursor.filter(|cursor| !cursor.is_empty());
         Ok(Self { after: cursor.map(decode_cursor).transpose()?, limit })
     }
@@ -57,6 +63,6 @@ impl PageRequest {
         let has_next_page = entries.len() > self.limit as usize;
         entries.truncate(self.limit as usize);
         let last_entry = entries.last().filter(|_| has_next_page)?;
-        Some(URL_SAFE_NO_PAD.encode(codec::encode(&get_key(last_entry))))
+        Some(encode_cursor(&get_key(last_entry)))
     }
 }

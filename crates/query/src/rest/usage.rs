@@ -33,6 +33,7 @@ pub(super) async fn get_usage(
         physical_bytes: statuses.values().map(|status| status.physical_bytes).sum(),
         storage_bytes: info.storage_bytes,
         branch_count: info.usage.branch_count,
+        restorable_branch_count: info.restorable_branch_count,
         connection_count: info.connection_count,
         fork_count: info.usage.fork_count,
         commit_count: info.usage.commit_count,

@@ -6,7 +6,7 @@
 use std::{ops::Not, time::Duration};
 
 use pagefork_protocol::{
-    record::{Fork, Record, RecordOutcome},
+    record::{BulkPurge, Fork, Record, RecordOutcome},
     retention::TimelineLink,
     tenant::{BranchInfo, Position, TtlOrigin},
 };
@@ -102,12 +102,17 @@ impl TenantModel {
         self.bindings.iter().enumerate().rev().filter_map(move |(index, binding)| {
             let is_selected =
                 binding.name == name && timeline_id.is_none_or(|id| id == binding.timeline_id);
-            let is_retained = !self.has_passed(binding.purge.filter(|_| is_selected)?, interval);
-            let is_removed = binding
-                .removal
-                .map_or_else(|| self.has_passed(binding.get_end(), interval), |_| Certainty::Yes);
-            Some((index, is_retained.min(is_removed)))
+            is_selected.then(|| (index, self.is_restorable(binding, interval)))
         })
+    }
+
+    fn is_restorable(&self, binding: &Binding, interval: Interval) -> Certainty {
+        let Some(purge) = binding.purge else { return Certainty::No };
+        let is_removed = match binding.removal {
+            Some(_) => Certainty::Yes,
+            None => self.has_passed(binding.get_end(), interval),
+        };
+        is_removed.min(!self.has_passed(purge, interval))
     }
 
     /// Lists each reason for which `record` can be refused, except its position.
@@ -135,6 +140,7 @@ impl TenantModel {
                 let is_name_used = self.has_branch(new_name.as_ref().unwrap_or(name), interval);
                 vec![(BranchNotFound, !exists), (AlreadyExists, is_name_used)]
             }
+            Record::PurgeDeletedBranches(_) => Vec::new(),
             _ => unreachable!("{record:?} is not a branch record of the workload"),
         }
     }
@@ -176,6 +182,10 @@ impl TenantModel {
                 let is_throwaway = self.find_binding(name).is_some_and(|old| old.is_throwaway);
                 self.remove_binding(name, interval, !purge && !is_throwaway);
             }
+            (
+                Record::PurgeDeletedBranches(purge),
+                Ok(RecordOutcome::BranchesPurged { purged_count, remainder }),
+            ) => self.apply_bulk_purge(purge, remainder.as_deref(), *purged_count, interval),
             (_, Ok(RecordOutcome::Branch { branch, .. })) => {
                 self.apply_branch_outcome(record, interval, branch);
                 let binding = self.find_binding(&branch.name).expect("the branch exists");
@@ -187,6 +197,37 @@ impl TenantModel {
             }
             (_, Ok(outcome)) => panic!("{record:?} returned {outcome:?}"),
         }
+    }
+
+    /// The workload's `purge` has no start and no limit on the deletion time.
+    fn apply_bulk_purge(
+        &mut self,
+        purge: &BulkPurge,
+        remainder: Option<&BulkPurge>,
+        purged_count: u64,
+        interval: Interval,
+    ) {
+        let (mut min_count, mut max_count) = (0, 0);
+        for index in 0..self.bindings.len() {
+            let binding = &self.bindings[index];
+            let is_restorable = self.is_restorable(binding, interval);
+            if is_restorable != Certainty::No
+                && binding.name.starts_with(&purge.name_prefix)
+                && remainder
+                    .is_none_or(|next| (binding.name.clone(), binding.timeline_id) < next.start)
+            {
+                min_count += u64::from(is_restorable == Certainty::Yes);
+                max_count += 1;
+                // A branch whose TTL was ending may still have been live.
+                let may_be_live = binding.removal.is_none();
+                self.bindings[index].purge =
+                    may_be_live.then_some(Interval { start: interval.start, end: END_OF_TIME });
+            }
+        }
+        assert!(
+            (min_count..=max_count).contains(&purged_count),
+            "{purge:?} returned purged_count={purged_count}, expected {min_count} to {max_count}"
+        );
     }
 
     fn apply_branch_outcome(&mut self, record: &Record, interval: Interval, branch: &BranchInfo) {

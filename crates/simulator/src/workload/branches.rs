@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use pagefork_protocol::{
-    record::{AppendRecord, Fork, IdempotencyKey, Record, RecordOutcome},
+    record::{AppendRecord, BulkPurge, Fork, IdempotencyKey, Record, RecordOutcome},
     tenant::{Position, Principal},
 };
-use pagefork_types::{ErrorCode, Result};
+use pagefork_types::{ErrorCode, Result, TimelineId};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{Tenant, Worker};
-use crate::model::Interval;
+use crate::model::{END_OF_TIME, Interval};
 
 const MAX_CHAIN_DEPTH: u32 = 60;
 
@@ -78,10 +78,24 @@ impl Worker {
             .choose(&mut self.random)
             .cloned();
         let Some(binding) = candidate else { return };
+        if self.random.random_bool(0.1) {
+            self.purge_deleted_branches(tenant, &binding.name).await;
+        }
         let timeline_id = self.random.random_bool(0.6).then_some(binding.timeline_id);
         let new_name = self.random.random_bool(0.5).then(|| self.generate_branch_name());
         let record = Record::RestoreBranch { name: binding.name, timeline_id, new_name };
         self.change_branch(tenant, record).await;
+    }
+
+    /// Purges one batch of the restorable timelines whose names share a random prefix with `name`.
+    async fn purge_deleted_branches(&mut self, tenant: &Tenant, name: &str) {
+        let name_prefix = name.chars().take(self.random.random_range(0..=name.len())).collect();
+        let purge = BulkPurge {
+            name_prefix,
+            max_deleted_at: END_OF_TIME,
+            start: (String::new(), TimelineId(0)),
+        };
+        self.change_branch(tenant, Record::PurgeDeletedBranches(purge)).await;
     }
 
     fn generate_ttl(&mut self) -> Option<u64> {
@@ -102,6 +116,7 @@ impl Worker {
                 Record::ResetBranch { .. } => "resets",
                 Record::DeleteBranch { .. } => "branch_deletions",
                 Record::RestoreBranch { .. } => "branch_restorations",
+                Record::PurgeDeletedBranches(_) => "bulk_purges",
                 _ => "branch_updates",
             });
         }

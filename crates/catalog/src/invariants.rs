@@ -1,0 +1,125 @@
+//! Recomputes the catalog's indexes and counters from its timelines, for tests and the simulator.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use pagefork_types::{Lsn, TimelineId};
+
+use crate::{
+    Catalog, Tenant,
+    deadlines::Deadline,
+    restorable_index::RestorableEntry,
+    timelines::{BranchState, Timeline},
+};
+
+impl Catalog {
+    /// Panics if an index or counter disagrees with the timelines. Takes time proportional to their number.
+    pub fn check_invariants(&self) {
+        let mut expected_deadlines = BTreeSet::new();
+        for (&tenant_id, tenant) in &self.tenants {
+            let timelines = Vec::from_iter(tenant.list_timelines(TimelineId(0)));
+            let timelines = Vec::from_iter(timelines.iter().map(AsRef::as_ref));
+            tenant.check_timeline_tree(&timelines);
+            tenant.check_branch_indexes(&timelines);
+            expected_deadlines.extend(tenant.get_next_deadline().map(|time| (time, tenant_id)));
+        }
+        assert!(
+            self.deadlines.iter().eq(&expected_deadlines),
+            "expected_deadlines={expected_deadlines:?}"
+        );
+    }
+}
+
+impl Tenant {
+    fn check_timeline_tree(&self, timelines: &[&Timeline]) {
+        let tenant_id = self.id;
+        assert!(
+            timelines.is_sorted_by(|left, right| left.link.id < right.link.id),
+            "tenant_id={tenant_id} has a timeline that is both packed and unpacked"
+        );
+        let mut child_counts = BTreeMap::<_, u32>::new();
+        let parent_ids = timelines.iter().filter_map(|timeline| timeline.link.parent_id);
+        for parent_id in parent_ids.chain(self.retention.list_exported_timelines()) {
+            assert!(
+                self.timelines.contains_key(&parent_id),
+                "tenant_id={tenant_id}: parent_id={parent_id} is packed or removed"
+            );
+            *child_counts.entry(parent_id).or_default() += 1;
+        }
+        let mut written_bytes = 0;
+        for timeline in timelines {
+            let link = timeline.link;
+            let expected_count = child_counts.remove(&link.id).unwrap_or(0);
+            assert_eq!(
+                timeline.child_count, expected_count,
+                "tenant_id={tenant_id}: child_count of {link:?}"
+            );
+            let lsns = [
+                link.fork_lsn,
+                timeline.get_retained_from(),
+                timeline.get_head_lsn(),
+                self.last_lsn,
+            ];
+            assert!(
+                lsns.is_sorted() && link.fork_lsn < Lsn(link.id.0),
+                "tenant_id={tenant_id}: {link:?} has [fork_lsn, retained_from, head_lsn, last_lsn]={lsns:?}"
+            );
+            written_bytes += timeline.commits.as_ref().map_or(0, |commits| commits.written_bytes);
+        }
+        assert!(
+            written_bytes <= self.storage.get_existing_bytes(),
+            "tenant_id={tenant_id}: written_bytes={written_bytes} exceeds existing_bytes"
+        );
+    }
+
+    fn check_branch_indexes(&self, timelines: &[&Timeline]) {
+        let (mut live_branches, mut ttl_ends, mut logical_bytes) =
+            (BTreeSet::new(), BTreeSet::new(), 0);
+        let (mut restorable_entries, mut retention_ends) = (BTreeSet::new(), BTreeSet::new());
+        let mut replaced_timelines = BTreeSet::new();
+        for timeline in timelines {
+            let (Some(branch), timeline_id) = (&timeline.branch, timeline.link.id) else {
+                continue;
+            };
+            if let BranchState::Restorable { was_replaced, deleted_at, until } = branch.state {
+                restorable_entries.insert(RestorableEntry {
+                    name: branch.name.to_string(),
+                    timeline_id,
+                    deleted_at,
+                });
+                retention_ends.insert((until, timeline_id));
+                replaced_timelines.extend(was_replaced.then_some((branch.id, timeline_id)));
+            } else {
+                live_branches.insert((&branch.name, &timeline.link.id));
+                ttl_ends.extend(
+                    branch
+                        .state
+                        .get_purge_time()
+                        .map(|time| (time, Deadline::PurgeBranch(timeline_id))),
+                );
+                logical_bytes += self.get_logical_bytes(timeline.get_head_attributes());
+            }
+        }
+        let ttl_deadlines = self
+            .deadlines
+            .iter()
+            .filter(|(_, deadline)| matches!(deadline, Deadline::PurgeBranch(_)));
+        for (field, is_consistent) in [
+            ("usage.branch_count", self.usage.branch_count == live_branches.len() as u64),
+            ("usage.logical_bytes", self.usage.logical_bytes == logical_bytes),
+            ("live_branches", self.live_branches.iter().eq(live_branches)),
+            // No TTL runs during a restore from a backup.
+            ("deadlines", self.settings.is_restoring || ttl_deadlines.eq(&ttl_ends)),
+            ("replaced_timelines", self.replaced_timelines.iter().eq(&replaced_timelines)),
+            (
+                "restorable_index.names",
+                self.restorable_index.list_entries("", TimelineId(0)).eq(restorable_entries),
+            ),
+            (
+                "restorable_index.expiries",
+                self.restorable_index.get_next_expiry() == retention_ends.pop_first(),
+            ),
+        ] {
+            assert!(is_consistent, "tenant_id={}: {field} disagrees with the timelines", self.id);
+        }
+    }
+}
