@@ -13,3 +13,6 @@
 **Test.** `confirm_no_wrong_clock_by_the_old_report_of_a_stopped_replica` in `crates/node/tests/faults/clocks.rs` failed before the fix.
 
 **Cost.** If one of three replicas has been down for 50 s and the other two clocks disagree, each entry waits for their difference, or for the drift if that is less.
+In one simulated run with a follower's clock an hour ahead, a commit took 151, 266 and 389 ms after 10, 20 and 30 minutes of the outage. After 43 minutes a fork
+was refused while reads continued, and it succeeded once the clock was corrected. This stays: two of three replicas have then failed, and the two running clocks
+cannot show which of them is wrong.
