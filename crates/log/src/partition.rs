@@ -1,6 +1,9 @@
 //! One replica of a partition: its catalog, as the state machine of a Raft group.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use pagefork_catalog::{Catalog, Command, Effects, RecordCommand, RulesVersion};
 use pagefork_protocol::{
@@ -52,6 +55,8 @@ pub(crate) struct PartitionState {
     pub catalog: Catalog,
     /// Present while this replica leads. It changes atomically with the catalog.
     pub leader: Option<LeaderState>,
+    /// Whether this node's files may hold pages of a purged tenant that no erasure covers yet.
+    needs_erasure: AtomicBool,
 }
 
 pub(crate) struct LeaderState {
@@ -96,6 +101,12 @@ impl PartitionState {
     }
 }
 
+/// Returns the tenant whose pages `command` contains.
+fn get_writing_tenant(command: &Command) -> Option<TenantId> {
+    let Command::Record(command) = command else { return None };
+    command.record.get_pages().map(|_| command.tenant_id)
+}
+
 impl StateMachine for PartitionMachine {
     type Command = Command;
     type Output = Result<RecordOutcome>;
@@ -125,13 +136,21 @@ impl StateMachine for PartitionMachine {
     }
 
     fn apply_commands(&self, time: Timestamp, commands: Vec<Command>) -> Vec<Self::Output> {
-        let PartitionState { catalog, leader } = &mut *self.0.write();
+        let PartitionState { catalog, leader, needs_erasure } = &mut *self.0.write();
         let mut effects = Effects::default();
         catalog.advance_time(time, &mut effects);
         let outputs = commands
             .into_iter()
-            .map(|command| catalog.apply_command(command, &mut effects))
+            .map(|command| {
+                let writer_id = get_writing_tenant(&command);
+                let output = catalog.apply_command(command, &mut effects);
+                // A rejected record is in the WAL too.
+                *needs_erasure.get_mut() |=
+                    output.is_err() && writer_id.is_some_and(|id| catalog.is_purged(id));
+                output
+            })
             .collect();
+        *needs_erasure.get_mut() |= !effects.purged_tenants.is_empty();
         if let Some(LeaderState { change_feed, delivery, confirmations, .. }) = leader {
             for (tenant_id, lsn, event) in effects.events {
                 change_feed.add_event(tenant_id, lsn, event);
@@ -155,13 +174,19 @@ impl StateMachine for PartitionMachine {
         self.0.read().catalog.get_backlog_bytes()
     }
 
+    fn take_erasure_request(&self) -> bool {
+        self.0.read().needs_erasure.swap(false, Ordering::Relaxed)
+    }
+
     fn capture_snapshot(&self) -> Catalog {
         self.0.read().catalog.clone()
     }
 
     fn restore_snapshot(&self, catalog: Catalog) {
-        let previous_state =
-            std::mem::replace(&mut *self.0.write(), PartitionState { catalog, leader: None });
+        // A restart may have interrupted an erasure, a leader's snapshot may contain purges, and a removed
+        // replica learns of no later purge.
+        let state = PartitionState { catalog, leader: None, needs_erasure: true.into() };
+        let previous_state = std::mem::replace(&mut *self.0.write(), state);
         drop(previous_state);
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! One rule serves busy and idle groups: an entry that falls out of the window is purged, after a
 //! snapshot if none covers it. Each group thus takes at most one snapshot per window, and one more
-//! after its state has shrunk, because the window grows with the snapshots.
+//! after its state has shrunk, because the window grows with the snapshots. `erasure` and `scrubbing` can
+//! expire segments before they leave the window.
 //!
 //! A group with an empty member list may never have a quorum again, and a replica that waits to rejoin runs
 //! no Raft. Neither can purge, nor can a replica that does not learn whether its entries are committed.
@@ -22,6 +23,7 @@ use crate::{
     host::{DISK_RETRY_DELAY, Node, OpenGroups},
     raft_types::{Raft, ReplicaId},
     replica::{Replica, convert_raft_error},
+    snapshot_store::RECEIVING_EXTENSION,
 };
 
 /// The window's size relative to all snapshots. Its inverse bounds the writes that snapshots add.
@@ -34,29 +36,25 @@ const PURGE_TIMEOUT: Duration = Duration::from_secs(2);
 const RELOCATION_TIMEOUT: Duration = Duration::from_secs(10);
 /// A state that shrinks for a shorter time, as under a steady load, causes no snapshot.
 const OVERSIZED_SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A snapshot transfer without a chunk for this long is abandoned.
+const TRANSFER_IDLE_TIMEOUT: Duration = Duration::from_secs(40);
 
 pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
     let mut oversized_since = BTreeMap::new();
     loop {
         tokio::time::sleep(COMPACTION_INTERVAL).await;
-        let replicas: Vec<_> =
-            groups.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect();
+        let replicas = groups.list_replicas();
         oversized_since = request_smaller_snapshots(&replicas, &oversized_since);
         let snapshots = replicas.iter().filter_map(|replica| replica.snapshots.get_current());
         let snapshot_bytes: u64 = snapshots.map(|snapshot| snapshot.length).sum();
         let window_bytes =
             node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * snapshot_bytes);
         // A disk that is low on space gives up the window, so that its segments can be reused.
-        let window_segment_count = if node.is_space_low() {
-            0
-        } else {
-            window_bytes.div_ceil(node.config.wal_segment_bytes)
-        };
-        node.wal.advance_repair();
-        let first_segment_number = (node.wal.get_current_segment_number())
-            .saturating_sub(window_segment_count)
-            .max(node.wal.get_first_intact_segment_number());
+        let window_bytes = if node.is_space_low() { 0 } else { window_bytes };
+        node.wal.release_unneeded_segments();
+        let first_segment_number = node.wal.find_window_start(window_bytes);
         for replica in replicas {
+            remove_abandoned_transfer(&replica).await;
             if let Err(error) = compact_log(&replica, first_segment_number).await {
                 tracing::debug!(%error, group_id = replica.group_id, "cannot compact the log");
             }
@@ -64,6 +62,15 @@ pub(crate) async fn compact_logs(node: Arc<Node>, groups: Arc<OpenGroups>) {
         // On a full disk, only further compaction lets the copy finish.
         let _ =
             tokio::time::timeout(RELOCATION_TIMEOUT, relocate_inactive_logs(&node, &groups)).await;
+    }
+}
+
+async fn remove_abandoned_transfer(replica: &Replica) {
+    let is_idle = |time: &mut Instant| time.elapsed() >= TRANSFER_IDLE_TIMEOUT;
+    let Ok(mut incoming_snapshot) = replica.incoming_snapshot.try_lock() else { return };
+    if replica.snapshots.last_chunk_time.lock().take_if(is_idle).is_some() {
+        incoming_snapshot.take();
+        replica.snapshots.remove_partial(RECEIVING_EXTENSION).await;
     }
 }
 
@@ -85,11 +92,7 @@ fn request_smaller_snapshots(
 }
 
 async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
-    let compute_window_start = |window_bytes: u64| {
-        (node.wal.get_current_segment_number())
-            .saturating_sub(window_bytes.div_ceil(node.config.wal_segment_bytes))
-    };
-    let min_window_start = compute_window_start(node.config.min_wal_retention_bytes);
+    let min_window_start = node.wal.find_window_start(node.config.min_wal_retention_bytes);
     let replicas: Vec<_> = (groups.list_groups().iter())
         .filter_map(|group| {
             let replica = group.get_replica().ok()?;
@@ -106,7 +109,7 @@ async fn relocate_inactive_logs(node: &Node, groups: &OpenGroups) {
     let entry_bytes: u64 = replicas.iter().map(|replica| replica.log.compute_entry_bytes()).sum();
     let window_bytes =
         node.config.min_wal_retention_bytes.max(WAL_BYTES_PER_SNAPSHOT_BYTE * entry_bytes);
-    let first_segment_number = compute_window_start(window_bytes);
+    let first_segment_number = node.wal.find_window_start(window_bytes);
     for replica in replicas {
         if let Err(error) = replica.log.relocate_entries_before(first_segment_number).await {
             tracing::debug!(%error, group_id = replica.group_id, "cannot relocate the log");

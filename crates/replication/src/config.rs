@@ -26,6 +26,9 @@ pub struct ReplicationConfig {
     /// The WAL keeps this many recent bytes, or three times the size of all snapshots if that is
     /// more. A follower that lags by less needs no snapshot.
     pub min_wal_retention_bytes: u64,
+    /// The time between the two steps of an erasure. Deletions within it share the next erasure, and a
+    /// follower that lags by less needs no snapshot.
+    pub erasure_delay: Duration,
     /// With less free space on the volume, commands that do not free space are refused.
     pub min_free_disk_bytes: u64,
     /// The pause between two verifications of the WAL, the snapshots and the identity files.
@@ -50,6 +53,7 @@ impl ReplicationConfig {
             max_election_timeout: Duration::from_millis(300),
             wal_segment_bytes: 16 * MIB,
             min_wal_retention_bytes: 128 * MIB,
+            erasure_delay: Duration::from_secs(20),
             min_free_disk_bytes: 64 * MIB,
             scrub_interval: Duration::from_secs(600),
             entry_cache_bytes: 32 * MIB as usize,

@@ -6,7 +6,7 @@ use futures_util::TryFutureExt;
 use openraft::raft::{SnapshotResponse, TransferLeaderResponse, VoteResponse};
 use pagefork_rpc::Router;
 use pagefork_types::{Result, Timestamp, ensure, error};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
     generations::CheckedResponse,
@@ -19,6 +19,7 @@ use crate::{
     },
     raft_types::{RaftTypes, ReplicaId},
     replica::{Replica, convert_raft_error},
+    snapshot_store::RECEIVING_EXTENSION,
 };
 
 pub(crate) fn add_routes(router: &mut Router, groups: &Arc<OpenGroups>) {
@@ -125,10 +126,11 @@ async fn receive_snapshot_chunk(
     let replica = get_replica(&groups, chunk.target)?;
     let mut incoming_snapshot = replica.incoming_snapshot.lock().await;
     let (raft, snapshots) = (replica.get_raft()?, &replica.snapshots);
+    *snapshots.last_chunk_time.lock() = Some(Instant::now());
     if chunk.offset == 0 {
         incoming_snapshot.take();
         *incoming_snapshot =
-            Some((chunk.transfer_id, snapshots.create_partial("receiving").await?));
+            Some((chunk.transfer_id, snapshots.create_partial(RECEIVING_EXTENSION).await?));
     }
     let (transfer_id, mut partial) = incoming_snapshot
         .take_if(|(id, partial)| *id == chunk.transfer_id && partial.length == chunk.offset)

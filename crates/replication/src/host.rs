@@ -20,14 +20,15 @@ use tokio::{
 };
 
 use crate::{
-    Group, ReplicationConfig, StateMachine, compaction,
+    Group, ReplicationConfig, StateMachine, compaction, erasure,
     forced_recovery::list_recovered_groups,
     group::GroupState,
     handlers,
     identity::{Identity, Origin, read_identities},
     proposals::Proposer,
+    replica::Replica,
     scrubbing,
-    snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name},
+    snapshot_store::{SNAPSHOT_PREFIX, get_snapshot_name, is_partial_snapshot},
     supervisor::Supervisor,
     wal::{LogContent, QUARANTINE_PREFIX, Wal},
 };
@@ -106,6 +107,11 @@ impl OpenGroups {
     pub fn list_groups(&self) -> Vec<Arc<GroupState>> {
         self.groups.read().values().cloned().collect()
     }
+
+    /// Omits the replicas that are being loaded or restarted.
+    pub fn list_replicas(&self) -> Vec<Arc<Replica>> {
+        self.list_groups().iter().filter_map(|group| group.get_replica().ok()).collect()
+    }
 }
 
 type StoredGroups = BTreeMap<u32, (Identity, LogContent)>;
@@ -161,7 +167,8 @@ impl<S: StateMachine> ReplicationHost<S> {
             let survivor_addresses = job_config.get_named_survivors();
             Ok((content, list_recovered_groups(file_system, directory, survivor_addresses)?.into()))
         };
-        let ((wal, stored_groups), recovered_group_ids) = environment.run_blocking(recover).await?;
+        let ((wal, stored_groups, quarantined_names), recovered_group_ids) =
+            environment.run_blocking(recover).await?;
         wal.spawn_background_tasks();
 
         let create_rpc_client = || RpcClient::new(environment.network.clone());
@@ -185,6 +192,11 @@ impl<S: StateMachine> ReplicationHost<S> {
         handlers::add_routes(router, &open_groups);
         tokio::spawn(node.clone().monitor_disk_space());
         tokio::spawn(compaction::compact_logs(node.clone(), open_groups.clone()));
+        tokio::spawn(erasure::erase_deleted_data(
+            node.clone(),
+            open_groups.clone(),
+            quarantined_names,
+        ));
         tokio::spawn(scrubbing::scrub_files(node.clone(), open_groups.clone()));
         let unopened_groups = Arc::new(Mutex::new(stored_groups));
         Ok(Self {
@@ -288,12 +300,12 @@ impl<S: StateMachine> ReplicationHost<S> {
     }
 }
 
-/// Blocks.
+/// Also returns the names of the files that belong to no replica and were kept. Blocks.
 fn recover_directory(
     environment: &Environment,
     config: &ReplicationConfig,
     format_version: u32,
-) -> Result<(Arc<Wal>, StoredGroups)> {
+) -> Result<(Arc<Wal>, StoredGroups, Vec<String>)> {
     let (file_system, directory) = (&*environment.file_system, &config.directory);
     file_system.create_directory(directory)?;
     // The previous process may have died between a rename and its sync.
@@ -348,15 +360,15 @@ fn recover_directory(
         identities.retain(|_, identity| identity.format_version.is_some());
     }
 
-    // While a replica is stale, every file may matter to an operator.
-    if !identities.values().any(|identity| identity.is_stale) {
-        for name in orphan_names {
-            file_system.remove_file(&directory.join(name))?;
-        }
+    // While a replica is stale, every complete file may matter to an operator.
+    let has_stale_replica = identities.values().any(|identity| identity.is_stale);
+    for name in orphan_names.extract_if(.., |name| !has_stale_replica || is_partial_snapshot(name))
+    {
+        file_system.remove_file(&directory.join(name))?;
     }
     let stored_groups = identities.into_iter().map(|(group_id, identity)| {
         let log = logs.remove(&identity.replica_id).unwrap_or_default();
         (group_id, (identity, log))
     });
-    Ok((wal, stored_groups.collect()))
+    Ok((wal, stored_groups.collect(), orphan_names))
 }

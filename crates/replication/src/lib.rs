@@ -15,6 +15,7 @@ mod compaction;
 mod config;
 mod convergence;
 mod disk_space;
+mod erasure;
 mod fence;
 mod forced_recovery;
 mod generations;

@@ -39,6 +39,8 @@ pub(crate) struct LogStore {
     pub corruption: Mutex<Option<Error>>,
     /// Set when an entry cannot be read back.
     pub has_read_error: AtomicBool,
+    /// The lowest index that [`Self::relocate_entries_before`] has copied. `erasure` resets it.
+    pub first_relocated_index: Mutex<Option<u64>>,
     /// Notified when the vote changes, and when the first entry of a term is applied.
     pub term_changed: Notify,
 }
@@ -54,6 +56,7 @@ impl LogStore {
             is_discarded,
             corruption,
             has_read_error,
+            first_relocated_index: Mutex::default(),
             term_changed,
         })
     }
@@ -173,6 +176,8 @@ impl LogStore {
                 let entries: Vec<_> = (entries.into_iter().zip(chunk))
                     .filter_map(|(entry, old_entry)| is_current(old_entry).then_some(entry))
                     .collect();
+                let mut first_index = self.first_relocated_index.lock();
+                *first_index = entries.iter().map(|it| it.log_id.index).chain(*first_index).min();
                 self.node.wal.append_entries(self.replica_id, content, entries, || {});
             }
             self.node.wal.flush().await;

@@ -297,6 +297,10 @@ impl<S: StateMachine> Application for Proposer<S> {
         self.state_machine.get_transient_bytes()
     }
 
+    fn take_erasure_request(&self) -> bool {
+        self.state_machine.take_erasure_request()
+    }
+
     fn capture_state(&self) -> SnapshotEncoder {
         let snapshot = self.state_machine.capture_snapshot();
         Box::new(move |buffer| codec::encode_into(&snapshot, buffer))

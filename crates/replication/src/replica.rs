@@ -262,6 +262,12 @@ impl Replica {
         self.snapshot_transient_bytes.store(self.get_transient_bytes(), Ordering::Relaxed);
     }
 
+    /// Returns the size of the last snapshot without its transient state.
+    pub fn estimate_permanent_bytes(&self) -> u64 {
+        let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);
+        length.saturating_sub(self.snapshot_transient_bytes.load(Ordering::Relaxed))
+    }
+
     /// Returns whether a new snapshot would be smaller by half, and by at least a WAL segment.
     pub fn has_oversized_snapshot(&self) -> bool {
         let length = self.snapshots.get_current().map_or(0, |snapshot| snapshot.length);

@@ -30,6 +30,8 @@ use crate::{
 };
 
 pub(crate) const SNAPSHOT_PREFIX: &str = "snapshot-";
+pub(crate) const BUILDING_EXTENSION: &str = "building";
+pub(crate) const RECEIVING_EXTENSION: &str = "receiving";
 const MAGIC: &[u8; 8] = b"PFSNAPSH";
 const VERSION: u32 = 2;
 const HEADER_BYTES: usize = 24;
@@ -86,10 +88,16 @@ pub(crate) struct SnapshotStore {
     /// Set when [`Self::load_current`] cannot read the file.
     pub has_read_error: AtomicBool,
     pub build_failed: tokio::sync::Notify,
+    /// When a leader last sent a chunk. Present while a partial file of that transfer may exist.
+    pub last_chunk_time: Mutex<Option<tokio::time::Instant>>,
 }
 
 pub(crate) fn get_snapshot_name(replica_id: ReplicaId) -> String {
     format!("{SNAPSHOT_PREFIX}{replica_id:016x}")
+}
+
+pub(crate) fn is_partial_snapshot(file_name: &str) -> bool {
+    [BUILDING_EXTENSION, RECEIVING_EXTENSION].iter().any(|extension| file_name.ends_with(extension))
 }
 
 impl SnapshotStore {
@@ -103,6 +111,7 @@ impl SnapshotStore {
             needs_rebuild: AtomicBool::new(false),
             has_read_error: AtomicBool::new(false),
             build_failed: tokio::sync::Notify::new(),
+            last_chunk_time: Mutex::default(),
         })
     }
 
@@ -225,6 +234,10 @@ impl SnapshotStore {
         self.node.environment.run_blocking(create).await
     }
 
+    pub async fn remove_partial(&self, extension: &str) {
+        self.remove_file(&self.path.with_added_extension(extension)).await;
+    }
+
     /// Pads `bytes` to the I/O alignment. After a failure, the file is removed.
     pub async fn append_bytes(&self, partial: &mut PartialSnapshot, bytes: &[u8]) -> Result<()> {
         for chunk in bytes.chunks(BACKGROUND_CHUNK_BYTES) {
@@ -280,6 +293,7 @@ impl SnapshotStore {
     pub async fn discard_snapshots(&self) {
         let mut is_discarded = self.is_discarded.lock().await;
         *is_discarded = true;
+        self.remove_partial(RECEIVING_EXTENSION).await;
         self.remove_file(&self.path).await;
     }
 

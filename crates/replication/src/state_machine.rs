@@ -17,7 +17,7 @@ use crate::{
     host::DISK_RETRY_DELAY,
     raft_types::{CommandBatch, LogId, RaftTypes, SnapshotMeta, StoredMembership},
     replica::Replica,
-    snapshot_store::{SnapshotContent, SnapshotFile},
+    snapshot_store::{BUILDING_EXTENSION, SnapshotContent, SnapshotFile},
 };
 
 /// A deterministic state machine. It uses interior mutability, and its owner reads it directly.
@@ -67,6 +67,12 @@ pub trait StateMachine: Send + Sync + 'static {
         0
     }
 
+    /// Returns whether data may have been deleted since the last call that must also disappear from this
+    /// node's files. A state machine that ever returns true must do so after each [`Self::restore_snapshot`].
+    fn take_erasure_request(&self) -> bool {
+        false
+    }
+
     /// Runs between entries, so it must be cheap. The result is serialized elsewhere.
     fn capture_snapshot(&self) -> Self::Snapshot;
 
@@ -82,6 +88,7 @@ pub(crate) trait Application: Send + Sync + 'static {
     fn apply_batch(&self, batch: CommandBatch) -> Result<()>;
     fn capture_state(&self) -> SnapshotEncoder;
     fn get_transient_bytes(&self) -> u64;
+    fn take_erasure_request(&self) -> bool;
     /// Restores the initial state if `content` is `None`. Blocks.
     fn restore_state(&self, content: Option<&SnapshotContent>) -> Result<()>;
 }
@@ -214,7 +221,7 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         let guard = node.snapshot_build_lock.lock().await;
         let partial = loop {
             self.replica.get_raft().map_err(|_| create_stop_error())?;
-            match snapshots.create_partial("building").await {
+            match snapshots.create_partial(BUILDING_EXTENSION).await {
                 Ok(partial) => break partial,
                 Err(error) => tracing::warn!(%error, "cannot create a snapshot file; retrying"),
             }
@@ -227,11 +234,12 @@ impl RaftSnapshotBuilder<RaftTypes> for SnapshotBuilder {
         let result = self.replica.snapshots.write_snapshot(partial, &self.meta, &bytes).await;
         // Unmapping a large buffer would block the runtime's thread for tens of milliseconds.
         node.environment.run_blocking(move || drop(bytes)).await;
-        drop(guard);
         if let Err(error) = &result {
             tracing::warn!(%error, "cannot write a snapshot; retrying");
+            self.replica.snapshots.remove_partial(BUILDING_EXTENSION).await;
             self.replica.snapshots.build_failed.notify_waiters();
         }
+        drop(guard);
         Ok(result.unwrap_or(placeholder).into())
     }
 }

@@ -56,15 +56,12 @@ pub async fn check_replicas(worker: &mut Worker) {
     for tenant in worker.workload.list_live_tenants() {
         let branches = list_branches(&worker.cluster, &tenant).await;
         check_branch_list(&tenant, &branches);
-        let mut segments = list_segments(&worker.cluster, &tenant).await;
         for branch in branches.iter().filter(|branch| branch.expires_at.is_none()) {
             for position in [Position::Head, Position::Lsn(branch.fork_lsn)] {
                 // The history check reports a failure to open the snapshot.
                 if let Some(opened) = worker.open_snapshot(&tenant, &branch.name, position).await {
                     worker.read_all_pages(&opened).await;
-                    while !check_snapshot_on_replicas(&worker.cluster, &opened, &segments).await {
-                        segments = list_segments(&worker.cluster, &tenant).await;
-                    }
+                    while !check_snapshot_on_replicas(&worker.cluster, &opened).await {}
                 }
             }
         }
@@ -82,11 +79,9 @@ fn check_branch_list(tenant: &Tenant, branches: &[BranchInfo]) {
 }
 
 /// Returns `false` if a replica has moved, so that its successor is still unchecked.
-async fn check_snapshot_on_replicas(
-    cluster: &Cluster,
-    opened: &OpenedSnapshot,
-    segments: &[SegmentInfo],
-) -> bool {
+async fn check_snapshot_on_replicas(cluster: &Cluster, opened: &OpenedSnapshot) -> bool {
+    // Only a list that follows the snapshot has a `last_write_lsn` that covers the snapshot's commits.
+    let segments = list_segments(cluster, &opened.tenant).await;
     let info = opened.snapshot.get_info();
     let check_replica = async |segment: &SegmentInfo, node_id: NodeId| {
         let request = ReadPages {

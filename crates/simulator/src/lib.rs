@@ -5,6 +5,7 @@
 //! serves exact data; and a check that deleting everything frees the space. A violation is a panic.
 
 mod cluster;
+mod erasure_check;
 mod faults;
 mod fence_check;
 mod final_checks;

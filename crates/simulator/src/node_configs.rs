@@ -28,7 +28,9 @@ fn create_replication_adjustment(
     let min_wal_retention_bytes = wal_segment_bytes * choose_value(&[1, 4], random);
     let entry_cache_bytes = (unit_bytes * choose_value(&[0, 1, 64], random)) as usize;
     let scrub_interval = choose_duration(&[3000, 10_000], random);
+    let erasure_delay = choose_duration(&[0, 500, 3000], random);
     Arc::new(move |config| {
+        config.erasure_delay = erasure_delay;
         config.scrub_interval = scrub_interval;
         config.wal_segment_bytes = wal_segment_bytes;
         config.min_wal_retention_bytes = min_wal_retention_bytes;

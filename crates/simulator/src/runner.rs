@@ -16,6 +16,7 @@ use tokio::time;
 
 use crate::{
     cluster::{Node, create_nodes},
+    erasure_check::wait_for_log_erasure,
     faults::FaultInjector,
     final_checks::{self, check_backlogs_are_empty, wait_until},
     membership_changes::{Operator, wait_until_balanced},
@@ -212,10 +213,13 @@ async fn run_phases(
         wait_until_balanced(&checker.cluster, false).await;
     }
 
+    // The purges below would hide an erasure that a fault had cancelled.
+    wait_for_log_erasure(workload, nodes).await;
     tracing::info!("deleting all data");
     final_checks::delete_all_data(&mut checker).await;
     check_histories(workload);
     wait_until("the storage disks are empty", async || check_storage_is_empty(nodes)).await;
+    wait_for_log_erasure(workload, nodes).await;
 }
 
 /// Also creates the tenants. Returns the checker's worker, and the other clients.
@@ -285,4 +289,39 @@ fn check_storage_is_empty(nodes: &[Node]) -> pagefork_types::Result<()> {
         );
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use pagefork_types::MAIN_BRANCH;
+
+    use super::*;
+
+    /// A commit that its client has abandoned can apply after the final checks have begun.
+    #[test]
+    fn check_replicas_during_commits() {
+        run_simulation(0, async |simulation: Simulation| {
+            let random = &mut SeededRandom::seed_from_u64(0);
+            let scenario = Scenario::generate(Mode::Model, 0, random);
+            let mut nodes = create_nodes(&simulation, &scenario);
+            let checker_node = nodes.pop().unwrap();
+            let workload = Arc::new(Workload::new(scenario, simulation, Interval::default()));
+            let injector = FaultInjector::new(&workload, &nodes, random);
+            let run_checks = async {
+                let (mut checker, _) = start_clients(&workload, &nodes, &checker_node).await;
+                let (mut writer, tenants) =
+                    (checker.create_sibling(), workload.list_live_tenants());
+                for _ in 0..10 {
+                    let commits = writer.commit_to_branch(&tenants[0], MAIN_BRANCH, 10);
+                    tokio::join!(biased; commits, final_checks::check_replicas(&mut checker));
+                }
+                assert!(workload.counters.lock()["commits"] >= 10);
+            };
+            tokio::select! {
+                biased;
+                () = injector.restart_exited_processes() => unreachable!("the loop never ends"),
+                () = Box::pin(run_checks) => {}
+            }
+        });
+    }
 }

@@ -27,6 +27,7 @@ fn match_the_model_without_faults() {
         "branch_deletions",
         "branch_restorations",
         "conflicting_commits",
+        "erased_log_pages",
         "forks",
         "positions_not_retained",
         "reads",
@@ -45,6 +46,7 @@ fn match_the_model_without_faults() {
 fn keep_the_guarantees_under_faults() {
     let expected_events = [
         "commits",
+        "erased_log_pages",
         "faults",
         "forks",
         "reads",

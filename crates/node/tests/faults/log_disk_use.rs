@@ -1,14 +1,40 @@
-//! Checks that log nodes release the disk space of a large backlog.
+//! Checks that log nodes release the disk space of a large backlog, and erase purged tenants.
+
+use std::{path::PathBuf, time::Duration};
 
 use futures_util::future::join_all;
+use pagefork_protocol::directory::DeleteTenant;
 use pagefork_simulated_platform::{Simulation, run_simulation};
 use pagefork_types::ErrorCode;
 use tokio::time;
 
 use crate::{
     cluster::{RECOVERY_TIMEOUT, TestCluster, TestNode},
-    tenant::TestTenant,
+    tenant::{TestTenant, generate_page},
 };
+
+/// As in docs/security.md.
+const ERASURE_DEADLINE: Duration = Duration::from_secs(60);
+const PURGED_VERSION: u32 = 1_000_000;
+
+/// Returns the files that contain page 0 of [`PURGED_VERSION`].
+fn find_purged_page(nodes: &[TestNode]) -> Vec<PathBuf> {
+    let page = generate_page(0, PURGED_VERSION);
+    let mut paths = Vec::new();
+    for disk in nodes.iter().map(|node| node.host.get_disk()) {
+        for (path, _) in disk.list_files() {
+            let content = disk.get_file_system().read_file(&path).unwrap().unwrap();
+            let mut suffixes = content.split(|&byte| byte == page[0]);
+            paths.extend(suffixes.any(|suffix| suffix.starts_with(&page[1..16])).then_some(path));
+        }
+    }
+    paths
+}
+
+async fn purge_first_tenant(cluster: &TestCluster) {
+    let request = DeleteTenant { request_key: 100, name: "tenant-1".to_owned(), purge: true };
+    cluster.submit_request(&request).await.unwrap();
+}
 
 fn measure_snapshot_bytes(node: &TestNode) -> u64 {
     let files = node.host.get_disk().list_files().into_iter();
@@ -68,6 +94,73 @@ fn resume_writes_after_a_backlog_whose_snapshot_did_not_fit() {
             time::sleep(RECOVERY_TIMEOUT / 200).await;
         }
         tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn erase_a_purged_tenant_from_an_idle_log() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        // The erasure that follows each start has then ended.
+        time::sleep(ERASURE_DEADLINE).await;
+        let mut other_tenant = TestTenant::create(&cluster, 2).await;
+        other_tenant.write_pages(0..32, 1).await.unwrap();
+        TestTenant::create(&cluster, 1).await.write_pages(0..1, PURGED_VERSION).await.unwrap();
+        purge_first_tenant(&cluster).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes).len(), 3);
+
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
+        cluster.log_nodes.iter().for_each(|node| node.host.get_disk().lose_power());
+        join_all(cluster.log_nodes.iter().map(TestNode::start_process)).await;
+        cluster.wait_until_serving().await;
+        other_tenant.verify_pages().await;
+    });
+}
+
+#[test]
+fn erase_a_purged_tenant_after_a_missed_purge_and_an_interrupted_erasure() {
+    run_simulation(0, async |simulation| {
+        let cluster = TestCluster::start(&simulation).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        TestTenant::create(&cluster, 1).await.write_pages(0..1, PURGED_VERSION).await.unwrap();
+        time::sleep(Duration::from_secs(1)).await;
+        cluster.log_nodes[0].host.crash_process();
+        purge_first_tenant(&cluster).await;
+        time::sleep(Duration::from_secs(10)).await;
+        cluster.log_nodes[1].start_process().await.unwrap();
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes[1..]), Vec::<PathBuf>::new());
+
+        cluster.log_nodes[0].start_process().await.unwrap();
+        assert_eq!(find_purged_page(&cluster.log_nodes).len(), 1);
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
+    });
+}
+
+#[test]
+fn erase_a_purged_backlog_from_snapshots_and_recycled_segments() {
+    run_simulation(0, async |simulation| {
+        let cluster = start_with_large_backlog_limit(&simulation).await;
+        let mut tenant = TestTenant::create(&cluster, 1).await;
+        cluster.storage_nodes.iter().for_each(|node| node.host.crash_process());
+        for version in 0..340 {
+            tenant.write_pages(0..128, version).await.unwrap();
+            tenant.write_pages(0..1, PURGED_VERSION).await.unwrap();
+        }
+        time::sleep(ERASURE_DEADLINE).await;
+        let paths = find_purged_page(&cluster.log_nodes);
+        assert!(paths.iter().any(|path| path.to_string_lossy().contains("snapshot-")));
+
+        purge_first_tenant(&cluster).await;
+        time::sleep(ERASURE_DEADLINE).await;
+        assert_eq!(find_purged_page(&cluster.log_nodes), Vec::<PathBuf>::new());
+        for node in &cluster.log_nodes {
+            // The current segment and three spares.
+            let used_bytes = node.host.get_disk().get_used_bytes();
+            assert!(used_bytes < 65 << 20, "used_bytes={used_bytes}");
+        }
     });
 }
 

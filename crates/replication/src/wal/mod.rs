@@ -205,10 +205,6 @@ impl Wal {
         self.queue.lock().batch_start_time.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT)
     }
 
-    pub fn get_current_segment_number(&self) -> u64 {
-        self.segments.lock().get_current().number
-    }
-
     pub fn append_entries(
         self: &Arc<Self>,
         replica_id: ReplicaId,

@@ -85,26 +85,6 @@ impl Wal {
         }
     }
 
-    /// Returns the number of the oldest segment whose entries may stay. It is at most the current one.
-    pub fn get_first_intact_segment_number(&self) -> u64 {
-        let segments = self.segments.lock();
-        segments.first_intact_number.min(segments.get_current().number)
-    }
-
-    /// Writes a batch, even an empty one, if that leaves a damaged segment or makes one obsolete.
-    pub fn advance_repair(self: &Arc<Self>) {
-        let is_batch_needed = {
-            let segments = self.segments.lock();
-            let first_number = segments.active[0].number;
-            (segments.is_current_damaged() && !segments.spares.is_empty())
-                || first_number
-                    < segments.first_intact_number.min(segments.get_first_needed_number())
-        };
-        if is_batch_needed {
-            self.submit_writes(|writes| writes.is_batch_required = true);
-        }
-    }
-
     async fn verify_segment(self: &Arc<Self>, number: u64, synced_length: usize) -> Result<()> {
         self.open_segment(number).await?;
         let mut offset = 0;

@@ -8,11 +8,15 @@ use std::{
     collections::VecDeque,
     io,
     path::{Path, PathBuf},
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
 };
 
 use pagefork_platform::{AlignedBuffer, File, IoMode};
 use pagefork_types::Result;
+use tokio::sync::oneshot;
 
 use super::Wal;
 use crate::host::{BACKGROUND_CHUNK_BYTES, DISK_RETRY_DELAY, write_paced_chunk};
@@ -46,6 +50,12 @@ pub(super) struct Segments {
     pub is_spare_needed: bool,
     /// One more than the number of the last segment that the scrubber found damaged.
     pub first_intact_number: u64,
+    /// Earlier segments may hold deleted data, so they are filled with zeros before they are reused.
+    first_clean_number: u64,
+    /// Earlier segments are outside every window.
+    first_unexpired_number: u64,
+    /// Receives the next `first_clean_number`.
+    clean_segment_request: Option<oneshot::Sender<u64>>,
 }
 
 impl Segments {
@@ -53,8 +63,9 @@ impl Segments {
         self.active.back().expect("the WAL has a segment")
     }
 
-    pub fn is_current_damaged(&self) -> bool {
-        self.get_current().number < self.first_intact_number
+    /// Returns whether the current segment is damaged or may hold deleted data.
+    pub fn must_leave_current(&self) -> bool {
+        self.get_current().number < self.first_intact_number.max(self.first_clean_number)
     }
 
     /// Returns the number of the oldest segment that an entry refers to.
@@ -83,6 +94,53 @@ pub(super) fn get_segment_path(directory: &Path, number: u64) -> PathBuf {
 }
 
 impl Wal {
+    /// Returns the number of the oldest segment whose entries may stay, if the WAL keeps `window_bytes`
+    /// before its current segment.
+    pub fn find_window_start(&self, window_bytes: u64) -> u64 {
+        let segments = self.segments.lock();
+        let min_number = segments.first_intact_number.max(segments.first_unexpired_number);
+        let (mut first_number, mut total_bytes) = (segments.get_current().number, 0);
+        for segment in segments.active.iter().rev().skip(1) {
+            if total_bytes >= window_bytes || segment.number < min_number {
+                break;
+            }
+            first_number = segment.number;
+            total_bytes +=
+                segment.synced_length.load(Ordering::Relaxed).max(self.segment_bytes) as u64;
+        }
+        first_number
+    }
+
+    /// Returns the number of a segment from which on no file holds a record that precedes this call.
+    /// Calls must not overlap.
+    pub async fn start_clean_segment(self: &Arc<Self>) -> u64 {
+        self.flush().await;
+        let (sender, receiver) = oneshot::channel();
+        self.segments.lock().clean_segment_request = Some(sender);
+        self.segments_changed.notify_one();
+        match receiver.await {
+            Ok(first_clean_number) => first_clean_number,
+            // The sender is dropped only while the runtime shuts down, which cancels this task.
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    pub fn expire_segments_before(&self, number: u64) {
+        self.segments.lock().first_unexpired_number = number;
+    }
+
+    /// Writes a batch, even an empty one, if that leaves a segment that must be left or makes one obsolete.
+    pub fn release_unneeded_segments(self: &Arc<Self>) {
+        let is_batch_needed = {
+            let segments = self.segments.lock();
+            (segments.must_leave_current() && !segments.spares.is_empty())
+                || segments.active[0].number < segments.get_first_needed_number()
+        };
+        if is_batch_needed {
+            self.submit_writes(|writes| writes.is_batch_required = true);
+        }
+    }
+
     pub(super) async fn maintain_segments(self: Arc<Self>) {
         loop {
             match self.perform_segment_step().await {
@@ -98,11 +156,15 @@ impl Wal {
 
     /// Returns whether there was work to do. A step that fails can be repeated.
     async fn perform_segment_step(self: &Arc<Self>) -> Result<bool> {
+        let clean_segment_request = self.segments.lock().clean_segment_request.take();
+        if let Some(sender) = clean_segment_request {
+            let _ = sender.send(self.erase_spares().await);
+        }
         let (obsolete_segment, spare_count, is_spare_needed, number, first_intact_number) = {
             let segments = self.segments.lock();
             let obsolete_segment = segments.obsolete.front().cloned();
             let number = segments.get_next_number();
-            let is_spare_needed = segments.is_spare_needed || segments.is_current_damaged();
+            let is_spare_needed = segments.is_spare_needed || segments.must_leave_current();
             (
                 obsolete_segment,
                 segments.spares.len(),
@@ -115,7 +177,11 @@ impl Wal {
             let spare_limit = self.segments.lock().get_spare_limit();
             let is_reusable = spare_count < spare_limit && segment.number >= first_intact_number;
             let spare_number = is_reusable.then_some(number);
-            let spare = self.retire_segment(segment, spare_number).await;
+            let is_clean = segment.number >= self.segments.lock().first_clean_number;
+            let mut spare = self.retire_segment(segment, spare_number).await;
+            if is_reusable && !is_clean {
+                spare = Some(self.erase_segment(number).await);
+            }
             self.segments.lock().obsolete.pop_front();
             spare
         } else if is_spare_needed && spare_count == 0 {
@@ -126,6 +192,38 @@ impl Wal {
         };
         self.segments.lock().spares.extend(spare);
         Ok(true)
+    }
+
+    /// Returns the new `first_clean_number`.
+    async fn erase_spares(self: &Arc<Self>) -> u64 {
+        let (spares, first_clean_number) = {
+            let mut segments = self.segments.lock();
+            segments.first_clean_number = segments.get_current().number + 1;
+            (std::mem::take(&mut segments.spares), segments.first_clean_number)
+        };
+        for spare in spares {
+            let spare = self.erase_segment(spare.number).await;
+            self.segments.lock().spares.push_back(spare);
+        }
+        first_clean_number
+    }
+
+    /// Overwrites a spare that the writer cannot take. The file keeps its blocks, which a full disk
+    /// might not give back.
+    async fn erase_segment(self: &Arc<Self>, number: u64) -> Arc<Segment> {
+        loop {
+            let result = match self.open_segment(number).await {
+                Ok(segment) => self.fill_with_zeros(number, segment.file.clone()).await,
+                Err(_) => self.create_segment(number).await,
+            };
+            match result {
+                Ok(segment) => return segment,
+                Err(error) => {
+                    tracing::warn!(%error, number, "cannot erase a WAL segment; retrying")
+                }
+            }
+            tokio::time::sleep(DISK_RETRY_DELAY).await;
+        }
     }
 
     /// Renames `segment` to `spare_number`, or removes it.
@@ -156,8 +254,15 @@ impl Wal {
             }
             tokio::time::sleep(DISK_RETRY_DELAY).await;
         }
+        let spare_number = spare_number?;
+        if segment.synced_length.load(Ordering::Relaxed) > self.segment_bytes {
+            let segment_bytes = self.segment_bytes as u64;
+            // After a failure, the spare only occupies more space.
+            let _ =
+                self.environment.run_blocking(move || segment.file.set_length(segment_bytes)).await;
+        }
         // The previous handle would stay writable even if the file had been removed.
-        self.open_segment(spare_number?).await.ok()
+        self.open_segment(spare_number).await.ok()
     }
 
     pub(super) async fn open_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
@@ -169,13 +274,21 @@ impl Wal {
     pub(super) async fn create_segment(self: &Arc<Self>, number: u64) -> Result<Arc<Segment>> {
         let (wal, path) = (self.clone(), get_segment_path(&self.directory, number));
         let create = move || wal.environment.file_system.create_file(&path, IoMode::Direct);
-        let file = self.environment.run_blocking(create).await?;
+        self.fill_with_zeros(number, self.environment.run_blocking(create).await?).await
+    }
+
+    async fn fill_with_zeros(
+        self: &Arc<Self>,
+        number: u64,
+        file: Arc<dyn File>,
+    ) -> Result<Arc<Segment>> {
         for offset in (0..self.segment_bytes).step_by(BACKGROUND_CHUNK_BYTES) {
             let zeros = AlignedBuffer::new(BACKGROUND_CHUNK_BYTES.min(self.segment_bytes - offset));
             write_paced_chunk(&self.environment, &file, zeros, offset as u64).await?;
         }
         let wal = self.clone();
         let sync = move || {
+            file.set_length(wal.segment_bytes as u64)?;
             file.sync_data()?;
             wal.environment.file_system.sync_directory(&wal.directory)?;
             Ok(Segment::new(number, file))

@@ -97,7 +97,7 @@ impl Writer {
     /// Without a spare, the current segment grows: that is slower, but does not stall commits.
     fn select_segment(&mut self, batch_length: usize, segments: &mut Segments) -> Arc<Segment> {
         if self.offset > 0
-            && (self.offset + batch_length > self.segment_bytes || segments.is_current_damaged())
+            && (self.offset + batch_length > self.segment_bytes || segments.must_leave_current())
             && let Some(spare) = segments.spares.pop_front()
         {
             segments.active.push_back(spare);
