@@ -1,4 +1,4 @@
-//! Data files: immutable concatenations of objects (layers and retained sets) of many segments.
+//! Data files: immutable concatenations of objects (layers and collected sets) of many segments.
 //!
 //! A data file has no header; the manifest locates its objects and carries the format version. An
 //! object is a tree of blocks. Each reference to a block holds the block's checksum and its offset
@@ -25,8 +25,8 @@ use serde::{Deserialize, Serialize};
 use crate::{
     StoreOptions,
     block_cache::{BlockCache, BlockKey},
+    collected_set_cache::CollectedSetCache,
     memory::{MemoryAccount, TenantAccounts},
-    retained_set_cache::RetainedSetCache,
 };
 
 const FILE_SUFFIX: &str = ".layers";
@@ -121,12 +121,12 @@ pub(crate) struct DataFiles {
     pub directory: PathBuf,
     pub options: StoreOptions,
     pub cache: BlockCache,
-    pub retained_sets: RetainedSetCache,
+    pub collected_sets: CollectedSetCache,
     pub counters: IoCounters,
     pub is_walk_naive: AtomicBool,
     /// In-memory layers and staged chunks.
     pub unflushed_memory: TenantAccounts,
-    /// Lineage, retained sets and retention rules.
+    /// Lineage, collected sets and retention rules.
     pub metadata_memory: MemoryAccount,
     pub files: Mutex<BTreeMap<FileId, Arc<DataFile>>>,
     pub handles: Cache<FileId, Arc<dyn File>, quick_cache::UnitWeighter, rustc_hash::FxBuildHasher>,
@@ -146,7 +146,7 @@ impl DataFiles {
             environment,
             directory,
             cache: BlockCache::new(&options),
-            retained_sets: RetainedSetCache::new(&options),
+            collected_sets: CollectedSetCache::new(&options),
             options,
             counters: IoCounters::default(),
             is_walk_naive: AtomicBool::new(false),

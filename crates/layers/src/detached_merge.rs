@@ -4,8 +4,8 @@
 //! output in the place of the input, if the segment still has that input.
 //!
 //! Invariant: the merge consults no layer above its input, and an older retention snapshot retains
-//! every position that a newer one does. The result is therefore exact under the newer of its own
-//! retained set and the one that the segment has stored meanwhile.
+//! every position that a newer one does. The result is therefore exact once its collected ranges are
+//! added to the set that the segment has by then.
 
 use std::{ops::Range, sync::Arc};
 
@@ -18,8 +18,8 @@ use crate::{
     file_layer::FileLayer,
     lookup::Layer,
     merge::Merge,
-    retained_set::StoredRetainedSet,
     segment::LayerStack,
+    stored_set::CollectedRanges,
 };
 
 /// Raises [`Segment::get_merge_floor`] above these layers while it exists.
@@ -55,7 +55,7 @@ pub struct MergedLayers {
     input: ReservedLayers,
     /// `None` if everything was garbage.
     output: Option<FileLayer>,
-    retained_set: Option<StoredRetainedSet>,
+    pub(crate) collected_ranges: Option<CollectedRanges>,
 }
 
 impl MergedLayers {
@@ -63,10 +63,6 @@ impl MergedLayers {
     pub(crate) fn replace_input(&self, stack: &LayerStack) -> Option<LayerStack> {
         let (range, mut stack) = (self.input.find_range(stack)?, stack.clone());
         stack.layers.splice(range, self.output.clone().map(Layer::File));
-        let get_version = |set: &Option<StoredRetainedSet>| set.as_ref().map(|set| set.version);
-        if get_version(&self.retained_set) > get_version(&stack.retained_set) {
-            stack.retained_set = self.retained_set.clone();
-        }
         Some(stack)
     }
 }
@@ -107,7 +103,7 @@ impl DetachedMerge {
             result: MergedLayers {
                 input: ReservedLayers { segment, locations },
                 output: None,
-                retained_set: None,
+                collected_ranges: None,
             },
             is_complete: false,
         })
@@ -160,19 +156,9 @@ impl Job for DetachedMerge {
             }
         }
         self.result.output = merge.finish_layer(file);
-        let rules = self.rules.as_ref().filter(|_| merge.has_dropped_garbage);
-        let previous = self.stack.retained_set.as_ref();
-        self.result.retained_set = rules
-            .map(|rules| {
-                StoredRetainedSet::write_set(
-                    files,
-                    self.result.input.segment.key.tenant_id,
-                    file,
-                    previous,
-                    rules,
-                )
-            })
-            .transpose()?;
+        let ranges = Vec::from_iter(std::mem::take(&mut merge.collected_ranges));
+        let rules = self.rules.clone().filter(|_| !ranges.is_empty());
+        self.result.collected_ranges = rules.map(|rules| CollectedRanges { ranges, rules });
         let cost_bytes = merge.get_cost_bytes() + file.get_length() - start_cost;
         file.sync_file()?;
         self.is_complete = true;

@@ -7,7 +7,9 @@ pub(crate) enum Fault {
     IgnoreForkPoint,
     DropDeltaBase,
     DropTombstone,
-    SkipRetainedSetCheck,
+    SkipCollectedSetCheck,
+    SkipDeletedDescendants,
+    ReviveCollectedTimeline,
     /// Lets the fuzz test reach the parsers, as if every checksum had been recomputed.
     SkipBlockChecksum,
 }

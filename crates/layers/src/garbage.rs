@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use pagefork_types::{Lsn, Result};
 
 use crate::{
-    Job, Progress, RetentionRules, Segment,
+    Job, Progress, RetentionRules, ScanDependencies, Segment,
     data_file::DataFiles,
     discard::Discard,
     lookup::Layer,
@@ -39,6 +39,7 @@ pub struct GarbageScan {
     ambiguous_bytes: u64,
     /// The discards that are the last one of a scanned page at a retained position.
     visible_discards: BTreeSet<Discard>,
+    dependencies: ScanDependencies,
 }
 
 impl GarbageScan {
@@ -61,6 +62,7 @@ impl GarbageScan {
             is_deep: false,
             ambiguous_bytes: 0,
             visible_discards: BTreeSet::new(),
+            dependencies: ScanDependencies::default(),
         }
     }
 
@@ -78,6 +80,10 @@ impl GarbageScan {
     pub fn get_estimates(&self) -> &[GarbageEstimate] {
         &self.estimates
     }
+
+    pub fn into_dependencies(self) -> ScanDependencies {
+        self.dependencies
+    }
 }
 
 impl Job for GarbageScan {
@@ -92,6 +98,7 @@ impl Job for GarbageScan {
             is_deep,
             ambiguous_bytes,
             visible_discards,
+            dependencies,
         } = self;
         let start_cost = scan.as_ref().map_or(0, PageScan::get_cost_bytes);
         let scan = match scan {
@@ -100,9 +107,16 @@ impl Job for GarbageScan {
         };
         while scan.load_next_page(history, Some(rules))? {
             *ambiguous_bytes +=
-                add_page_garbage(history, rules, is_deep.then_some(scan), estimates)?;
+                add_page_garbage(history, rules, is_deep.then_some(scan), estimates, dependencies)?;
             if history.has_changed_discards {
-                visible_discards.extend(history.list_visible_discards(rules));
+                visible_discards.extend(history.discards.iter().filter(|discard| {
+                    let lifetime = history.get_lifetime(discard.timeline_id, discard.lsn, Lsn::MAX);
+                    dependencies.is_needed(
+                        &rules.get_rule(discard.timeline_id),
+                        lifetime,
+                        &history.masks,
+                    )
+                }));
             }
             let cost_bytes = scan.get_cost_bytes() - start_cost;
             if cost_bytes >= files.options.step_bytes as u64 {
@@ -110,12 +124,13 @@ impl Job for GarbageScan {
             }
         }
         for discard in &scan.discards {
-            if !rules.get_rule(discard.timeline_id).is_needed(discard.lsn..Lsn::MAX, &[]) {
+            let rule = rules.get_rule(discard.timeline_id);
+            if !dependencies.is_needed(&rule, discard.lsn..Lsn::MAX, &[]) {
                 let layer_index = layers.iter().rposition(|layer| {
                     layer.as_file().is_some_and(|layer| layer.summary.min_lsn <= discard.lsn)
                 });
                 estimates[layer_index.unwrap_or(0)].garbage_bytes += ENTRY_BYTES;
-            } else if discard.lsn <= rules.retained_set.lsn && !visible_discards.contains(discard) {
+            } else if discard.lsn <= rules.lsn && !visible_discards.contains(discard) {
                 // Only a merge that includes the oldest layer drops it.
                 estimates[0].garbage_bytes += ENTRY_BYTES;
             }
@@ -130,32 +145,32 @@ fn add_page_garbage(
     rules: &RetentionRules,
     mut deep_scan: Option<&mut PageScan>,
     estimates: &mut [GarbageEstimate],
+    dependencies: &mut ScanDependencies,
 ) -> Result<u64> {
     let mut ambiguous_bytes = 0;
     for runs in history.list_series() {
         let timeline_id = runs[0].key.timeline_id;
         let rule = rules.get_rule(timeline_id);
-        let is_version_needed = |lsn, next_lsn| {
-            rule.is_needed(history.get_lifetime(timeline_id, lsn, next_lsn), &history.masks)
-        };
+        let get_lifetime = |lsn, next_lsn| history.get_lifetime(timeline_id, lsn, next_lsn);
         for (index, run) in runs.iter().enumerate() {
             let RunContent::File(entry) = &run.content else { continue };
             let last_lsn = Lsn(run.key.lsn.0.saturating_add(entry.lsn_span));
             let mut next_lsn = runs.get(index + 1).map_or(Lsn::MAX, |next_run| next_run.key.lsn);
             let garbage_bytes = &mut estimates[run.layer_index].garbage_bytes;
-            if !rule.is_needed(run.key.lsn..last_lsn, &history.masks) {
-                *garbage_bytes += if is_version_needed(last_lsn, next_lsn) {
+            if !dependencies.is_needed(&rule, run.key.lsn..last_lsn, &history.masks) {
+                let lifetime = get_lifetime(last_lsn, next_lsn);
+                *garbage_bytes += if dependencies.is_needed(&rule, lifetime, &history.masks) {
                     u64::from(entry.trailing_bytes)
                 } else {
                     u64::from(entry.block.length) + ENTRY_BYTES
                 };
             } else if rule.retains_all_from(run.key.lsn) {
-                continue;
+                dependencies.add_window_position(timeline_id, run.key.lsn);
             } else if let Some(scan) = &mut deep_scan {
                 let mut versions = Vec::new();
                 scan.load_run(run, &mut versions)?;
                 for Version { lsn, payload, .. } in versions.into_iter().rev() {
-                    if !is_version_needed(lsn, next_lsn) {
+                    if !dependencies.is_needed(&rule, get_lifetime(lsn, next_lsn), &history.masks) {
                         // The first version's content moves into the next one that stays.
                         let freed_bytes = if lsn == run.key.lsn { 0 } else { payload.len() };
                         *garbage_bytes += HEADER_BYTES + freed_bytes as u64;

@@ -6,8 +6,8 @@
 //! merge for it, while other rewrites of the segment continue.
 //!
 //! Invariants:
-//! - A read sees one immutable stack together with the retained set under which it was collected, so
-//!   it is exact or fails.
+//! - A read sees one immutable stack together with the set of positions that collections have made
+//!   unreadable, so it is exact or fails.
 //! - A durable LSN advances only after the data file and then the manifest are synced.
 //! - A data file is removed only when neither the manifest nor a reader refers to it, and it is not
 //!   quarantined.
@@ -15,6 +15,8 @@
 mod block_cache;
 mod block_reader;
 mod change_scan;
+mod collected_set;
+mod collected_set_cache;
 mod data_file;
 mod detached_merge;
 mod discard;
@@ -23,6 +25,7 @@ mod fault;
 mod file_layer;
 mod garbage;
 mod layer_writer;
+mod legacy_retained_set;
 mod lineage;
 mod lookup;
 mod manifest;
@@ -33,16 +36,16 @@ mod merge;
 mod options;
 mod purge_marker;
 mod read;
-mod retained_set;
-mod retained_set_cache;
 mod retention_rules;
 mod rewrite;
 mod run_cache;
 mod scan;
+mod scan_dependencies;
 mod search;
 mod segment;
 mod segment_rewrite;
 mod store;
+mod stored_set;
 #[cfg(any(test, feature = "tenant-model"))]
 pub mod tenant_model;
 #[cfg(test)]
@@ -57,11 +60,13 @@ pub use data_file::{FileId, FileRange, convert_read_error};
 pub use detached_merge::{DetachedMerge, MergedLayers};
 pub use garbage::{GarbageEstimate, GarbageScan};
 pub use manifest::SegmentManifest;
+pub use memory::MemoryCharge;
 pub use options::StoreOptions;
 pub use read::PageRead;
 pub use retention_rules::RetentionRules;
 pub use rewrite::{Rewrite, RewriteOutcome};
 pub use scan::Scrub;
+pub use scan_dependencies::ScanDependencies;
 pub use segment::{IngestOutcome, Segment, SegmentGuard, SegmentSummary};
 pub use segment_rewrite::RewriteRequest;
 pub use store::{Store, StoreStatistics};

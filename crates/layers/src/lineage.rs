@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use pagefork_protocol::retention::TimelineLink;
 use pagefork_types::{Lsn, Result, TimelineId, ensure};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::{
     RetentionRules,
@@ -193,8 +193,20 @@ impl Lineage {
         links.into_values().collect()
     }
 
-    pub fn remove_garbage(&mut self, rules: &RetentionRules) {
+    /// Removes the timelines that `rules` no longer has. Of those that it has and that are no known
+    /// timeline's ancestors, keeps only the newest `max_leaf_count`.
+    pub fn remove_links(&mut self, rules: &RetentionRules, max_leaf_count: usize) {
         self.links.retain(|&id, _| !rules.is_garbage_timeline(id));
+        let parent_ids =
+            FxHashSet::from_iter(self.links.values().filter_map(|link| link.parent_id));
+        let is_leaf = |id: &TimelineId| {
+            id.0 <= rules.lsn.0 && !parent_ids.contains(id) && !self.nodes.contains_key(id)
+        };
+        let mut leaf_ids = Vec::from_iter(self.links.keys().copied().filter(is_leaf));
+        leaf_ids.sort_unstable();
+        for id in leaf_ids.iter().rev().skip(max_leaf_count) {
+            self.links.remove(id);
+        }
         self.nodes.retain(|id, _| self.links.contains_key(id));
         self.links.shrink_to(2 * self.links.len());
         self.nodes.shrink_to(2 * self.nodes.len());

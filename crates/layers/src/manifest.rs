@@ -4,6 +4,7 @@
 //! - `manifest` is a metadata file that holds a log ID, every [`SegmentManifest`], the IDs of the
 //!   quarantined files, and the tenants of each data file. Version 2 lacks those tenants. Version 1 also
 //!   lacks those IDs and `applied_checksum`.
+//! - Up to version 3, every collected set has the format of `legacy_retained_set`.
 //! - Each record of the log (see `manifest_log`) holds a `Vec<ManifestChange>`. The log is durable
 //!   before its snapshot is written. In version 1 it was created afterwards, and so may be missing.
 //!
@@ -32,11 +33,12 @@ use crate::{
     lookup::Layer,
     manifest_log::{LogWriter, StoredLog, parse_log_id},
     purge_marker::parse_marker_name,
-    retained_set::StoredRetainedSet,
     segment::{LayerStack, SegmentState},
+    stored_set::StoredSet,
 };
 
-const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 3 };
+const FORMAT: MetadataFormat = MetadataFormat { magic: *b"PFLAYERS", version: 4 };
+const VERSION_3_FORMAT: MetadataFormat = MetadataFormat { version: 3, ..FORMAT };
 const VERSION_2_FORMAT: MetadataFormat = MetadataFormat { version: 2, ..FORMAT };
 const VERSION_1_FORMAT: MetadataFormat = MetadataFormat { version: 1, ..FORMAT };
 const SNAPSHOT_FILE_NAME: &str = "manifest";
@@ -113,7 +115,7 @@ impl SegmentManifest {
         }
         if let Some((location, version)) = self.retained_set {
             let object = files.open_object(location)?;
-            stack.retained_set = Some(StoredRetainedSet { object, version, set: Arc::default() });
+            stack.collected_set = Some(StoredSet { object, version, set: Arc::default() });
         }
         (state.applied_lsn, state.durable_lsn, state.stack) = (self.lsn, self.lsn, Arc::new(stack));
         state.applied_checksum = self.applied_checksum;
@@ -173,7 +175,11 @@ impl Manifest {
     pub fn load_files(&mut self) -> Result<Option<StoredLog>> {
         let (files, path) = (self.files.clone(), self.get_snapshot_path());
         let file_system = &*files.environment.file_system;
-        match FORMAT.read_file(file_system, &path) {
+        let snapshot = match self.read_snapshot(VERSION_3_FORMAT)? {
+            None => FORMAT.read_file(file_system, &path),
+            snapshot => Ok(snapshot),
+        };
+        match snapshot {
             Ok(Some((log_id, segments, quarantined_files, file_tenant_ids))) => {
                 (self.quarantined_files, self.file_tenant_ids) =
                     (quarantined_files, file_tenant_ids);

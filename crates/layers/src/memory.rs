@@ -61,7 +61,7 @@ impl MemoryAccount {
 }
 
 /// Bytes that count against an account until the charge is dropped.
-pub(crate) struct MemoryCharge {
+pub struct MemoryCharge {
     account: MemoryAccount,
     bytes: u64,
 }

@@ -20,6 +20,7 @@ use rustc_hash::FxHashSet;
 use crate::{
     RetentionRules, Segment,
     block_reader::{BlockReader, ReadError, ReadPurpose},
+    collected_set::PositionRange,
     data_file::FileWriter,
     discard::{Discard, DiscardSet},
     file_layer::{FileLayer, IndexEntry, find_last_entry},
@@ -27,6 +28,7 @@ use crate::{
     layer_writer::LayerWriter,
     lineage::Ancestry,
     lookup::{Chain, Layer},
+    retention_rules::TimelineRule,
     scan::{PageHistory, PageScan, Run, RunContent, get_rule},
     segment::LayerStack,
     version::{Version, VersionKey},
@@ -88,12 +90,14 @@ pub(crate) struct Merge {
     /// The current page's last image that a lookup produced. It shortens the next lookup.
     last_image: Option<Version>,
     page_buffer: Vec<u8>,
-    timeline_ids: FxHashSet<TimelineId>,
+    /// The newest timelines in the output, whose links it stores.
+    timeline_ids: BTreeSet<TimelineId>,
     /// The discards that mask a version in the output.
     masking_discards: BTreeSet<Discard>,
     /// The visible discards of the current page that are not in `masking_discards`.
     candidate_discards: Vec<Discard>,
-    pub has_dropped_garbage: bool,
+    /// The positions that saw a dropped version or discard.
+    pub collected_ranges: FxHashSet<PositionRange>,
 }
 
 impl Merge {
@@ -123,10 +127,10 @@ impl Merge {
             lookup_reader: BlockReader::new(files, ReadPurpose::Lookup(segment.key.tenant_id)),
             last_image: None,
             page_buffer: vec![0; page_size as usize],
-            timeline_ids: FxHashSet::default(),
+            timeline_ids: BTreeSet::new(),
             masking_discards: BTreeSet::new(),
             candidate_discards: Vec::new(),
-            has_dropped_garbage: false,
+            collected_ranges: FxHashSet::default(),
             collection_rules: rules.clone().filter(|_| is_collecting),
             lineage_rules: rules,
             segment,
@@ -171,7 +175,7 @@ impl Merge {
         let VersionKey { page_number, timeline_id, lsn: first_lsn } = runs[0].key;
         let rule = get_rule(rules, timeline_id);
         if !rule.is_needed(first_lsn..Lsn::MAX, &history.masks) {
-            self.has_dropped_garbage = true;
+            self.record_dropped_change(&rule, first_lsn);
             return Ok(());
         }
         // An ancestor's version is kept for a deleted timeline only while a point sees it directly.
@@ -207,7 +211,7 @@ impl Merge {
                     let version = self.apply_fold(key, fold, version)?;
                     self.write_version(file, key, version, input_chain_runs)?;
                 } else {
-                    self.has_dropped_garbage |= rules.is_some();
+                    self.record_dropped_change(&rule, lsn);
                     if !has_fault!(DropDeltaBase) {
                         fold.add_version(version, self.page_buffer.len());
                     }
@@ -215,6 +219,12 @@ impl Merge {
             }
         }
         Ok(())
+    }
+
+    /// The output reads like the input at the next retained position after `lsn`, so only the positions
+    /// before that one can miss the version or discard at `lsn`.
+    fn record_dropped_change(&mut self, rule: &TimelineRule, lsn: Lsn) {
+        self.collected_ranges.extend(rule.find_gap(lsn));
     }
 
     /// Returns `version` in a form that does not depend on the versions in `fold`.
@@ -263,9 +273,16 @@ impl Merge {
                 },
             }
         }
-        self.timeline_ids.insert(key.timeline_id);
+        self.add_timeline(key.timeline_id);
         self.writer.begin_run(key, &version, chain_runs);
         Ok(())
+    }
+
+    fn add_timeline(&mut self, timeline_id: TimelineId) {
+        self.timeline_ids.insert(timeline_id);
+        if self.timeline_ids.len() > self.segment.files.options.max_leaf_links {
+            self.timeline_ids.pop_first();
+        }
     }
 
     /// Returns the chain length of a run that begins with the delta at `key`, or `None` if it would
@@ -331,7 +348,7 @@ impl Merge {
     /// Reconstructs the version at `key` from the input and the layers below it.
     ///
     /// The checksum is not verified: a late record on a timeline that was already collected has lost
-    /// its base, and must not fail the merge. The retained set keeps reads away from it.
+    /// its base, and must not fail the merge. The collected set keeps reads away from it.
     fn look_up_image(
         &mut self,
         key: VersionKey,
@@ -377,7 +394,7 @@ impl Merge {
 
     fn is_discard_needed(&self, discard: &Discard) -> bool {
         let Some(rules) = &self.collection_rules else { return true };
-        if discard.lsn > rules.retained_set.lsn {
+        if discard.lsn > rules.lsn {
             true
         } else if has_fault!(DropTombstone) {
             false
@@ -390,17 +407,15 @@ impl Merge {
 
     /// Returns `None` if everything was garbage.
     pub fn finish_layer(&mut self, file: &mut FileWriter) -> Option<FileLayer> {
-        let discards: DiscardSet = self
-            .scan
-            .discards
-            .iter()
-            .copied()
-            .filter(|discard| self.is_discard_needed(discard))
-            .collect();
-        self.has_dropped_garbage |=
-            self.collection_rules.is_some() && discards.len() < self.scan.discards.len();
+        let (discards, dropped_discards): (Vec<Discard>, _) =
+            self.scan.discards.iter().partition(|discard| self.is_discard_needed(discard));
+        let rules = self.collection_rules.clone();
+        for Discard { timeline_id, lsn, .. } in dropped_discards {
+            self.record_dropped_change(&get_rule(rules.as_deref(), timeline_id), lsn);
+        }
+        let discards = DiscardSet::from_iter(discards);
+        discards.iter().for_each(|discard| self.add_timeline(discard.timeline_id));
         let timeline_ids = self.timeline_ids.iter().copied();
-        let timeline_ids = timeline_ids.chain(discards.iter().map(|discard| discard.timeline_id));
         let links =
             self.segment.lineage.read().list_links(timeline_ids, self.lineage_rules.as_deref());
         self.writer.finish_layer(file, discards, &links)

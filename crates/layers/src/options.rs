@@ -3,7 +3,7 @@ use pagefork_scheduler::Isolation;
 /// Sizes and limits of a [`crate::Store`]. None of them affects the result of a read.
 #[derive(Clone, Debug)]
 pub struct StoreOptions {
-    /// Shared by cached blocks, lineage and retained sets.
+    /// Shared by cached blocks, lineage and collected sets.
     pub cache_bytes: u64,
     pub isolation: Isolation,
     pub max_open_files: usize,
@@ -17,6 +17,9 @@ pub struct StoreOptions {
     pub max_run_deltas: usize,
     /// The runs, and so the data blocks, that a read of one page needs from layer files.
     pub max_chain_runs: u8,
+    /// A layer stores, and a segment keeps in memory, the links of this many of its newest timelines and
+    /// of their ancestors. The retention snapshot or the log supplies the others.
+    pub max_leaf_links: usize,
     /// The manifest's log is replaced by a snapshot when it exceeds both this size and the snapshot's.
     pub min_manifest_log_bytes: u64,
     /// Gives each segment of a rewrite its own file, which leaves no dead space to relocate. Off
@@ -35,6 +38,7 @@ impl Default for StoreOptions {
             max_index_block_entries: 4096,
             max_run_deltas: 64,
             max_chain_runs: 4,
+            max_leaf_links: 1024,
             min_manifest_log_bytes: 1 << 20,
             file_per_segment: false,
         }

@@ -24,7 +24,7 @@ struct Search {
     stack: Arc<LayerStack>,
     /// Each page's chain, after the number of its versions that are from the active layer.
     chains: Vec<(usize, Chain)>,
-    /// Whether the stack's retained set has admitted the read.
+    /// Whether the stack's collected set has admitted the read.
     is_retained: bool,
 }
 
@@ -68,9 +68,8 @@ impl<'a> PageRead<'a> {
         let (files, reader) = (&self.segment.files, &mut self.reader);
         if !*is_retained {
             let ReadPages { timeline, lsn, ref fork_point_pages, .. } = *self.request;
-            let stored_set = stack.retained_set.as_ref();
-            let tenant_id = self.segment.key.tenant_id;
-            let set = stored_set.map(|set| set.load_set(files, tenant_id, reader)).transpose()?;
+            let stored_set = stack.collected_set.as_ref();
+            let set = stored_set.map(|set| set.load_set(files, reader)).transpose()?;
             let check_position =
                 |lsn| set.as_ref().map_or(Ok(()), |set| set.check_read(ancestry, lsn));
             check_position(lsn)?;

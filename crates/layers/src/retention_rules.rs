@@ -10,93 +10,141 @@
 //! of its ancestors, and a version is needed if its own range is not wholly masked. The test costs a
 //! few binary searches at any depth.
 
-use std::{ops::Range, sync::Arc};
+use std::ops::Range;
 
-use pagefork_protocol::retention::{RetainedTimeline, RetentionSnapshot, TimelineLink};
-use pagefork_types::{Lsn, Result, TimelineId, codec, ensure, error};
+use pagefork_protocol::retention::{
+    RetainedTimeline, RetentionSnapshot, TimelineLink, TimelineTable,
+};
+use pagefork_types::{Lsn, Result, TimelineId, error};
+use roaring::RoaringTreemap;
 
 use crate::{
-    Store, has_fault, lineage::validate_link, memory::MemoryCharge, retained_set::RetainedSet,
+    Store,
+    collected_set::{Position, PositionRange},
+    has_fault,
+    lineage::validate_link,
+    memory::MemoryCharge,
 };
 
 /// A retention snapshot, prepared for collecting any segment of its tenant.
 pub struct RetentionRules {
     version: u64,
-    pub(crate) retained_set: Arc<RetainedSet>,
-    /// The stored size of `retained_set`.
-    pub(crate) encoded_bytes: u64,
-    timelines: Vec<RetainedTimeline>,
-    /// Of `timelines`. A merge searches them for each version, so they should fit the CPU's cache.
-    timeline_ids: Vec<TimelineId>,
-    /// For each timeline, the start of its entries in `marks`, and then the end of the last one's.
-    mark_offsets: Vec<u32>,
-    /// For each timeline, the LSNs of its points and deleted children, each with its first point
-    /// number, and then `Lsn::MAX` with the end of the timeline's numbers.
-    marks: Vec<(Lsn, u32)>,
+    /// Later versions, and timelines with a greater ID, are not covered by the snapshot.
+    pub(crate) lsn: Lsn,
+    /// Shares its memory with the caller's `SnapshotBuilder`, so the caller accounts for it.
+    timelines: TimelineTable,
+    live_ids: RoaringTreemap,
+    /// Ascending.
+    deleted_ids: Vec<TimelineId>,
+    index: PointIndex,
     _charge: MemoryCharge,
 }
 
+/// A point, or the fork point of a deleted child with that child's ID.
+type IndexItem = (Position, Option<TimelineId>);
+
+/// The points outside the intervals of their timelines. The others keep no further version.
+#[derive(Default)]
+struct PointIndex {
+    /// Sorted.
+    points: Vec<Position>,
+    points_by_number: Vec<Position>,
+    /// For each timeline with a point or a deleted child, the positions of those, each with its first
+    /// point number, and then `Lsn::MAX` with the end of the timeline's numbers. Sorted.
+    marks: Vec<(Position, u32)>,
+}
+
+impl PointIndex {
+    /// `items` is sorted, and a child's ID exceeds its parent's.
+    fn new(items: &[IndexItem]) -> Self {
+        let groups = Vec::from_iter(items.chunk_by(|(left, _), (right, _)| left.0 == right.0));
+        let get_timeline_id = |group: &&[IndexItem]| group[0].0.0;
+        let find_group = |id| groups.binary_search_by_key(&id, get_timeline_id).ok();
+        let count_points = |point_counts: &[u32], deleted_child: Option<TimelineId>| {
+            deleted_child.map_or(1, |id| find_group(id).map_or(0, |index| point_counts[index]))
+        };
+        let mut point_counts = vec![0; groups.len()];
+        for (index, group) in groups.iter().enumerate().rev() {
+            point_counts[index] =
+                group.iter().map(|item| count_points(&point_counts, item.1)).sum();
+        }
+
+        let points = items.iter().filter(|(_, deleted_child)| deleted_child.is_none());
+        let points = Vec::from_iter(points.map(|&(position, _)| position));
+        let mut points_by_number = points.clone();
+        let mut marks = Vec::with_capacity(groups.len() + items.len());
+        let (mut first_numbers, mut unassigned_number) = (vec![None; groups.len()], 0);
+        for (index, group) in groups.iter().enumerate() {
+            let mut number = first_numbers[index].unwrap_or_else(|| {
+                unassigned_number += point_counts[index];
+                unassigned_number - point_counts[index]
+            });
+            for &(position, deleted_child) in *group {
+                marks.push((position, number));
+                match deleted_child.map(find_group) {
+                    None => points_by_number[number as usize] = position,
+                    Some(Some(child_index)) => first_numbers[child_index] = Some(number),
+                    Some(None) => {}
+                }
+                number += count_points(&point_counts, deleted_child);
+            }
+            marks.push(((get_timeline_id(group), Lsn::MAX), number));
+        }
+        Self { points, points_by_number, marks }
+    }
+}
+
 impl RetentionRules {
+    /// Makes one sequential pass over the timelines.
     pub fn new(store: &Store, snapshot: RetentionSnapshot) -> Result<Self> {
         let RetentionSnapshot { version, lsn, timelines, leases } = snapshot;
-        ensure!(
-            timelines.is_sorted_by(|left, right| left.link.id < right.link.id),
-            InvalidArgument,
-            "the timelines of retention snapshot version={version} are not sorted"
-        );
-        let timeline_ids = Vec::from_iter(timelines.iter().map(|timeline| timeline.link.id));
-        let find_index = |id: TimelineId| {
-            find_timeline(&timeline_ids, id).ok_or_else(|| {
+        let timelines = TimelineTable::from_iter(timelines);
+        let (mut items, mut last_timeline) = (Vec::new(), None::<RetainedTimeline>);
+        let mut add_item = |item @ ((id, lsn), _): IndexItem| -> Result<()> {
+            // Consecutive forks mostly have the same parent.
+            if last_timeline.is_none_or(|timeline| timeline.link.id != id) {
+                last_timeline = timelines.get_timeline(id);
+            }
+            let RetainedTimeline { retained_from, .. } = last_timeline.ok_or_else(|| {
                 error!(
                     InvalidArgument,
                     "retention snapshot version={version} lacks timeline_id={id}"
                 )
-            })
+            })?;
+            let is_in_interval =
+                retained_from.is_some_and(|min_lsn| lsn >= min_lsn || has_fault!(IgnoreForkPoint));
+            if !is_in_interval && items.last() != Some(&item) {
+                items.push(item);
+            }
+            Ok(())
         };
-
-        // Each item is a timeline's index, an LSN on it, and the index of a deleted child or `None`.
-        let mut items = Vec::new();
-        for (index, RetainedTimeline { link, retained_from }) in timelines.iter().enumerate() {
-            validate_link(link)?;
+        let mut deleted_ids = Vec::new();
+        for RetainedTimeline { link, retained_from } in timelines.iter() {
+            validate_link(&link)?;
+            let deleted_id = retained_from.is_none().then_some(link.id);
+            deleted_ids.extend(deleted_id);
             if let Some(parent_id) = link.parent_id {
-                let deleted_child = retained_from.is_none().then_some(index);
-                items.push((find_index(parent_id)?, link.fork_lsn, deleted_child));
+                add_item(((parent_id, link.fork_lsn), deleted_id))?;
             }
         }
-        for (timeline_id, lsn) in leases {
-            items.push((find_index(timeline_id)?, lsn, None));
+        for position in leases {
+            add_item((position, None))?;
         }
         items.sort_unstable();
         items.dedup();
+        let index = PointIndex::new(&items);
 
-        let points = items.iter().filter(|(_, _, deleted_child)| deleted_child.is_none());
-        let retained_set = RetainedSet {
-            lsn,
-            intervals: (timelines.iter())
-                .filter_map(|timeline| Some((timeline.link.id, timeline.retained_from?)))
-                .collect(),
-            points: points.map(|&(index, lsn, _)| (timelines[index].link.id, lsn)).collect(),
-            charge: None,
-        };
-        if has_fault!(IgnoreForkPoint) {
-            items.retain(|&(index, ..)| timelines[index].retained_from.is_none());
-        }
-        let (mark_offsets, marks) = number_points(timelines.len(), &items);
-        let account = &store.files.metadata_memory;
-        let size_bytes = size_of_val(&*timelines)
-            + size_of_val(&*timeline_ids)
-            + size_of_val(&*mark_offsets)
-            + size_of_val(&*marks);
-        Ok(Self {
-            version,
-            encoded_bytes: codec::encode(&retained_set).len() as u64,
-            retained_set: retained_set.share(account),
-            timelines,
-            timeline_ids,
-            mark_offsets,
-            marks,
-            _charge: account.create_charge(size_bytes),
-        })
+        let live_timelines = timelines.iter().filter(|timeline| timeline.retained_from.is_some());
+        let live_ids = RoaringTreemap::from_sorted_iter(live_timelines.map(|it| it.link.id.0))
+            .map_err(|_| {
+                error!(InvalidArgument, "retention snapshot version={version} repeats an ID")
+            })?;
+        let size_bytes = live_ids.serialized_size()
+            + size_of_val(&*deleted_ids)
+            + 2 * size_of_val(&*index.points)
+            + size_of_val(&*index.marks);
+        let _charge = store.charge_metadata(size_bytes);
+        Ok(Self { version, lsn, timelines, live_ids, deleted_ids, index, _charge })
     }
 
     pub fn get_version(&self) -> u64 {
@@ -107,73 +155,88 @@ impl RetentionRules {
         self.timelines.len()
     }
 
-    pub(crate) fn get_link(&self, id: TimelineId) -> Option<TimelineLink> {
-        Some(self.timelines[find_timeline(&self.timeline_ids, id)?].link)
+    /// Counts the timelines and points, which separate the ranges of a collected set.
+    pub(crate) fn count_boundaries(&self) -> usize {
+        self.timelines.len() + self.index.points.len()
+    }
+
+    pub fn get_link(&self, id: TimelineId) -> Option<TimelineLink> {
+        Some(self.timelines.get_timeline(id)?.link)
     }
 
     /// Returns the links in ID order, so a parent precedes its children.
-    pub(crate) fn list_links(&self) -> impl Iterator<Item = TimelineLink> {
-        self.timelines.iter().map(|timeline| timeline.link)
+    pub(crate) fn list_deleted_links(&self) -> impl Iterator<Item = TimelineLink> {
+        self.deleted_ids.iter().filter_map(|&id| self.get_link(id))
     }
 
     pub(crate) fn is_garbage_timeline(&self, id: TimelineId) -> bool {
-        id.0 <= self.retained_set.lsn.0 && find_timeline(&self.timeline_ids, id).is_none()
+        id.0 <= self.lsn.0 && self.timelines.get_timeline(id).is_none()
+    }
+
+    /// Returns whether the snapshot covers all of `ids`, and contains none of them.
+    pub(crate) fn are_timelines_removed(&self, ids: Range<TimelineId>) -> bool {
+        let next_timeline = self.timelines.find_first_timeline(ids.start);
+        ids.end.0 <= next_timeline.map_or(self.lsn.0, |timeline| timeline.link.id.0)
+    }
+
+    pub(crate) fn is_point(&self, position: Position) -> bool {
+        self.index.points.binary_search(&position).is_ok()
+    }
+
+    pub(crate) fn are_timelines_live(&self, ids: &RoaringTreemap) -> bool {
+        ids.is_subset(&self.live_ids)
+    }
+
+    /// Extends both ends of `range` up to the nearest retained positions on their timelines.
+    pub(crate) fn widen_range(
+        &self,
+        PositionRange { first, last }: PositionRange,
+    ) -> PositionRange {
+        PositionRange {
+            first: (first.0, self.get_rule(first.0).find_gap_start(first.1)),
+            last: (last.0, self.get_rule(last.0).find_gap_end(last.1)),
+        }
     }
 
     pub(crate) fn get_rule(&self, timeline_id: TimelineId) -> TimelineRule<'_> {
-        if timeline_id.0 > self.retained_set.lsn.0 {
-            return TimelineRule::KEEP_ALL;
+        if timeline_id.0 > self.lsn.0 {
+            return TimelineRule { timeline_id, ..TimelineRule::KEEP_ALL };
         }
-        let max_lsn = self.retained_set.lsn;
-        let (retained_from, marks) = match find_timeline(&self.timeline_ids, timeline_id) {
-            Some(index) => {
-                let range =
-                    self.mark_offsets[index] as usize..self.mark_offsets[index + 1] as usize;
-                (self.timelines[index].retained_from, &self.marks[range])
-            }
-            None => (None, NO_MARKS),
-        };
-        TimelineRule { timeline_id, max_lsn, retained_from, marks }
-    }
-}
-
-fn find_timeline(timeline_ids: &[TimelineId], id: TimelineId) -> Option<usize> {
-    timeline_ids.binary_search(&id).ok()
-}
-
-/// Returns `mark_offsets` and `marks`. `items` is sorted, and a child's index exceeds its parent's.
-fn number_points(
-    timeline_count: usize,
-    items: &[(usize, Lsn, Option<usize>)],
-) -> (Vec<u32>, Vec<(Lsn, u32)>) {
-    let mut point_counts = vec![0; timeline_count];
-    for &(index, _, deleted_child) in items.iter().rev() {
-        point_counts[index] += deleted_child.map_or(1, |child| point_counts[child]);
-    }
-    let mut first_numbers = vec![None; timeline_count];
-    let mut mark_offsets = Vec::with_capacity(timeline_count + 1);
-    let mut marks = Vec::with_capacity(timeline_count + items.len());
-    let (mut items, mut unassigned_number) = (items.iter().peekable(), 0);
-    for index in 0..timeline_count {
-        let mut number = first_numbers[index].unwrap_or_else(|| {
-            unassigned_number += point_counts[index];
-            unassigned_number - point_counts[index]
-        });
-        mark_offsets.push(marks.len() as u32);
-        while let Some(&(_, lsn, deleted_child)) = items.next_if(|item| item.0 == index) {
-            marks.push((lsn, number));
-            if let Some(child) = deleted_child {
-                first_numbers[child] = Some(number);
-            }
-            number += deleted_child.map_or(1, |child| point_counts[child]);
+        let timeline = self.timelines.get_timeline(timeline_id);
+        TimelineRule {
+            timeline_id,
+            max_lsn: self.lsn,
+            is_removed: timeline.is_none(),
+            retained_from: timeline.and_then(|timeline| timeline.retained_from),
+            marks: select_entries(&self.index.marks, timeline_id, |&((id, _), _)| id),
+            index: &self.index,
         }
-        marks.push((Lsn::MAX, number));
     }
-    mark_offsets.push(marks.len() as u32);
-    (mark_offsets, marks)
 }
 
-const NO_MARKS: &[(Lsn, u32)] = &[(Lsn::MAX, 0)];
+/// Returns those of the sorted `entries` that belong to `timeline_id`.
+fn select_entries<T>(
+    entries: &[T],
+    timeline_id: TimelineId,
+    get_id: impl Fn(&T) -> TimelineId,
+) -> &[T] {
+    let entries = &entries[entries.partition_point(|entry| get_id(entry) < timeline_id)..];
+    &entries[..entries.partition_point(|entry| get_id(entry) == timeline_id)]
+}
+
+/// The reason why a version is needed.
+pub(crate) enum Witness {
+    /// The snapshot does not cover the version.
+    Uncovered,
+    /// The head of its live timeline sees it.
+    Head,
+    /// This LSN in the interval of its live timeline sees it.
+    Window(Lsn),
+    /// This point sees it.
+    Point(Position),
+    /// No deleted descendant masks it, so every point at or below this position sees it.
+    Subtree(Position),
+}
 
 /// The point numbers for which a deleted timeline has written or discarded one page.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -186,19 +249,24 @@ pub(crate) struct Mask {
 /// The retained positions of one timeline.
 #[derive(Clone, Copy)]
 pub(crate) struct TimelineRule<'a> {
-    timeline_id: TimelineId,
+    pub timeline_id: TimelineId,
     /// Later versions are not covered by the snapshot.
     max_lsn: Lsn,
+    is_removed: bool,
     retained_from: Option<Lsn>,
-    marks: &'a [(Lsn, u32)],
+    /// The timeline's part of `index.marks`.
+    marks: &'a [(Position, u32)],
+    index: &'a PointIndex,
 }
 
 impl TimelineRule<'_> {
     pub const KEEP_ALL: Self = Self {
         timeline_id: TimelineId(0),
         max_lsn: Lsn::ZERO,
+        is_removed: false,
         retained_from: Some(Lsn::ZERO),
-        marks: NO_MARKS,
+        marks: &[],
+        index: &PointIndex { points: Vec::new(), points_by_number: Vec::new(), marks: Vec::new() },
     };
 
     pub fn is_live(&self) -> bool {
@@ -210,8 +278,43 @@ impl TimelineRule<'_> {
         lsn > self.max_lsn || self.retained_from.is_some_and(|retained_from| lsn >= retained_from)
     }
 
+    /// Returns the LSN after the last retained position that precedes `lsn`. The gap includes the
+    /// timeline's fork point only if the timeline is removed.
+    fn find_gap_start(&self, lsn: Lsn) -> Lsn {
+        if self.is_removed {
+            return Lsn::ZERO;
+        }
+        if self.retained_from.is_some_and(|min_lsn| lsn > min_lsn) {
+            return lsn;
+        }
+        let points = select_entries(&self.index.points, self.timeline_id, |&(id, _)| id);
+        let previous_point = points[..points.partition_point(|point| point.1 < lsn)].last();
+        let previous_lsn = previous_point.map_or(0, |point| point.1.0).max(self.timeline_id.0);
+        lsn.min(Lsn(previous_lsn.saturating_add(1)))
+    }
+
+    /// Returns the LSN before the first retained position that follows `lsn`, or `Lsn::MAX`.
+    fn find_gap_end(&self, lsn: Lsn) -> Lsn {
+        let points = select_entries(&self.index.points, self.timeline_id, |&(id, _)| id);
+        let next_point = points.get(points.partition_point(|point| point.1 <= lsn));
+        let next_lsn = next_point.map(|point| point.1).or(self.retained_from);
+        next_lsn.map_or(Lsn::MAX, |next_lsn| lsn.max(Lsn(next_lsn.0.saturating_sub(1))))
+    }
+
+    /// Returns the positions between the two retained ones around `lsn`, or `None` if `lsn` is retained.
+    pub fn find_gap(&self, lsn: Lsn) -> Option<PositionRange> {
+        let id = self.timeline_id;
+        let is_retained =
+            self.retains_all_from(lsn) || self.index.points.binary_search(&(id, lsn)).is_ok();
+        (!is_retained).then(|| PositionRange {
+            first: (id, self.find_gap_start(lsn)),
+            last: (id, self.find_gap_end(lsn)),
+        })
+    }
+
     fn find_point_number(&self, lsn: Lsn) -> u32 {
-        self.marks[self.marks.partition_point(|&(mark_lsn, _)| mark_lsn < lsn)].1
+        let index = self.marks.partition_point(|&((_, mark_lsn), _)| mark_lsn < lsn);
+        self.marks.get(index).map_or(0, |&(_, number)| number)
     }
 
     /// Returns the mask of a page that the timeline first changes at `lsn`. A live timeline masks
@@ -227,24 +330,47 @@ impl TimelineRule<'_> {
     /// Returns whether a retained position sees the content that a page has on this timeline during
     /// `lsns`. `masks` are those of the page, sorted.
     pub fn is_needed(&self, lsns: Range<Lsn>, masks: &[Mask]) -> bool {
+        self.find_witness(lsns, masks).is_some()
+    }
+
+    /// Like [`Self::is_needed`]. Prefers the last position, which is likely to be retained longest.
+    pub fn find_witness(&self, lsns: Range<Lsn>, masks: &[Mask]) -> Option<Witness> {
         if lsns.is_empty() {
-            return false;
+            return None;
         }
-        if lsns.start > self.max_lsn || self.retained_from.is_some_and(|lsn| lsns.end > lsn) {
-            return true;
+        if lsns.start > self.max_lsn {
+            return Some(Witness::Uncovered);
+        }
+        if self.retained_from.is_some_and(|lsn| lsns.end > lsn) {
+            let is_current = lsns.end == Lsn::MAX;
+            return Some(if is_current {
+                Witness::Head
+            } else {
+                Witness::Window(Lsn(lsns.end.0 - 1))
+            });
         }
         let (mut number, end) =
             (self.find_point_number(lsns.start), self.find_point_number(lsns.end));
+        // The masks of descendants that start at `number`, or at a later one of this timeline's numbers.
+        let list_masks_from = |number| {
+            let is_before =
+                |mask: &Mask| (mask.start, mask.timeline_id) <= (number, self.timeline_id);
+            &masks[masks.partition_point(is_before)..]
+        };
+        if number < end && masks.iter().rev().all(|mask| mask.timeline_id <= self.timeline_id) {
+            let mark_count = self.marks.partition_point(|&(_, first_number)| first_number < end);
+            return Some(Witness::Subtree(self.marks[mark_count - 1].0));
+        }
+        if number < end && list_masks_from(number).first().is_none_or(|mask| mask.start >= end) {
+            number = end - 1;
+        }
         while number < end {
             // The first mask here that belongs to a descendant is the widest.
-            let index = masks.partition_point(|mask| {
-                (mask.start, mask.timeline_id) <= (number, self.timeline_id)
-            });
-            match masks.get(index).filter(|mask| mask.start == number) {
+            match list_masks_from(number).first().filter(|mask| mask.start == number) {
                 Some(mask) => number = mask.end,
-                None => return true,
+                None => return Some(Witness::Point(self.index.points_by_number[number as usize])),
             }
         }
-        false
+        None
     }
 }

@@ -11,8 +11,8 @@ use crate::{
     discard::Discard,
     file_layer::{FileLayer, IndexEntry, LayerRoot},
     lookup::Layer,
-    retained_set::StoredRetainedSet,
     retention_rules::{Mask, TimelineRule},
+    stored_set::StoredSet,
     version::{Version, VersionKey},
 };
 
@@ -263,7 +263,7 @@ impl PageScan {
 pub struct Scrub {
     files: Arc<DataFiles>,
     layers: Vec<FileLayer>,
-    retained_set: Option<StoredRetainedSet>,
+    collected_set: Option<StoredSet>,
     scan: Option<(PageScan, PageHistory)>,
 }
 
@@ -271,9 +271,9 @@ impl Scrub {
     pub(crate) fn new(
         files: Arc<DataFiles>,
         layers: Vec<FileLayer>,
-        retained_set: Option<StoredRetainedSet>,
+        collected_set: Option<StoredSet>,
     ) -> Self {
-        Self { files, layers, retained_set, scan: None }
+        Self { files, layers, collected_set, scan: None }
     }
 }
 
@@ -281,7 +281,7 @@ impl Job for Scrub {
     fn run_step(&mut self) -> Result<Progress> {
         let Some((scan, history)) = &mut self.scan else {
             let mut reader = BlockReader::new(&self.files, ReadPurpose::Scan);
-            if let Some(StoredRetainedSet { object, .. }) = self.retained_set.take() {
+            if let Some(StoredSet { object, .. }) = self.collected_set.take() {
                 self.files.reopen_file(object.location.file_id)?;
                 reader.read_block(&self.files, &object, object.location.root)?;
             }

@@ -24,7 +24,7 @@ use crate::{
     lookup::Layer,
     memory::{MemoryAccount, MemoryCharge},
     memory_layer::MemoryLayer,
-    retained_set::StoredRetainedSet,
+    stored_set::StoredSet,
 };
 
 /// The immutable part of a segment, which a read uses without a lock.
@@ -33,13 +33,17 @@ pub(crate) struct LayerStack {
     /// Oldest first.
     pub layers: Vec<Layer>,
     /// Present once a collection has dropped anything.
-    pub retained_set: Option<StoredRetainedSet>,
+    pub collected_set: Option<StoredSet>,
 }
 
 impl LayerStack {
-    /// A snapshot older than the retained set would admit reads of versions that are already gone.
+    fn get_collected_set_bytes(&self) -> u64 {
+        self.collected_set.as_ref().map_or(0, |set| set.object.location.length)
+    }
+
+    /// A snapshot that is older than the collected set may come from a log that has lost entries.
     pub fn is_collectable(&self, rules: Option<&RetentionRules>) -> bool {
-        let stored_version = self.retained_set.as_ref().map_or(0, |set| set.version);
+        let stored_version = self.collected_set.as_ref().map_or(0, |set| set.version);
         rules.is_some_and(|rules| rules.get_version() >= stored_version)
     }
 }
@@ -260,11 +264,7 @@ impl Segment {
             durable_lsn: state.durable_lsn,
             tenant_memory_bytes: state.tenant_memory.get_bytes(),
             max_commit_count: state.active_layer.max_commit_count,
-            file_bytes: state
-                .stack
-                .retained_set
-                .as_ref()
-                .map_or(0, |set| set.object.location.length),
+            file_bytes: state.stack.get_collected_set_bytes(),
             ..SegmentSummary::default()
         };
         let frozen_layers = state.stack.layers.iter().filter_map(Layer::as_memory);
@@ -291,9 +291,14 @@ impl Segment {
         state.stack.layers.iter().map(Layer::get_size_bytes).chain(active_size).collect()
     }
 
-    /// Returns whether any rewrite that collects under `rules` would store a much smaller retained set.
-    pub fn has_outdated_retained_set(&self, rules: &RetentionRules) -> bool {
-        self.state.read().stack.retained_set.as_ref().is_some_and(|set| set.is_outdated(rules))
+    /// Returns whether any rewrite that collects under `rules` would store a much smaller collected set.
+    pub fn has_outdated_collected_set(&self, rules: &RetentionRules) -> bool {
+        self.state.read().stack.collected_set.as_ref().is_some_and(|set| set.is_outdated(rules))
+    }
+
+    /// Returns the stored size of the collected set, which a rewrite that drops a version writes again.
+    pub fn get_collected_set_bytes(&self) -> u64 {
+        self.state.read().stack.get_collected_set_bytes()
     }
 
     /// Returns the number of layers below the first in-memory layer.
@@ -321,7 +326,7 @@ impl Segment {
     pub fn create_scrub(&self) -> Scrub {
         let state = self.state.read();
         let layers = state.list_file_layers().cloned().collect();
-        Scrub::new(self.files.clone(), layers, state.stack.retained_set.clone())
+        Scrub::new(self.files.clone(), layers, state.stack.collected_set.clone())
     }
 
     pub fn add_links(&self, links: &[TimelineLink]) -> Result<()> {

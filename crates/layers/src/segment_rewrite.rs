@@ -14,14 +14,15 @@ use pagefork_types::{Lsn, Result, StageId};
 use crate::{
     FileId, MergedLayers, RetentionRules, SegmentGuard, SegmentManifest,
     block_reader::{BlockReader, ReadPurpose},
+    collected_set::PositionRange,
     data_file::{FileWriter, Object},
     discard::DiscardSet,
     file_layer::FileLayer,
     layer_writer::LayerWriter,
     lookup::Layer,
     merge::Merge,
-    retained_set::StoredRetainedSet,
     segment::{LayerStack, Stage},
+    stored_set::{CollectedRanges, StoredSet},
     version::{Version, VersionKey},
 };
 
@@ -40,7 +41,7 @@ enum Task {
     Keep(FileLayer),
     Merge(Range<usize>),
     FlushStage(StageId),
-    WriteRetainedSet,
+    WriteCollectedSet,
     /// Copies an object out of a file that is mostly dead.
     Relocate(Object),
 }
@@ -59,10 +60,13 @@ pub(crate) struct SegmentRewrite {
     merge: Option<Box<Merge>>,
     /// The progress of the first task, if it is a relocation.
     copied_bytes: u64,
-    has_dropped_garbage: bool,
+    /// The positions that the request's `merged_layers` made unreadable.
+    detached_ranges: Option<CollectedRanges>,
+    /// The positions that the finished merges of this rewrite made unreadable.
+    collected_ranges: Vec<PositionRange>,
     new_layers: Vec<FileLayer>,
     new_stage_layers: BTreeMap<StageId, FileLayer>,
-    new_retained_set: Option<StoredRetainedSet>,
+    new_collected_set: Option<StoredSet>,
     /// Each relocated object's old file and offset, and its copy.
     copies: BTreeMap<(FileId, u64), Object>,
 }
@@ -79,6 +83,8 @@ impl SegmentRewrite {
         let captured_layer_count = stack.layers.len();
         let merged_stack =
             request.merged_layers.as_ref().and_then(|merged| merged.replace_input(&stack));
+        let merged_layers = request.merged_layers.as_mut().filter(|_| merged_stack.is_some());
+        let detached_ranges = merged_layers.and_then(|merged| merged.collected_ranges.take());
         let stack = merged_stack.map_or(stack, Arc::new);
 
         let purpose = ReadPurpose::Lookup(segment.key.tenant_id);
@@ -103,13 +109,13 @@ impl SegmentRewrite {
         let relocations: Vec<_> = (kept_layers
             .chain(stages.values().flat_map(|stage| &stage.layers)))
         .map(|layer| &layer.object)
-        .chain(stack.retained_set.as_ref().map(|set| &set.object))
+        .chain(stack.collected_set.as_ref().map(|set| &set.object))
         .filter(|object| sparse_files.contains(&object.location.file_id))
         .map(|object| Task::Relocate(object.clone()))
         .collect();
         tasks.extend(relocations);
         tasks.extend(stages.keys().map(|&stage_id| Task::FlushStage(stage_id)));
-        tasks.push_back(Task::WriteRetainedSet);
+        tasks.push_back(Task::WriteCollectedSet);
         Ok(Self {
             request,
             lsn,
@@ -120,10 +126,11 @@ impl SegmentRewrite {
             tasks,
             merge: None,
             copied_bytes: 0,
-            has_dropped_garbage: false,
+            detached_ranges,
+            collected_ranges: Vec::new(),
             new_layers: Vec::new(),
             new_stage_layers: BTreeMap::new(),
-            new_retained_set: None,
+            new_collected_set: None,
             copies: BTreeMap::new(),
         })
     }
@@ -155,30 +162,26 @@ impl SegmentRewrite {
                     return Ok(merge.get_cost_bytes() - start_cost);
                 }
                 self.new_layers.extend(merge.finish_layer(file));
-                self.has_dropped_garbage |= merge.has_dropped_garbage;
+                self.collected_ranges.extend(merge.collected_ranges.drain());
                 self.merge = None;
             }
             &Task::FlushStage(stage_id) => {
                 let layer = self.write_stage_layer(stage_id, file);
                 self.new_stage_layers.extend(layer.map(|layer| (stage_id, layer)));
             }
-            Task::WriteRetainedSet => {
-                let stored_set = self.stack.retained_set.as_ref().filter(|_| *is_collecting);
-                let rules = rules.as_ref().filter(|rules| {
-                    self.has_dropped_garbage || stored_set.is_some_and(|set| set.is_outdated(rules))
+            Task::WriteCollectedSet => {
+                let (previous, ranges) =
+                    (self.stack.collected_set.as_ref(), std::mem::take(&mut self.collected_ranges));
+                let rules = rules.clone().filter(|rules| {
+                    !ranges.is_empty()
+                        || (*is_collecting && previous.is_some_and(|set| set.is_outdated(rules)))
                 });
-                let previous = self.stack.retained_set.as_ref();
-                self.new_retained_set = rules
-                    .map(|rules| {
-                        StoredRetainedSet::write_set(
-                            &segment.files,
-                            segment.key.tenant_id,
-                            file,
-                            previous,
-                            rules,
-                        )
-                    })
-                    .transpose()?;
+                let mut additions = Vec::from_iter(self.detached_ranges.take());
+                additions.extend(rules.map(|rules| CollectedRanges { ranges, rules }));
+                if !additions.is_empty() {
+                    let set = StoredSet::write_set(&segment.files, file, previous, &additions)?;
+                    self.new_collected_set = Some(set);
+                }
             }
             Task::Relocate(object) => {
                 if self.copied_bytes == 0 {
@@ -221,8 +224,8 @@ impl SegmentRewrite {
         self.copies.get(&(object.location.file_id, object.location.offset)).unwrap_or(object)
     }
 
-    fn get_retained_set(&self) -> Option<&StoredRetainedSet> {
-        self.new_retained_set.as_ref().or(self.stack.retained_set.as_ref())
+    fn get_collected_set(&self) -> Option<&StoredSet> {
+        self.new_collected_set.as_ref().or(self.stack.collected_set.as_ref())
     }
 
     pub fn create_manifest(&self) -> SegmentManifest {
@@ -238,7 +241,7 @@ impl SegmentRewrite {
             lsn: self.lsn,
             applied_checksum: self.applied_checksum,
             layers: layers.map(|(layer, id)| (locate(&layer.object), layer.summary, id)).collect(),
-            retained_set: self.get_retained_set().map(|set| (locate(&set.object), set.version)),
+            retained_set: self.get_collected_set().map(|set| (locate(&set.object), set.version)),
         }
     }
 
@@ -252,7 +255,7 @@ impl SegmentRewrite {
         let later_layers = state.stack.layers[self.captured_layer_count..].iter().cloned();
         let mut stack = LayerStack {
             layers: self.new_layers.iter().cloned().map(Layer::File).chain(later_layers).collect(),
-            retained_set: self.get_retained_set().cloned(),
+            collected_set: self.get_collected_set().cloned(),
         };
         for (stage_id, layer) in &self.new_stage_layers {
             if let Some(stage) = state.stages.get_mut(stage_id) {
@@ -266,7 +269,7 @@ impl SegmentRewrite {
         });
         let staged_layers = state.stages.values_mut().flat_map(|stage| &mut stage.layers);
         let objects = file_layers.chain(staged_layers).map(|layer| &mut layer.object);
-        for object in objects.chain(stack.retained_set.as_mut().map(|set| &mut set.object)) {
+        for object in objects.chain(stack.collected_set.as_mut().map(|set| &mut set.object)) {
             *object = self.get_current_object(object).clone();
         }
         let stack = Arc::new(stack);
@@ -279,8 +282,8 @@ impl SegmentRewrite {
                 layer.evict_index(&segment.files);
             }
         }
-        if let Some(rules) = self.request.rules.as_ref().filter(|_| self.request.is_collecting) {
-            segment.lineage.write().remove_garbage(rules);
+        if let Some(rules) = &self.request.rules {
+            segment.lineage.write().remove_links(rules, segment.files.options.max_leaf_links);
         }
     }
 }

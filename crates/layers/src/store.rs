@@ -14,7 +14,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    FileId, Segment, SegmentGuard, SegmentManifest, StoreOptions,
+    FileId, MemoryCharge, Segment, SegmentGuard, SegmentManifest, StoreOptions,
     data_file::DataFiles,
     manifest::{Manifest, ManifestChange},
     segment::SegmentState,
@@ -44,7 +44,7 @@ pub struct StoreStatistics {
     pub cache_bytes: u64,
     /// In-memory layers and staged chunks.
     pub unflushed_bytes: u64,
-    /// Lineage, retained sets and retention rules in memory.
+    /// Lineage, collected sets and retention rules in memory.
     pub metadata_bytes: u64,
 }
 
@@ -247,10 +247,15 @@ impl Store {
         guard.lock_permanently();
     }
 
-    /// Removes the data files and cached retained sets that nothing refers to. Blocks.
+    /// Removes the data files and cached collected sets that nothing refers to. Blocks.
     pub fn release_resources(&self) {
         self.manifest.lock().remove_unused_files();
-        self.files.retained_sets.remove_replaced_sets();
+        self.files.collected_sets.remove_replaced_sets();
+    }
+
+    /// Takes `bytes` from the capacity of the cache until the charge is dropped.
+    pub fn charge_metadata(&self, bytes: usize) -> MemoryCharge {
+        self.files.metadata_memory.create_charge(bytes)
     }
 
     /// Returns the largest `reclaimed_bytes` that [`Self::resize_cache`] can provide.

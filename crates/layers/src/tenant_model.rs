@@ -19,6 +19,7 @@ pub type Position = (TimelineId, Lsn);
 /// Each written page, with the LSN of its version.
 type PageMap = imbl::OrdMap<PageNumber, (Lsn, Bytes)>;
 
+#[derive(Clone)]
 struct Timeline {
     link: TimelineLink,
     retained_from: Option<Lsn>,
@@ -33,6 +34,7 @@ pub struct ModelCommit {
     pub pages: BTreeMap<PageNumber, Bytes>,
 }
 
+#[derive(Clone)]
 pub struct TenantModel {
     pub tenant_id: TenantId,
     pub layout: TenantLayout,

@@ -10,16 +10,17 @@ use pagefork_types::{Lsn, Result, TimelineId, ensure};
 use crate::{
     Job, Progress, Segment,
     block_reader::{BlockReader, ReadPurpose},
+    collected_set::PositionChecker,
     data_file::DataFiles,
     lookup::Layer,
-    retained_set::StoredRetainedSet,
     scan::{PageHistory, PageScan, RunContent},
+    stored_set::StoredSet,
 };
 
 pub struct VersionScan {
     files: Arc<DataFiles>,
     layers: Vec<Layer>,
-    retained_set: Option<StoredRetainedSet>,
+    collected_set: Option<StoredSet>,
     scan: Option<PageScan>,
     history: PageHistory,
     request: ListVersions,
@@ -35,7 +36,7 @@ impl VersionScan {
         Self {
             files: segment.files.clone(),
             layers: state.stack.layers.clone(),
-            retained_set: state.stack.retained_set.clone(),
+            collected_set: state.stack.collected_set.clone(),
             scan: None,
             history: PageHistory::default(),
             request,
@@ -50,11 +51,23 @@ impl VersionScan {
 
     /// A collected interval would look like one without changes.
     fn check_retention(&self) -> Result<()> {
-        let Some(stored_set) = &self.retained_set else { return Ok(()) };
+        let Some(stored_set) = &self.collected_set else { return Ok(()) };
         let mut reader = BlockReader::new(&self.files, ReadPurpose::Scan);
-        let set = stored_set.load_set(&self.files, self.request.segment.tenant_id, &mut reader)?;
-        (self.request.timelines.iter())
-            .try_for_each(|&(link, head_lsn)| set.check_timeline(link, head_lsn))
+        let set = stored_set.load_set(&self.files, &mut reader)?;
+        let timelines = &self.request.timelines;
+        let links = BTreeMap::from_iter(timelines.iter().map(|&(link, _)| (link.id, link)));
+        let mut checker = PositionChecker::new(&set, |id| links.get(&id).copied());
+        for &(link, head_lsn) in timelines {
+            for lsn in head_lsn.into_iter().flat_map(|head_lsn| [link.fork_lsn, head_lsn]) {
+                ensure!(
+                    !checker.is_collected((link.id, lsn)),
+                    PositionNotRetained,
+                    "lsn={lsn} of timeline_id={} is no longer retained",
+                    link.id
+                );
+            }
+        }
+        Ok(())
     }
 
     /// Returns the index and the end of the interval that contains the position.

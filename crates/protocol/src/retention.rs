@@ -4,9 +4,12 @@
 //! to `T`'s `fork_lsn`, and so on. A fork never precedes its parent's own fork point, so the
 //! ancestors of a timeline own disjoint, ordered LSN intervals.
 
+mod timeline_table;
+
 use pagefork_types::{Lsn, NodeId, SegmentKey, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
+pub use self::timeline_table::TimelineTable;
 use crate::{cluster::LeaderPartition, define_request};
 
 /// A random number chosen by the holder of a lease.

@@ -149,6 +149,12 @@ impl Node {
 
     async fn fetch_ancestry(&self, segment: &Segment, timeline_id: TimelineId) -> Result<()> {
         let tenant_id = segment.key.tenant_id;
+        if let Some(rules) = self.get_retention_rules(segment.key)
+            && let Some(link) = rules.get_link(timeline_id)
+        {
+            let links = std::iter::successors(Some(link), |link| rules.get_link(link.parent_id?));
+            return segment.add_links(&Vec::from_iter(links));
+        }
         let request = GetAncestry { tenant_id, timeline_id };
         match self.cluster.query_partition(tenant_id.get_partition_id(), &request).await {
             Ok(links) => segment.add_links(&links),

@@ -16,8 +16,6 @@ use crate::{node::Node, work_scheduler::SHARED_TENANT_ID};
 const BATCH_SIZE_FACTOR: u64 = 8;
 /// The fixed cost of one segment in a batch, as a number of bytes.
 const SEGMENT_COST_BYTES: u64 = 4096;
-/// The approximate stored size of one timeline in a retained set.
-const RETAINED_TIMELINE_BYTES: u64 = 12;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,10 +84,11 @@ impl Node {
         plan: &RewritePlan,
     ) -> (Option<Arc<RetentionRules>>, bool) {
         let rules = self.get_retention_rules(plan.key);
-        // Dropping a version obliges the rewrite to store the retained set, which can be larger.
-        let timeline_count = rules.as_ref().map_or(0, |rules| rules.get_timeline_count() as u64);
-        let is_profitable = kind == RewriteKind::Collection
-            || timeline_count * RETAINED_TIMELINE_BYTES <= plan.size_bytes + SEGMENT_COST_BYTES;
+        // Dropping a version obliges the rewrite to store the collected set, which can be larger.
+        let segment = self.store.get_segment(plan.key);
+        let set_bytes = segment.map_or(0, |segment| segment.get_collected_set_bytes());
+        let is_profitable =
+            kind == RewriteKind::Collection || set_bytes <= plan.size_bytes + SEGMENT_COST_BYTES;
         (rules, is_profitable && self.is_collection_enabled())
     }
 

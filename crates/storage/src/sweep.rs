@@ -1,9 +1,9 @@
 //! The periodic pass over all segments that returns disk space.
 //!
 //! It removes purged tenants and replaced replicas, collects the segments that hold enough garbage,
-//! and empties shared files that are mostly dead. A segment costs no disk I/O while neither it nor its
-//! tenant's retention snapshot changes. Large segments go to their tenant's queue, so that the sweep
-//! waits for no long job.
+//! and empties shared files that are mostly dead. A segment costs no disk I/O until it is written, or a
+//! position that saw one of its versions is no longer retained. Large segments go to their tenant's
+//! queue, so that the sweep waits for no long job.
 
 use std::{
     collections::BTreeSet,
@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use pagefork_layers::{GarbageScan, RetentionRules, Segment};
+use pagefork_layers::{GarbageScan, RetentionRules, ScanDependencies, Segment};
 use pagefork_types::{Lsn, Result, SegmentKey};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -39,6 +39,8 @@ struct SweptSegment {
     write_time: Instant,
     /// The state in which it last needed no collection.
     checked_state: Option<CheckedState>,
+    /// What the scan of `checked_state` assumed about retention.
+    dependencies: ScanDependencies,
     last_scan: Option<LastScan>,
     /// The segment's size if a deep scan could find enough garbage in `checked_state`, and otherwise zero.
     deep_scan_bytes: u64,
@@ -132,6 +134,7 @@ impl Node {
             durable_lsn,
             write_time: Instant::now(),
             checked_state: None,
+            dependencies: ScanDependencies::default(),
             last_scan: None,
             deep_scan_bytes: 0,
             deep_scan_time: Instant::now(),
@@ -144,6 +147,14 @@ impl Node {
         let rules = self.get_retention_rules(key)?;
         let is_idle = swept.write_time.elapsed() >= self.config.idle_duration;
         let state = CheckedState { durable_lsn, snapshot_version: rules.get_version(), is_idle };
+        if let Some(checked) = &mut swept.checked_state
+            && checked.durable_lsn == durable_lsn
+            && checked.snapshot_version != state.snapshot_version
+            && !swept.dependencies.is_outdated(&rules)
+            && !segment.has_outdated_collected_set(&rules)
+        {
+            checked.snapshot_version = state.snapshot_version;
+        }
         let is_unchecked = swept.checked_state != Some(state) || self.is_deep_scan_due(swept);
         (is_unchecked && !self.is_damaged(key)).then_some((rules, state))
     }
@@ -183,7 +194,7 @@ impl Node {
         let estimates = scan.get_estimates();
         let max_garbage_ratio = self.config.max_garbage_ratio / divisor;
         let Some(index) = choose_collection(estimates, max_garbage_ratio) else {
-            if segment.has_outdated_retained_set(&rules) {
+            if segment.has_outdated_collected_set(&rules) {
                 let size_bytes = segment.get_summary().memory_bytes;
                 return Some(RewritePlan { key, merge_from: None, size_bytes });
             }
@@ -197,7 +208,7 @@ impl Node {
             let needs_deep_scan = max_garbage_bytes as f64 > max_garbage_ratio * size_bytes as f64;
             let mut swept_segments = self.swept_segments.by_key.lock();
             let swept = swept_segments.get_mut(&key)?;
-            swept.checked_state = Some(state);
+            (swept.checked_state, swept.dependencies) = (Some(state), scan.into_dependencies());
             swept.deep_scan_bytes = if needs_deep_scan { size_bytes } else { 0 };
             swept.last_scan =
                 Some(LastScan { durable_lsn: state.durable_lsn, max_file_bytes, skip_count: 0 });

@@ -135,20 +135,26 @@ fn open_a_version_1_manifest() {
 }
 
 #[test]
-fn open_a_version_2_manifest() {
-    let (model, mut replica) = create_store();
-    replica.restart_store(false).unwrap();
-    let (file_system, path) = (replica.disk.get_file_system(), "/layers/manifest".as_ref());
-    let format = MetadataFormat { magic: *b"PFLAYERS", version: 3 };
-    type Snapshot = (u64, Vec<crate::SegmentManifest>, Vec<u64>, Vec<(u64, Vec<u64>)>);
-    let (log_id, segments, quarantined_files, _): Snapshot =
-        format.read_file(&*file_system, path).unwrap().unwrap();
-    let format = MetadataFormat { version: 2, ..format };
-    format.write_file(&*file_system, path, &(log_id, segments, quarantined_files)).unwrap();
-    // The second start reads the upgraded manifest.
-    for _ in 0..2 {
+fn open_a_version_2_or_3_manifest() {
+    for version in [2, 3] {
+        let (model, mut replica) = create_store();
         replica.restart_store(false).unwrap();
-        replica.check_retained_positions(&model).unwrap();
+        let (file_system, path) = (replica.disk.get_file_system(), "/layers/manifest".as_ref());
+        let format = MetadataFormat { magic: *b"PFLAYERS", version: 4 };
+        type Snapshot = (u64, Vec<crate::SegmentManifest>, Vec<u64>, Vec<(u64, Vec<u64>)>);
+        let snapshot: Snapshot = format.read_file(&*file_system, path).unwrap().unwrap();
+        let format = MetadataFormat { version, ..format };
+        match version {
+            2 => format.write_file(&*file_system, path, &(snapshot.0, snapshot.1, snapshot.2)),
+            _ => format.write_file(&*file_system, path, &snapshot),
+        }
+        .unwrap();
+        // The second start reads the upgraded manifest.
+        for _ in 0..2 {
+            replica.restart_store(false).unwrap();
+            replica.check_retained_positions(&model).unwrap();
+            assert_eq!(replica.store.list_segments().len(), 1);
+        }
     }
 }
 

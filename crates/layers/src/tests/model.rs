@@ -7,7 +7,7 @@ use bytes::Bytes;
 use pagefork_protocol::{retention::RetentionSnapshot, storage::SegmentChange};
 use pagefork_simulated_platform::{DiskOperation, SeededRandom};
 use pagefork_types::{
-    Lsn, PageNumber, Result, SegmentKey, TenantId, TenantLayout, TimelineId, ensure,
+    ErrorCode, Lsn, PageNumber, Result, SegmentKey, TenantId, TenantLayout, TimelineId, ensure,
 };
 use rand::{
     RngExt, SeedableRng,
@@ -19,7 +19,10 @@ use crate::{
     DetachedMerge, GarbageScan, Job, MergedLayers, Rewrite, RewriteRequest, SegmentExport,
     SegmentImport, StoreOptions,
     block_reader::{BlockReader, ReadPurpose},
+    data_file::FileWriter,
     fault::{ENABLED_FAULT, Fault},
+    legacy_retained_set::LegacyRetainedSet,
+    stored_set::StoredSet,
     tenant_model::{ModelCommit, Position, TenantModel},
 };
 
@@ -40,6 +43,8 @@ struct ModelTest {
     has_disk_faults: bool,
     /// Makes most operations apply to the newest timeline, which grows a chain.
     is_deep: bool,
+    /// Some snapshots contain deletions that a forced recovery then undoes, so any read may be refused.
+    has_lost_deletions: bool,
 }
 
 impl ModelTest {
@@ -53,6 +58,7 @@ impl ModelTest {
             max_index_block_entries: random.random_range(2..40),
             max_run_deltas: random.random_range(1..6),
             max_chain_runs: random.random_range(1..6),
+            max_leaf_links: *[0, 2, 1000].choose(&mut random).unwrap(),
             min_manifest_log_bytes: 2000,
             file_per_segment: random.random_bool(0.2),
             ..StoreOptions::default()
@@ -73,6 +79,7 @@ impl ModelTest {
             durable_lsns,
             has_disk_faults,
             is_deep,
+            has_lost_deletions: false,
         }
     }
 
@@ -171,11 +178,98 @@ impl ModelTest {
         }
     }
 
+    fn create_snapshot(&mut self) -> RetentionSnapshot {
+        let snapshot @ RetentionSnapshot { version, lsn, .. } = self.model.create_snapshot();
+        if !self.has_lost_deletions || self.random.random_bool(0.8) {
+            return snapshot;
+        }
+        let mut lost_model = self.model.clone();
+        for id in self.model.list_live_timelines() {
+            match self.random.random_range(0..8) {
+                0 | 1 => lost_model.set_retained_from(id, None),
+                2 | 3 => lost_model.set_retained_from(id, Some(self.model.get_head(id).1)),
+                _ => {}
+            }
+        }
+        RetentionSnapshot { version, lsn, ..lost_model.create_snapshot() }
+    }
+
+    fn check_position(&self, position: Position) -> Result<()> {
+        match self.replica.check_position(&self.model, position) {
+            Err(error)
+                if self.has_lost_deletions && error.code == ErrorCode::PositionNotRetained =>
+            {
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// Includes the positions that are no longer retained.
+    fn check_all_positions(&self) -> Result<()> {
+        let ids = self.model.list_timelines().into_iter();
+        ids.flat_map(|id| self.model.list_positions(id)).try_for_each(|it| self.check_position(it))
+    }
+
+    /// Changes the tenant, and fails if a scan finds other garbage although its dependencies still hold.
+    fn check_scan_dependencies(&mut self) -> Result<()> {
+        let Some(segment) = self.replica.store.list_segments().choose(&mut self.random).cloned()
+        else {
+            return Ok(());
+        };
+        let create_scan =
+            if self.random.random_bool(0.5) { GarbageScan::new_deep } else { GarbageScan::new };
+        let run_scan = |rules| -> Result<_> {
+            let scan = run_job(create_scan(&segment, rules))?;
+            let garbage_bytes = scan.get_estimates().iter().map(|layer| layer.garbage_bytes);
+            Ok((garbage_bytes.sum::<u64>(), scan.get_ambiguous_bytes(), scan.into_dependencies()))
+        };
+        let (garbage_bytes, ambiguous_bytes, dependencies) =
+            run_scan(self.replica.create_rules(self.model.create_snapshot()))?;
+        for _ in 0..10 {
+            self.change_tenant();
+            let rules = self.replica.create_rules(self.model.create_snapshot());
+            if dependencies.is_outdated(&rules) {
+                break;
+            }
+            let (new_garbage_bytes, new_ambiguous_bytes, _) = run_scan(rules)?;
+            ensure!(
+                (new_garbage_bytes, new_ambiguous_bytes) == (garbage_bytes, ambiguous_bytes),
+                Internal,
+                "the sweep would miss garbage in segment {}",
+                segment.key
+            );
+        }
+        Ok(())
+    }
+
+    /// Replaces each collected set with the retained set that an earlier release would have stored.
+    fn store_legacy_sets(&self) -> Result<()> {
+        let RetentionSnapshot { version, lsn, timelines, leases } = self.model.create_snapshot();
+        let mut set = LegacyRetainedSet { lsn, intervals: Vec::new(), points: leases };
+        for (link, min_lsn) in timelines.iter().filter_map(|it| Some((it.link, it.retained_from?)))
+        {
+            set.intervals.push((link.id, min_lsn));
+            set.points.extend(link.parent_id.map(|parent_id| (parent_id, link.fork_lsn)));
+        }
+        for segment in self.replica.store.list_segments() {
+            let mut file = FileWriter::new(segment.files.clone());
+            file.begin_object();
+            let root = file.append_block(&pagefork_types::codec::encode(&set));
+            let stored_set =
+                StoredSet { object: file.finish_object(root), version, set: Arc::default() };
+            file.sync_file()?;
+            Arc::make_mut(&mut segment.state.write().stack).collected_set = Some(stored_set);
+        }
+        Ok(())
+    }
+
     fn start_rewrite(&mut self) {
         if self.snapshots.len() > 3 {
             self.snapshots.remove(0);
         }
-        self.snapshots.push(self.model.create_snapshot());
+        let snapshot = self.create_snapshot();
+        self.snapshots.push(snapshot);
         let mut requests = Vec::new();
         for segment in self.replica.store.list_segments() {
             let snapshot =
@@ -298,7 +392,9 @@ impl ModelTest {
 
     fn run_operation(&mut self) -> Result<()> {
         match self.random.random_range(0..1000) {
-            0..350 => self.change_tenant(),
+            0..335 => self.change_tenant(),
+            335..350 if self.is_deep => self.change_tenant(),
+            335..350 => self.check_scan_dependencies()?,
             350..500 => {
                 if let Some(&index) = self.model.records.keys().choose(&mut self.random) {
                     self.replica.ingest_records(&self.model, index, self.random.random_range(1..8));
@@ -309,18 +405,23 @@ impl ModelTest {
             740..800 => self.advance_merge()?,
             800..890 => {
                 let position = self.choose_retained_position();
-                self.replica.check_position(&self.model, position)?;
+                self.check_position(position)?;
             }
             890..988 => {
                 let ids = self.model.list_timelines();
                 let id = *ids.choose(&mut self.random).unwrap();
                 let position = self.choose_position(id);
-                self.replica.check_position(&self.model, position)?;
+                self.check_position(position)?;
             }
             988..992 => self.inject_disk_faults()?,
             992..995 => self.restart_replica()?,
             995..998 => self.repair_segment()?,
-            _ => self.check_full_collection()?,
+            _ if self.has_lost_deletions => {}
+            998 => self.check_full_collection()?,
+            _ => {
+                self.check_full_collection()?;
+                self.store_legacy_sets()?;
+            }
         }
         Ok(())
     }
@@ -411,17 +512,43 @@ impl ModelTest {
 fn run_seed(seed: u64) -> Result<()> {
     let mut test = ModelTest::new(seed, false);
     (0..2000).try_for_each(|_| test.run_operation())?;
-    test.check_full_collection()
+    test.check_all_positions()?;
+    test.check_full_collection()?;
+    test.check_all_positions()
+}
+
+fn run_seed_with_lost_deletions(seed: u64) -> Result<()> {
+    let mut test = ModelTest { has_lost_deletions: true, ..ModelTest::new(seed, false) };
+    for operation_number in 1..=1000 {
+        match test.run_operation() {
+            // A merge lacks the ancestry of a timeline that commits after its snapshot has removed it.
+            Err(error) if error.message.ends_with("is unknown") => test.cancel_jobs(),
+            result => result?,
+        }
+        if operation_number % 50 == 0 {
+            test.check_all_positions()?;
+        }
+    }
+    Ok(())
 }
 
 /// `PAGEFORK_MODEL_SEEDS` sets the number of seeds.
-#[test]
-fn match_model_under_random_operations() {
+fn run_seeds(run: fn(u64) -> Result<()>) {
     let seed_count =
         std::env::var("PAGEFORK_MODEL_SEEDS").map_or(200, |count| count.parse().unwrap());
     for seed in 0..seed_count {
-        run_seed(seed).unwrap_or_else(|error| panic!("seed={seed}: {error}"));
+        run(seed).unwrap_or_else(|error| panic!("seed={seed}: {error}"));
     }
+}
+
+#[test]
+fn match_model_under_random_operations() {
+    run_seeds(run_seed);
+}
+
+#[test]
+fn return_no_wrong_page_after_deletions_are_undone() {
+    run_seeds(run_seed_with_lost_deletions);
 }
 
 #[test]
@@ -440,12 +567,22 @@ fn match_model_at_depth_1000() {
 #[test]
 fn detect_each_broken_collection_rule() {
     use Fault::*;
-    for fault in [IgnoreForkPoint, DropDeltaBase, DropTombstone, SkipRetainedSetCheck] {
+    for fault in [
+        IgnoreForkPoint,
+        DropDeltaBase,
+        DropTombstone,
+        SkipCollectedSetCheck,
+        SkipDeletedDescendants,
+        ReviveCollectedTimeline,
+    ] {
         ENABLED_FAULT.set(Some(fault));
-        let mut errors = (0..10).filter_map(|seed| run_seed(seed).err());
-        assert!(
-            errors.any(|error| error.message.starts_with("wrong pages")),
-            "{fault:?} was not detected"
-        );
+        let run =
+            if fault == ReviveCollectedTimeline { run_seed_with_lost_deletions } else { run_seed };
+        let mut errors = (0..100).filter_map(|seed| run(seed).err());
+        let is_detected = errors.any(|error| match fault {
+            SkipDeletedDescendants => error.code == ErrorCode::PositionNotRetained,
+            _ => error.message.starts_with("wrong pages"),
+        });
+        assert!(is_detected, "{fault:?} was not detected");
     }
 }

@@ -52,7 +52,7 @@ fn check_in_every_state(model: &TenantModel, replica: &mut Replica) {
 }
 
 #[test]
-fn keep_the_newer_retained_set_when_a_detached_merge_ends() {
+fn keep_the_newer_collected_set_when_a_detached_merge_ends() {
     let (mut model, mut replica) = create_tenant(20);
     replica.flush_all(&model).unwrap();
     model.edit_pages(ROOT_ID, 0..20);
@@ -517,8 +517,10 @@ fn refuse_collected_positions_that_a_forced_recovery_retains_again() {
         let collected_position = model.edit_pages(child_id, 0..20);
         let (_, head_lsn) = model.edit_pages(child_id, 0..20);
         let mut lost_snapshot = model.create_snapshot();
-        lost_snapshot.timelines[1].retained_from = Some(head_lsn);
-        lost_snapshot.timelines.truncate(if is_purged { 1 } else { 2 });
+        let mut timelines = lost_snapshot.timelines;
+        timelines[1].retained_from = Some(head_lsn);
+        timelines.truncate(if is_purged { 1 } else { 2 });
+        lost_snapshot.timelines = timelines.into_iter().collect();
         replica.catch_up(&model);
         run_job(replica.create_rewrite(Some(0), Some(lost_snapshot))).unwrap();
 

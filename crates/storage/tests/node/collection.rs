@@ -3,8 +3,11 @@ use std::{collections::VecDeque, time::Duration};
 use pagefork_layers::tenant_model::{ModelCommit, ROOT_TIMELINE_ID as ROOT_ID};
 use pagefork_protocol::define_request;
 use pagefork_simulated_platform::run_simulation;
-use pagefork_storage::{Baselines, admin::CompactEverything};
-use pagefork_types::{ErrorCode, TenantId};
+use pagefork_storage::{
+    Baselines,
+    admin::{CompactEverything, DropCaches},
+};
+use pagefork_types::{ErrorCode, PageNumber, TenantId, TimelineId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster::{LAYOUT, MEMORY_BUDGET_BYTES, TestCluster, generate_pages, wait_until};
@@ -17,17 +20,34 @@ async fn wait_for_sweeps(cluster: &TestCluster, count: u64) {
     .await;
 }
 
+/// Creates `count` forks of the root's head that stay, each after one that writes `page_numbers` and is
+/// deleted. Returns those that stay.
+fn interleave_deleted_forks(
+    cluster: &TestCluster,
+    count: usize,
+    page_numbers: &[PageNumber],
+) -> Vec<TimelineId> {
+    let mut model = cluster.get_tenant(1);
+    let position = model.get_head(ROOT_ID);
+    let create_forks = |_| {
+        let deleted_id = model.fork_timeline(position);
+        model.edit_pages(deleted_id, page_numbers.iter().copied());
+        model.set_retained_from(deleted_id, None);
+        model.fork_timeline(position)
+    };
+    (0..count).map(create_forks).collect()
+}
+
 #[test]
-fn shrink_the_retained_set_after_its_branches_are_deleted() {
+fn shrink_the_collected_set_after_its_branches_are_deleted() {
     for page_count in [20, 200] {
         run_simulation(1, async |simulation| {
             let cluster = TestCluster::start(&simulation, |_| ()).await;
             cluster.overwrite_pages(1, 0..page_count);
-            let position = cluster.overwrite_pages(1, 0..page_count);
-            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(position.1));
-            let ids = [(); 1000].map(|()| cluster.get_tenant(1).fork_timeline(position));
+            let ids = interleave_deleted_forks(&cluster, 1000, &[0]);
             cluster.deliver_records(0, 1).await;
-            wait_for_sweeps(&cluster, 3).await;
+            cluster.call(0, &CompactEverything).await.unwrap();
+            wait_for_sweeps(&cluster, 6).await;
             let measure_bytes = async || cluster.list_statuses(0, 1).await[0].physical_bytes;
             let max_bytes = measure_bytes().await - 2 * ids.len() as u64;
             ids.into_iter().for_each(|id| cluster.get_tenant(1).set_retained_from(id, None));
@@ -35,6 +55,59 @@ fn shrink_the_retained_set_after_its_branches_are_deleted() {
             cluster.check_retained_positions(0, 1).await;
         });
     }
+}
+
+#[test]
+fn store_nothing_about_the_forks_that_did_not_write_a_segment() {
+    let measure_bytes = |fork_count| {
+        run_simulation(1, async |simulation| {
+            let cluster = TestCluster::start(&simulation, |_| ()).await;
+            cluster.overwrite_pages(1, 0..20);
+            let position = cluster.overwrite_pages(1, 0..20);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(position.1));
+            interleave_deleted_forks(&cluster, fork_count, &[LAYOUT.pages_per_segment]);
+            cluster.deliver_records(0, 1).await;
+            cluster.call(0, &CompactEverything).await.unwrap();
+            assert_eq!(cluster.get_statistics(0).await.store.version_count, 20);
+            cluster.list_statuses(0, 1).await[0].physical_bytes
+        })
+    };
+    assert_eq!(measure_bytes(1000), measure_bytes(0));
+}
+
+#[test]
+fn scan_a_segment_only_when_the_retention_of_its_versions_changes() {
+    run_simulation(1, async |simulation| {
+        let cluster = TestCluster::start(&simulation, |_| ()).await;
+        let old_position = cluster.overwrite_pages(1, 0..200);
+        let [first_id, last_id] = [(); 2].map(|()| {
+            let mut model = cluster.get_tenant(1);
+            let position = model.apply_commit(ROOT_ID, ModelCommit::default());
+            model.fork_timeline(position)
+        });
+        let (_, head_lsn) = cluster.overwrite_pages(1, 0..100);
+        cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        cluster.deliver_records(0, 1).await;
+        wait_for_sweeps(&cluster, 10).await;
+        cluster.call(0, &DropCaches).await.unwrap();
+        let read_bytes = cluster.get_statistics(0).await.store.disk_read_bytes;
+
+        // The node receives no record of the other segment.
+        for _ in 0..3 {
+            interleave_deleted_forks(&cluster, 10, &[LAYOUT.pages_per_segment]);
+            let (_, lsn) = cluster.get_tenant(1).edit_pages(ROOT_ID, [LAYOUT.pages_per_segment]);
+            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(lsn));
+            cluster.get_tenant(1).set_retained_from(first_id, None);
+            wait_for_sweeps(&cluster, 2).await;
+        }
+        assert_eq!(cluster.get_statistics(0).await.store.disk_read_bytes, read_bytes);
+
+        cluster.get_tenant(1).set_retained_from(last_id, None);
+        let is_collected = async || cluster.get_statistics(0).await.store.version_count == 200;
+        wait_until("only the head remains", is_collected).await;
+        let error = cluster.read_position(0, 1, old_position).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::PositionNotRetained);
+    });
 }
 
 #[test]
@@ -209,21 +282,17 @@ fn remove_a_purged_tenant_after_a_restart_on_a_full_disk() {
 }
 
 #[test]
-fn bound_the_memory_of_the_retained_sets_of_many_segments() {
+fn bound_the_memory_of_the_collected_sets_of_many_segments() {
     run_simulation(1, async |simulation| {
         let cluster = TestCluster::start(&simulation, |_| ()).await;
-        let fork_position = cluster.overwrite_pages(1, 0..1);
-        for _ in 0..2000 {
-            cluster.get_tenant(1).fork_timeline(fork_position);
-        }
-        // Each segment is collected under another version of the retention snapshot.
-        for start in (0..64).map(|index| index * LAYOUT.pages_per_segment) {
-            cluster.overwrite_pages(1, start..start + 1);
-            let (_, head_lsn) = cluster.overwrite_pages(1, start..start + 1);
-            cluster.get_tenant(1).set_retained_from(ROOT_ID, Some(head_lsn));
+        let page_numbers = Vec::from_iter((0..32).map(|index| index * LAYOUT.pages_per_segment));
+        cluster.get_tenant(1).edit_pages(ROOT_ID, page_numbers.iter().copied());
+        // Together, the decoded sets are as large as the memory budget.
+        for _ in 0..10 {
+            interleave_deleted_forks(&cluster, 100, &page_numbers);
             cluster.deliver_records(0, 1).await;
-            cluster.call(0, &CompactEverything).await.unwrap();
         }
+        cluster.call(0, &CompactEverything).await.unwrap();
         cluster.restart_node(0).await;
         let head = cluster.get_tenant(1).get_head(ROOT_ID);
         cluster.read_position(0, 1, head).await.unwrap();

@@ -1,39 +1,33 @@
-//! Bounds the memory of large retained sets, of which each segment can have its own.
+//! Bounds the memory of large collected sets.
 
 use std::sync::{Arc, Weak};
 
-use pagefork_types::TenantId;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rustc_hash::FxBuildHasher;
 
 use crate::{
-    StoreOptions,
-    retained_set::{LoadedSet, RetainedSet},
+    StoreOptions, block_cache::BlockKey, collected_set::CollectedSet, stored_set::LoadedSet,
 };
 
 /// The sets occupy at most this fraction of `cache_bytes`.
 const CAPACITY_DIVISOR: u64 = 2;
 const TYPICAL_SET_BYTES: u64 = 64 << 10;
 
-/// A tenant, a version of its retention snapshot, and the length and checksum of the encoded set.
-/// Segments that were collected under one snapshot share an entry.
-pub(crate) type SetKey = (TenantId, u64, u32, [u8; 4]);
-
 /// A set, and the stored set that inserted it.
-type Entry = (Arc<RetainedSet>, Weak<LoadedSet>);
+type Entry = (Arc<CollectedSet>, Weak<LoadedSet>);
 
 #[derive(Clone)]
 struct SetWeighter;
 
-impl Weighter<SetKey, Entry> for SetWeighter {
-    fn weight(&self, _key: &SetKey, (set, _): &Entry) -> u64 {
+impl Weighter<BlockKey, Entry> for SetWeighter {
+    fn weight(&self, _key: &BlockKey, (set, _): &Entry) -> u64 {
         set.get_size_bytes() as u64
     }
 }
 
-pub(crate) struct RetainedSetCache(Cache<SetKey, Entry, SetWeighter, FxBuildHasher>);
+pub(crate) struct CollectedSetCache(Cache<BlockKey, Entry, SetWeighter, FxBuildHasher>);
 
-impl RetainedSetCache {
+impl CollectedSetCache {
     pub fn new(options: &StoreOptions) -> Self {
         let capacity_bytes = options.cache_bytes / CAPACITY_DIVISOR;
         let cache_options = OptionsBuilder::new()
@@ -45,11 +39,11 @@ impl RetainedSetCache {
         Self(Cache::with_options(cache_options, SetWeighter, FxBuildHasher, Default::default()))
     }
 
-    pub fn get_set(&self, key: SetKey) -> Option<Arc<RetainedSet>> {
+    pub fn get_set(&self, key: BlockKey) -> Option<Arc<CollectedSet>> {
         self.0.get(&key).map(|(set, _)| set)
     }
 
-    pub fn insert_set(&self, key: SetKey, set: Arc<RetainedSet>, owner: &Arc<LoadedSet>) {
+    pub fn insert_set(&self, key: BlockKey, set: Arc<CollectedSet>, owner: &Arc<LoadedSet>) {
         self.0.insert(key, (set, Arc::downgrade(owner)));
     }
 
