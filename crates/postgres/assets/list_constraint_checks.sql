@@ -1,6 +1,6 @@
 -- For each partition bound, and each CHECK constraint of a table or domain, that may depend on libc or ICU,
 -- returns a transaction that formats its check. Formatting locks the table, and the lock table cannot hold all.
--- A check is a query that describes a row that violates the constraint. The planner would skip such a row.
+-- A check is the constraint's OID, or 0 for a bound, and a query that describes a violating row. The planner would skip that row.
 WITH RECURSIVE byte_orders (collations) AS (SELECT ARRAY[0, '"C"'::regcollation, '"POSIX"'::regcollation]::oid[]),
 containers (container_type, element_type) AS MATERIALIZED (
     SELECT oid, greatest(typbasetype, typelem) FROM pg_type
@@ -9,12 +9,6 @@ containers (container_type, element_type) AS MATERIALIZED (
 text_types (text_type) AS (
     SELECT oid FROM pg_type WHERE typcollation <> 0 OR oid = 'jsonb'::regtype
     UNION SELECT container_type FROM containers JOIN text_types ON element_type = text_type),
--- The text form of these depends on a setting. That of an enum does not, although its functions are stable.
-mutable_types (mutable_type, is_input) AS (
-    SELECT pg_type.oid, pg_proc.oid = typinput
-    FROM pg_type, unnest(ARRAY[typinput, typoutput]) AS function_id JOIN pg_proc ON pg_proc.oid = function_id
-    WHERE provolatile <> 'i' AND typtype IN ('b', 'p') AND typelem = 0
-    UNION SELECT container_type, is_input FROM containers JOIN mutable_types ON element_type = mutable_type),
 -- These can compare text although the column has no collation. IS TRUE makes the planner hash text_types.
 container_columns (relation, column_number) AS NOT MATERIALIZED (
     SELECT attrelid, attnum FROM pg_attribute WHERE attcollation = 0 AND (atttypid IN (TABLE text_types)) IS TRUE),
@@ -46,8 +40,8 @@ enum_casts (prefix_sql, suffix_sql) AS MATERIALIZED (
         format($$ (OPERATOR\(pg_catalog\.[<=>]+\) (?:ANY \(ARRAY\[)?'(?:[^']|'')*')::%s(?=[]),])$$, regexp_replace(domain_id::regtype::text, '[][\\^$.|?*+(){}]', '\\\&', 'g')),
         format('::%1$s \1::%1$s', replace(enum_id::regtype::text, '\', '\\'))), '')
     FROM enum_domains),
-constraints (relation, domain_id, description, expression_sql) AS (
-    SELECT oid, 0::oid, 'its partition bound', format('%spg_get_partition_constraintdef(%s)%s', prefix_sql, oid, suffix_sql)
+constraints (constraint_id, relation, domain_id, description, expression_sql) AS (
+    SELECT 0::oid, oid, 0::oid, 'its partition bound', format('%spg_get_partition_constraintdef(%s)%s', prefix_sql, oid, suffix_sql)
     FROM pg_class, byte_orders, enum_casts
     WHERE relispartition AND EXISTS (
         SELECT FROM pg_partition_ancestors(oid) JOIN pg_partitioned_table ON partrelid = relid
@@ -60,7 +54,7 @@ constraints (relation, domain_id, description, expression_sql) AS (
         ) OR EXISTS (
             SELECT FROM container_columns WHERE relation = partrelid AND column_number = ANY (partattrs)))
     UNION ALL
-    SELECT conrelid, contypid, format('constraint %I', conname),
+    SELECT oid, conrelid, contypid, format('constraint %I', conname),
         format('SELECT pg_get_expr(conbin, conrelid) FROM pg_constraint WHERE oid = %s', oid)
     FROM pg_constraint, byte_orders
     WHERE contype = 'c' AND convalidated
@@ -73,31 +67,16 @@ constraints (relation, domain_id, description, expression_sql) AS (
             OR 0 = ANY (conkey)
             OR EXISTS (SELECT FROM pg_type WHERE oid = contypid AND typcollation = 0 AND (oid IN (TABLE text_types)) IS TRUE)
             OR EXISTS (SELECT FROM container_columns WHERE relation = conrelid AND column_number = ANY (conkey)))
-        -- A constraint that depends on the time, a setting or other rows can be violated on any machine.
-        AND conbin::text NOT LIKE '%SQLVALUEFUNCTION%'
-        AND NOT EXISTS (
-            SELECT FROM regexp_matches(conbin::text, 'funcid ([0-9]+)', 'g') AS match
-            JOIN pg_proc ON pg_proc.oid = match[1]::oid
-            WHERE provolatile <> 'i')
-        -- A cast through text names no function, but only its result type and its argument.
-        AND NOT EXISTS (
-            SELECT FROM regexp_matches(conbin::text, ':resulttype ([0-9]+) :resultcollid [0-9]+ :coerceformat', 'g') AS match
-            JOIN mutable_types ON mutable_type = match[1]::oid WHERE is_input)
-        AND NOT EXISTS (
-            SELECT FROM regexp_matches(conbin::text, 'COERCEVIAIO :arg [{][^{}]*type(?:Id)? ([1-9][0-9]*)', 'g') AS match
-            WHERE match[1]::oid IN (SELECT mutable_type FROM mutable_types WHERE NOT is_input)
-                -- A label may have been renamed.
-                OR contypid <> 0 AND match[1]::oid IN (SELECT enumtypid FROM pg_enum))
         -- In a check, VALUE has the innermost type. A cast to a domain would evaluate its NOT VALID constraints.
         AND (contypid = 0 OR conbin::text NOT LIKE '%{COERCETODOMAIN %')
         AND NOT EXISTS (
             SELECT FROM regexp_matches(conbin::text, '(RELABELTYPE :arg )?[{]COERCETODOMAINVALUE :typeId ([0-9]+)', 'g') AS match
             JOIN pg_type ON pg_type.oid = match[2]::oid WHERE match[1] IS NULL AND typtype = 'd')),
-checks (prefix_sql, relation, source, description, expression_sql) AS (
-    SELECT '', relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
+checks (constraint_id, relation, source, description, expression_sql) AS (
+    SELECT constraint_id, relation, format('ONLY %s', relation::regclass), description, expression_sql FROM constraints WHERE domain_id = 0
     UNION ALL
     -- VALUE has the collation of the domain's base type. A null does not depend on a library.
-    SELECT '/* domain */', stored_values.relation,
+    SELECT constraint_id, stored_values.relation,
         format('(SELECT ctid, coalesce(value, NULL)%s FROM %s WHERE pg_catalog.num_nonnulls(value)::boolean OFFSET 0) AS _ (ctid, value)',
             ' COLLATE ' || nullif(base.typcollation, 0)::regcollation, source),
         description, expression_sql
@@ -109,7 +88,7 @@ SELECT format('BEGIN READ ONLY; SET LOCAL extra_float_digits = 3; SET LOCAL Date
         WHERE expression IS NOT NULL; ROLLBACK',
     -- A function may name objects of the schema that "$user" is for the table's owner. It comes last,
     -- so that it hides no object that "postgres" finds.
-    prefix_sql || format($$SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
+    constraint_id::text || format($$ SELECT FROM current_setting('search_path') AS search_path, set_config('search_path',
             concat_ws(', ', search_path, CASE WHEN strpos(search_path, '"$user"') > 0 THEN %L END), true);
         SELECT FROM set_config('pagefork.violating_rows', ARRAY(SELECT ctid FROM %s WHERE NOT ($$,
         relowner::regrole, source),

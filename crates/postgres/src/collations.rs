@@ -1,7 +1,11 @@
-//! Keeps indexes and constraints on text correct when a branch moves to a machine with another libc or ICU.
+//! Keeps indexes and constraints on text correct when a branch moves to a machine with another libc, ICU or
+//! signedness of `char`.
 //!
 //! Invariant: at every position of a branch, its versions file either names the libraries that ordered
 //! all its indexes, or matches no library. No session starts before it names this machine's.
+//!
+//! The planner must not rely on what cannot be verified, so such an index is marked invalid and such a `CHECK`
+//! constraint `NOT VALID`. Only rows that conflict with a key or with their partition's bound fail the start.
 
 use std::time::{Duration, Instant};
 
@@ -22,12 +26,22 @@ const LIST_DATABASES: &str =
 const FIND_OUTDATED_COLLATION: &str = "SELECT collname FROM pg_collation
     WHERE collname = 'und-x-icu' AND collversion <> pg_collation_actual_version(oid)";
 const DROP_CHECKER_ROLE: &str = include_str!("../assets/drop_checker_role.sql");
-/// `assets/list_constraint_checks.sql` begins the check of a domain's constraint with it.
-const DOMAIN_CHECK_PREFIX: &[u8] = b"/* domain */";
-/// The SQLSTATE classes with which a function fails if it needs another `search_path` or role.
-const NAME_RESOLUTION_CLASSES: [&str; 2] = ["3F", "42"];
+/// `assets/list_constraint_checks.sql` has it in place of a constraint's OID for a partition bound.
+const PARTITION_BOUND_ID: &str = "0";
+/// The SQLSTATE classes of a lack of resources, a shutdown and an I/O error. The next start can succeed.
+const TRANSIENT_ERROR_CLASSES: [&str; 3] = ["53", "57", "58"];
 /// Bounds the delay of a start without recorded versions, for which usually no library has changed.
 const VERIFICATION_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// `char` is signed on x86-64 and unsigned on ARM64. That changes the order of `pg_trgm`'s keys before version 18,
+/// and the hash of the type `"char"`.
+pub fn add_char_signedness(library_versions: String) -> String {
+    if std::ffi::c_char::MIN == 0 {
+        format!("{library_versions}, unsigned char")
+    } else {
+        library_versions
+    }
+}
 
 /// `versions` are those of the running server.
 pub async fn update_indexes(server: &Server, versions: &str) -> Result<()> {
@@ -161,33 +175,38 @@ async fn check_constraints(server: &Server, database: &Bytes, apply_settings: &s
     if transactions.is_empty() {
         return Ok(());
     }
-    // The server parses the whole script before it applies the settings.
-    let prefix =
-        format!("BEGIN; SET constraint_exclusion = off; SELECT FROM {apply_settings}; COMMIT;");
-    let run_checks = async |queries: Vec<Bytes>, is_domain: bool| {
-        let ignored_classes = if is_domain { &NAME_RESOLUTION_CLASSES[..] } else { &[] };
-        let mut script = prefix.clone().into_bytes();
-        for query in queries {
-            script.extend([b"BEGIN READ ONLY;", &query[..], b"; ROLLBACK;"].concat());
+    let mut session = server.open_sql_session(Role::ConstraintChecker, database).await?;
+    for check in session.run_sql(&transactions.join(&b';')).await?? {
+        let id_length = check.iter().take_while(|byte| byte.is_ascii_digit()).count();
+        let (constraint_id, query) =
+            (String::from_utf8_lossy(&check[..id_length]), &check[id_length..]);
+        // The server parses the whole script before it applies the settings, and the rollback resets them.
+        let prefix = format!(
+            "BEGIN READ ONLY; SET constraint_exclusion = off; SELECT FROM {apply_settings};"
+        );
+        let result = session.run_sql(&[prefix.as_bytes(), query].concat()).await?;
+        session.run_sql(b"ROLLBACK").await??;
+        let is_partition_bound = constraint_id == PARTITION_BOUND_ID;
+        let cause = match result {
+            Ok(violations) => {
+                let Some(violation) = violations.first() else { continue };
+                let error = error!(Unavailable, "{}", String::from_utf8_lossy(violation));
+                if is_partition_bound {
+                    return Err(error);
+                }
+                error
+            }
+            Err(error) if error.has_class(&TRANSIENT_ERROR_CLASSES) => return Err(error.into()),
+            Err(error) => error.into(),
+        };
+        if is_partition_bound {
+            tracing::warn!(?database, ?cause.message, "cannot check a partition's bound");
+        } else {
+            tracing::warn!(?database, ?cause.message, "marking a constraint NOT VALID");
+            let sql = include_str!("../assets/invalidate_constraint.sql")
+                .replace("{constraint_id}", &constraint_id);
+            server.run_sql(Role::Admin, database, sql).await?;
         }
-        let role = Role::ConstraintChecker;
-        match server
-            .run_sql_ignoring_errors(role, database, &script, ignored_classes)
-            .await?
-            .first()
-        {
-            Some(violation) => Err(error!(Unavailable, "{}", String::from_utf8_lossy(violation))),
-            None => Ok(()),
-        }
-    };
-    let queries =
-        server.run_sql(Role::ConstraintChecker, database, transactions.join(&b';')).await?;
-    let (domain_queries, table_queries): (Vec<_>, Vec<_>) =
-        queries.into_iter().partition(|query| query.starts_with(DOMAIN_CHECK_PREFIX));
-    run_checks(table_queries, false).await?;
-    // The planner does not use a domain's constraint, so one that cannot be evaluated hides no row.
-    for query in domain_queries {
-        run_checks(vec![query], true).await?;
     }
     Ok(())
 }

@@ -21,7 +21,7 @@ use tokio::{
 
 use crate::{
     Service,
-    collations::{VERSIONS_FILE_NAME, VERSIONS_LINE_PREFIX, update_indexes},
+    collations::{VERSIONS_FILE_NAME, VERSIONS_LINE_PREFIX, add_char_signedness, update_indexes},
     fork_preparation::run_checkpoints,
     get_major_version,
     installation::{Installation, select_installation},
@@ -89,7 +89,8 @@ async fn try_run_instance(
         let cgroup = tenant.get_cgroup(service, runtime).await?;
         let mut log = ServerLog::new(sandbox.start_program(&program, cgroup).await?);
         let read_start = async {
-            let collation_versions = log.read_until(VERSIONS_LINE_PREFIX).await?;
+            let collation_versions =
+                add_char_signedness(log.read_until(VERSIONS_LINE_PREFIX).await?);
             log.read_until(READY_LINE).await.and(Some(collation_versions))
         };
         let collation_versions = tokio::select! {

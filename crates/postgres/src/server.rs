@@ -4,7 +4,7 @@ use std::{os::fd::OwnedFd, sync::Arc};
 
 use bytes::Bytes;
 use futures_util::future::{BoxFuture, Shared};
-use pagefork_types::{Lsn, Result, ensure, error};
+use pagefork_types::{Error, Lsn, Result, ensure, error};
 use pagefork_volume::Volume;
 use parking_lot::Mutex;
 use tokio::io::BufReader;
@@ -17,10 +17,12 @@ use crate::{
 /// A tenant can neither drop nor configure this database.
 const ADMIN_DATABASE: &str = "template1";
 /// These override a tenant's `ALTER DATABASE ... SET`.
-const ADMIN_SETTINGS: [(&str, &str); 12] = [
+const ADMIN_SETTINGS: [(&str, &str); 14] = [
     ("search_path", "pg_catalog"),
     ("role", "none"),
     ("standard_conforming_strings", "on"),
+    ("quote_all_identifiers", "off"),
+    ("array_nulls", "on"),
     ("default_transaction_read_only", "off"),
     ("statement_timeout", "0"),
     ("lock_timeout", "0"),
@@ -178,43 +180,59 @@ impl Server {
         database: &Bytes,
         sql: impl AsRef<[u8]>,
     ) -> Result<Vec<Bytes>> {
-        self.run_sql_ignoring_errors(role, database, sql.as_ref(), &[]).await
+        let mut session = self.open_sql_session(role, database).await?;
+        Ok(session.run_sql(sql.as_ref()).await??)
     }
 
-    /// Returns no rows after an error whose SQLSTATE begins with one of `ignored_classes`.
-    pub async fn run_sql_ignoring_errors(
-        &self,
-        role: Role,
-        database: &Bytes,
-        sql: &[u8],
-        ignored_classes: &[&str],
-    ) -> Result<Vec<Bytes>> {
+    pub async fn open_sql_session(&self, role: Role, database: &Bytes) -> Result<SqlSession> {
         let mut settings =
             Vec::from(ADMIN_SETTINGS.map(|(name, value)| (name.into(), value.into())));
         if self.major_version >= 17 {
             settings.push(("transaction_timeout".into(), "0".into()));
         }
-        let Login { mut backend, response, cancel_key } =
+        let Login { backend, response, cancel_key } =
             self.open_connection(role, database, &settings).await?;
         let cause = String::from_utf8_lossy(&response);
         ensure!(cancel_key.is_some(), Unavailable, "PostgreSQL refused the login: {cause:?}");
-        let stream = backend.get_stream();
+        Ok(SqlSession(backend))
+    }
+}
+
+/// A session of the node itself.
+pub struct SqlSession(Backend);
+
+/// The body of an `ErrorResponse`.
+pub struct SqlError(Vec<u8>);
+
+impl SqlError {
+    /// Returns whether the SQLSTATE begins with one of `classes`.
+    pub fn has_class(&self, classes: &[&str]) -> bool {
+        let code = self.0.split(|&byte| byte == 0).find_map(|field| field.strip_prefix(b"C"));
+        classes.iter().any(|class| code.is_some_and(|code| code.starts_with(class.as_bytes())))
+    }
+}
+
+impl From<SqlError> for Error {
+    fn from(error: SqlError) -> Self {
+        error!(Internal, "{}", wire::parse_error_message(&error.0))
+    }
+}
+
+impl SqlSession {
+    /// `sql` may return one column, without nulls. The outer result fails if the connection does.
+    pub async fn run_sql(&mut self, sql: &[u8]) -> Result<Result<Vec<Bytes>, SqlError>> {
+        let stream = self.0.get_stream();
         send_bytes(stream, &wire::encode_query(sql)).await?;
-        let mut values = Vec::new();
+        let (mut values, mut sql_error) = (Vec::new(), None);
         loop {
-            match wire::read_bounded_message(stream, MAX_ROW_BYTES).await? {
-                (wire::READY_FOR_QUERY, _) => return Ok(values),
-                (wire::DATA_ROW, body) => {
+            match wire::read_bounded_message(stream, MAX_ROW_BYTES).await {
+                Ok((wire::READY_FOR_QUERY, _)) => return Ok(sql_error.map_or(Ok(values), Err)),
+                Ok((wire::DATA_ROW, body)) => {
                     values.extend(body.get(FIRST_VALUE_OFFSET..).map(Bytes::copy_from_slice));
                 }
-                (wire::ERROR_RESPONSE, body) => {
-                    let fields = String::from_utf8_lossy(&body);
-                    if ignored_classes.iter().any(|class| fields.contains(&format!("\0C{class}"))) {
-                        return Ok(Vec::new());
-                    }
-                    return Err(error!(Internal, "{}", wire::parse_error_message(&body)));
-                }
-                _ => {}
+                Ok((wire::ERROR_RESPONSE, body)) => sql_error = Some(SqlError(body.to_vec())),
+                Ok(_) => {}
+                Err(error) => return Err(sql_error.map_or(error, Error::from)),
             }
         }
     }

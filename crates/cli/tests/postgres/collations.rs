@@ -12,6 +12,8 @@ use crate::{
 
 const LIST_INVALID_INDEXES: &str =
     "SELECT ARRAY(SELECT indexrelid::regclass FROM pg_index WHERE NOT indisvalid)";
+pub const LIST_INVALID_CONSTRAINTS: &str =
+    "SELECT ARRAY(SELECT conname FROM pg_constraint WHERE NOT convalidated ORDER BY 1)";
 
 async fn exchange_relation_files(fixture: &Fixture, session: &Client, names: [&str; 2]) {
     let find_path = async |relation| {
@@ -107,6 +109,7 @@ pub async fn check_constraints_with_casts(major_version: u8) -> TestResult {
     for (branch, condition) in [
         ("from-enum", "kind::text = 'system'"),
         ("to-enum", "name::kind = 'system'"),
+        ("to-date", "(CASE WHEN name = '' THEN name END)::date IS NOT NULL"),
         ("to-array", "numbers::int[] = '{}'"),
     ] {
         fixture.fork_branch("main", branch, None).await;
@@ -114,14 +117,17 @@ pub async fn check_constraints_with_casts(major_version: u8) -> TestResult {
         let sql = format!(
             "CREATE TYPE kind AS ENUM ('person', 'system');
             CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN true;
-            CREATE UNLOGGED TABLE users (name text, kind kind, numbers text, CHECK ({condition} OR is_valid(name)));
+            CREATE UNLOGGED TABLE users (name text, kind kind, numbers text,
+                CONSTRAINT valid_user CHECK ({condition} OR is_valid(name)));
             INSERT INTO users VALUES ('person', 'person', '{{1}}');
             CREATE OR REPLACE FUNCTION is_valid(text) RETURNS bool IMMUTABLE RETURN false"
         );
         let session = fixture.connect(0, branch).await;
         run_query(&session, &sql).await;
-        let result = restart_with_other_libraries(&fixture, branch, session).await;
-        assert_contains(&describe_error(result), "users violates constraint");
+        let session = restart_with_other_libraries(&fixture, branch, session).await.unwrap();
+        assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{valid_user}", "{branch}");
+        let result = try_query(&session, "INSERT INTO users TABLE users").await;
+        assert_contains(&describe_error(result), "23514");
     }
     Ok(())
 }
@@ -163,7 +169,7 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
         FROM pg_database WHERE datname = 'shop'";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     run_query(&fixture.connect(0, "main").await, "CREATE DATABASE shop").await;
-    let mut errors = Vec::new();
+    let (mut errors, mut invalidated_branches) = (Vec::new(), Vec::new());
     for (branch, sql) in [
         (
             "enum-domain",
@@ -322,19 +328,32 @@ pub async fn accept_valid_constraints(major_version: u8) -> TestResult {
         run_query(&connect_url(&url, &fixture.token).await.unwrap(), &sql).await;
         let expected_access = run_query(&session, DESCRIBE_ACCESS).await;
         match restart_with_other_libraries(&fixture, branch, session).await {
-            Ok(session) => assert_eq!(run_query(&session, DESCRIBE_ACCESS).await, expected_access),
+            Ok(session) => {
+                assert_eq!(run_query(&session, DESCRIBE_ACCESS).await, expected_access);
+                if let Ok(session) = connect_url(&url, &fixture.token).await
+                    && run_query(&session, LIST_INVALID_CONSTRAINTS).await != "{}"
+                {
+                    invalidated_branches.push(branch);
+                }
+            }
             result => errors.push((branch, describe_error(result))),
         }
     }
     assert!(errors.is_empty(), "{errors:#?}");
+    // The first creates a NOT VALID constraint itself. The rows of the others need their writers' settings.
+    assert_eq!(
+        invalidated_branches,
+        ["domain-arguments", "domain-search-path", "domain-casts", "time-zone"]
+    );
     Ok(())
 }
 
 /// The versions file is as a start with other libraries leaves it after it has found the violation.
 pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestResult {
-    const SCHEMA: &str = "CREATE FUNCTION is_valid(jsonb) RETURNS bool IMMUTABLE RETURN true;
-        CREATE TABLE documents (body jsonb CHECK (is_valid(body))); INSERT INTO documents VALUES ('{}');
-        CREATE OR REPLACE FUNCTION is_valid(jsonb) RETURNS bool IMMUTABLE RETURN $1 ? 'id'";
+    const SCHEMA: &str = "CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1;
+        CREATE TABLE words AS SELECT unnest('{a,A}'::text[]) AS word;
+        CREATE UNIQUE INDEX by_key ON words (get_key(word));
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN lower($1)";
     let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
     let session = fixture.connect(0, "main").await;
     run_query(&session, SCHEMA).await;
@@ -350,7 +369,7 @@ pub async fn skip_checks_with_the_former_libraries(major_version: u8) -> TestRes
     let second_result = connect_url(&fixture.format_url(0, "main"), &fixture.token).await;
     for error in [first_result, second_result].map(describe_error) {
         assert_contains(&error, "was ordered by glibc 2.17,");
-        assert_contains(&error, "public.documents violates");
+        assert_contains(&error, "unique index \"by_key\"");
     }
     Ok(())
 }
@@ -375,8 +394,12 @@ pub async fn check_domain_constraints(major_version: u8) -> TestResult {
         );
         let session = fixture.connect(0, branch).await;
         run_query(&session, &sql).await;
-        let result = restart_with_other_libraries(&fixture, branch, session).await;
-        assert_contains(&describe_error(result), "users violates constraint login_check");
+        let session = restart_with_other_libraries(&fixture, branch, session).await.unwrap();
+        assert_eq!(
+            run_query(&session, LIST_INVALID_CONSTRAINTS).await,
+            "{login_check}",
+            "{branch}"
+        );
     }
     Ok(())
 }
@@ -464,5 +487,68 @@ pub async fn verify_indexes_without_recorded_versions(major_version: u8) -> Test
     let output = command.output().await.unwrap();
     assert_contains(&String::from_utf8_lossy(&output.stdout), "UNIQUE INDEX with_duplicates");
     assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    Ok(())
+}
+
+pub async fn serve_what_cannot_be_verified(major_version: u8) -> TestResult {
+    const SCHEMA: &str = r#"ALTER ROLE postgres SET quote_all_identifiers = on; ALTER ROLE postgres SET array_nulls = off;
+        CREATE TYPE color AS ENUM ('red', 'blue'); CREATE DOMAIN paint AS color;
+        CREATE TABLE cars (body paint, name text CHECK (lower(name) <> ALL ('{a,NULL}')) CHECK (upper(name) <> ALL ('{NULL}')))
+            PARTITION BY RANGE (body, name);
+        CREATE TABLE first_cars PARTITION OF cars FOR VALUES FROM ('red', 'a') TO ('blue', 'm');
+        INSERT INTO cars VALUES ('red', 'null');
+        CREATE SCHEMA app; SET search_path = app;
+        CREATE FUNCTION has_at(text) RETURNS bool IMMUTABLE RETURN $1 ~ '@';
+        CREATE FUNCTION is_valid(text) RETURNS bool IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN has_at($1); END';
+        CREATE TABLE users (email text CONSTRAINT valid_email CHECK (is_valid(email)));
+        CREATE INDEX by_validity ON users (is_valid(email)); INSERT INTO users VALUES ('a@b');
+        CREATE TABLE emails (email text) PARTITION BY LIST (is_valid(email));
+        CREATE TABLE valid_emails PARTITION OF emails FOR VALUES IN (true); INSERT INTO emails TABLE users"#;
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    run_query(&session, "SET search_path = app; SET quote_all_identifiers = off").await;
+    assert_eq!(run_query(&session, LIST_INVALID_INDEXES).await, "{by_validity}");
+    assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{valid_email}");
+    assert_eq!(run_query(&session, "SELECT email FROM users WHERE is_valid(email)").await, "a@b");
+    run_query(&session, "ALTER TABLE users VALIDATE CONSTRAINT valid_email").await;
+    assert_eq!(run_query(&session, LIST_INVALID_CONSTRAINTS).await, "{}");
+    Ok(())
+}
+
+/// The planner uses each immutable conjunct of a constraint, also beside one that is not immutable.
+pub async fn find_rows_that_violate_a_constraint(major_version: u8) -> TestResult {
+    const SCHEMA: &str = "CREATE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN $1;
+        CREATE TABLE words (word text, day text, CHECK (get_key(word) < 'm' AND day::date > '2000-01-01'))
+            PARTITION BY LIST (day);
+        CREATE TABLE all_words PARTITION OF words DEFAULT; INSERT INTO words VALUES ('az', '2020-01-01');
+        CREATE OR REPLACE FUNCTION get_key(text) RETURNS text IMMUTABLE RETURN reverse($1)";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let session = restart_with_other_libraries(&fixture, "main", session).await.unwrap();
+    let sql = "SET constraint_exclusion = on; SELECT word FROM words WHERE get_key(word) = 'za'";
+    assert_eq!(run_query(&session, sql).await, "az");
+    Ok(())
+}
+
+pub async fn rebuild_indexes_for_another_char_signedness(major_version: u8) -> TestResult {
+    const SCHEMA: &str = r#"CREATE EXTENSION pg_trgm; CREATE TABLE words (word text COLLATE "C", kind "char");
+        CREATE INDEX by_bytes ON words (word); CREATE INDEX by_hash ON words USING hash (kind);
+        CREATE INDEX by_trigrams ON words USING gin (word gin_trgm_ops)"#;
+    const SUFFIX: &str = ", unsigned char";
+    let fixture = Fixture::start_with_arguments(major_version, &STOP_AT_ONCE).await?;
+    let session = fixture.connect(0, "main").await;
+    run_query(&session, SCHEMA).await;
+    let path = find_versions_file(&fixture);
+    let versions = fs::read_to_string(&path).unwrap();
+    assert_eq!(versions.ends_with(SUFFIX), cfg!(target_arch = "aarch64"), "{versions}");
+    fs::write(path, versions.strip_suffix(SUFFIX).unwrap_or(&format!("{versions}{SUFFIX}")))
+        .unwrap();
+    drop(session);
+    wait_until_stopped(&fixture).await;
+    let sql = "SELECT ARRAY(SELECT relname FROM pg_class WHERE relname LIKE 'by%' AND relfilenode <> oid ORDER BY 1)";
+    assert_eq!(run_query(&fixture.connect(0, "main").await, sql).await, "{by_hash,by_trigrams}");
     Ok(())
 }

@@ -267,7 +267,7 @@ pub async fn recheck_constraints_for_other_collation_libraries(major_version: u8
     for (branch, expected_error) in [
         ("get_other", None),
         ("get_bound", Some("public.first_words violates its partition bound")),
-        ("get_key", Some("public.first_words violates constraint early")),
+        ("get_key", None),
     ] {
         fixture.fork_branch("main", branch, None).await;
         wait_until_stopped(&fixture).await;
@@ -283,7 +283,12 @@ pub async fn recheck_constraints_for_other_collation_libraries(major_version: u8
         let result = connect_url(&fixture.format_url(0, branch), &fixture.token).await;
         match expected_error {
             Some(text) => assert_contains(&describe_error(result), text),
-            None => assert_eq!(run_query(&result.unwrap(), "TABLE words").await, "az"),
+            None => {
+                let session = result.unwrap();
+                assert_eq!(run_query(&session, "TABLE words").await, "az");
+                let names = run_query(&session, crate::collations::LIST_INVALID_CONSTRAINTS).await;
+                assert_eq!(names.contains("early"), branch == "get_key", "{names}");
+            }
         }
     }
     Ok(())
